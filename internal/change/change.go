@@ -1,0 +1,119 @@
+// Package change encodes a change once, in the form in which it is logged and
+// sent: as one element of fairfeed.v1.Changes. Any run of encoded changes is
+// therefore a valid message, and serving one is a copy.
+package change
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// Change is a committed write, or a row of a snapshot.
+type Change struct {
+	Key, Value, PreviousValue []byte
+	CommitTS                  uint64
+	Op                        fairfeedv1.Change_Op
+}
+
+// The one-byte protobuf tags of fairfeed.v1.Changes and Change.
+const (
+	tagChange   = 1<<3 | byte(protowire.BytesType)
+	tagKey      = 1<<3 | byte(protowire.BytesType)
+	tagCommitTS = 2<<3 | byte(protowire.Fixed64Type)
+	tagOp       = 3<<3 | byte(protowire.VarintType)
+	tagValue    = 4<<3 | byte(protowire.BytesType)
+	tagPrevious = 5<<3 | byte(protowire.BytesType)
+
+	stampBytes = 1 + 8 + 1 + 1 // commit_ts and op, with their tags
+)
+
+// Append encodes c at the end of dst. Fields have a fixed order, which Next relies on.
+func Append(dst []byte, c *Change) []byte {
+	size := 1 + protowire.SizeBytes(len(c.Key)) + stampBytes + optionalSize(c.Value) + optionalSize(c.PreviousValue)
+	dst = binary.AppendUvarint(append(dst, tagChange), uint64(size))
+	dst = appendField(dst, tagKey, c.Key)
+	dst = binary.LittleEndian.AppendUint64(append(dst, tagCommitTS), c.CommitTS)
+	dst = append(dst, tagOp, byte(c.Op))
+	if len(c.Value) > 0 {
+		dst = appendField(dst, tagValue, c.Value)
+	}
+	if len(c.PreviousValue) > 0 {
+		dst = appendField(dst, tagPrevious, c.PreviousValue)
+	}
+	return dst
+}
+
+// Next decodes the first change of encoded into c, which then points into
+// encoded. It returns the change's length, or 0 if there is no valid one.
+func Next(encoded []byte, c *Change) int {
+	body, after := cutField(encoded, tagChange)
+	c.Key, body = cutField(body, tagKey)
+	if c.Key == nil || len(body) < stampBytes || body[0] != tagCommitTS || body[9] != tagOp {
+		return 0
+	}
+	c.CommitTS = binary.LittleEndian.Uint64(body[1:])
+	c.Op = fairfeedv1.Change_Op(body[10])
+	c.Value, body = cutField(body[stampBytes:], tagValue)
+	c.PreviousValue, _ = cutField(body, tagPrevious)
+	return len(encoded) - len(after)
+}
+
+// All yields the changes in encoded.
+func All(encoded []byte) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		var c Change
+		for rest := encoded; ; {
+			n := Next(rest, &c)
+			if n == 0 || !yield(c) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// Filter appends to dst the changes in encoded that keep accepts. dst may be encoded[:0].
+func Filter(dst, encoded []byte, keep func(*Change) bool) []byte {
+	var c Change
+	for {
+		n := Next(encoded, &c)
+		if n == 0 {
+			return dst
+		}
+		if keep(&c) {
+			dst = append(dst, encoded[:n]...)
+		}
+		encoded = encoded[n:]
+	}
+}
+
+func optionalSize(field []byte) int {
+	if len(field) == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeBytes(len(field))
+}
+
+func appendField(dst []byte, tag byte, field []byte) []byte {
+	return append(binary.AppendUvarint(append(dst, tag), uint64(len(field))), field...)
+}
+
+// cutField returns nil and b unless b begins with a whole field that has tag.
+func cutField(b []byte, tag byte) (field, rest []byte) {
+	if len(b) < 2 || b[0] != tag {
+		return nil, b
+	}
+	size, n := uint64(b[1]), 1
+	if size >= 0x80 {
+		size, n = binary.Uvarint(b[1:])
+	}
+	if n <= 0 || size > uint64(len(b)-1-n) {
+		return nil, b
+	}
+	end := 1 + n + int(size)
+	return b[1+n : end : end], b[end:]
+}
