@@ -1,0 +1,139 @@
+package scenario
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Event is one entry of the timeline. Do says which other fields count.
+type Event struct {
+	At    Seconds `yaml:"at_s"`
+	Do    string  `yaml:"do"`
+	Over  Seconds `yaml:"over_s"`
+	Every Seconds `yaml:"every_s"`
+	Times int     `yaml:"times"`
+	For   Seconds `yaml:"for_s"`
+
+	// Subscription also holds the Range, Parts, MaxRowsPerS and Line of the
+	// events that create nothing.
+	Subscription `yaml:",inline"`
+	Start        string   `yaml:"start"`
+	Ago          Seconds  `yaml:"ago_s"`
+	Subs         Selector `yaml:"subs"`
+
+	Stream      string  `yaml:"stream"`
+	ChangesPerS float64 `yaml:"changes_per_s"`
+	Rows        int     `yaml:"rows"`
+	Open        Seconds `yaml:"open_s"`
+	Outcome     string  `yaml:"outcome"`
+	DeleteShare float64 `yaml:"delete_share"`
+
+	Shards int     `yaml:"shards"`
+	Nodes  Nodes   `yaml:"nodes"`
+	Step   Seconds `yaml:"step_s"`
+	Down   Seconds `yaml:"down_s"`
+
+	Pullers   []int    `yaml:"pullers"`
+	Direction string   `yaml:"direction"`
+	From      []string `yaml:"from"`
+	Disk      string   `yaml:"disk"`
+
+	Until   Seconds `yaml:"until_s"`
+	MeanGap Seconds `yaml:"mean_gap_s"`
+}
+
+// The values of Event.Do.
+const (
+	CreateSubscription = "create_subscription"
+	DeleteSubscription = "delete_subscription"
+	SetWriteRate       = "set_write_rate"
+	Transaction        = "transaction"
+	ChangeLeaders      = "change_leaders"
+	Move               = "move"
+	Split              = "split"
+	Merge              = "merge"
+	SilenceShards      = "silence_shards"
+	RepeatCommit       = "repeat_commit"
+	InvertCommits      = "invert_commits"
+	RollingRestart     = "rolling_restart"
+	KillNode           = "kill_node"
+	RestartNode        = "restart_node"
+	PauseNode          = "pause_node"
+	Partition          = "partition"
+	IsolatePuller      = "isolate_puller"
+	IsolateNode        = "isolate_node"
+	KillPlacement      = "kill_placement"
+	PausePlacement     = "pause_placement"
+	AddPuller          = "add_puller"
+	StopPuller         = "stop_puller"
+	RandomFaults       = "random_faults"
+	KillPuller         = "kill_puller"
+	PausePuller        = "pause_puller"
+	SavePullerDisk     = "save_puller_disk"
+	RestartPuller      = "restart_puller"
+	KillConsumer       = "kill_consumer"
+	RestartConsumer    = "restart_consumer"
+	PauseConsumer      = "pause_consumer"
+	SetConsumerRate    = "set_consumer_rate"
+)
+
+// eventFields lists what each event takes beside at_s, do, over_s, every_s and times.
+var eventFields = map[string]fields{
+	CreateSubscription: {"id range", "count stride max_rows_per_s pieces cover parts via start ago_s for_s"},
+	DeleteSubscription: {"subs", ""},
+	SetWriteRate:       {"stream changes_per_s", "for_s"},
+	Transaction:        {"range rows", "open_s outcome delete_share"},
+	ChangeLeaders:      {"range shards", ""},
+	Move:               {"range shards", ""},
+	Split:              {"range shards", "parts"},
+	Merge:              {"range shards", "parts"},
+	SilenceShards:      {"range shards", "for_s"},
+	RepeatCommit:       {"range", "shards"},
+	InvertCommits:      {"range", "shards"},
+	RollingRestart:     {"nodes step_s down_s", ""},
+	KillNode:           {"nodes", "for_s"},
+	RestartNode:        {"nodes", ""},
+	PauseNode:          {"nodes", "for_s"},
+	Partition:          {"pullers nodes", "direction for_s"},
+	IsolatePuller:      {"pullers from", "for_s"},
+	IsolateNode:        {"nodes", "for_s"},
+	KillPlacement:      {"", "for_s"},
+	PausePlacement:     {"", "for_s"},
+	AddPuller:          {"pullers", "for_s"},
+	StopPuller:         {"pullers", "for_s"},
+	RandomFaults:       {"until_s mean_gap_s", ""},
+	KillPuller:         {"pullers", "for_s"},
+	PausePuller:        {"pullers", "for_s"},
+	SavePullerDisk:     {"pullers", ""},
+	RestartPuller:      {"pullers", "disk"},
+	KillConsumer:       {"subs", "for_s"},
+	RestartConsumer:    {"subs", ""},
+	PauseConsumer:      {"subs", "for_s"},
+	SetConsumerRate:    {"subs max_rows_per_s", "for_s"},
+}
+
+// Occurrences returns the timeline in time order, with each repetition of an
+// event as an event of its own. Events at one time keep the file's order.
+func (s *Scenario) Occurrences() []Event {
+	var events []Event
+	for _, e := range s.Timeline {
+		for i := range e.Times {
+			once := e
+			once.At, once.Every, once.Times = e.At+Seconds(i)*e.Every, 0, 1
+			events = append(events, once)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return events
+}
+
+// MaxPullers is one more than the highest puller number that the run can use.
+func (s *Scenario) MaxPullers() int {
+	n := s.Pullers.Count
+	for _, e := range s.Timeline {
+		if e.Do == AddPuller && len(e.Pullers) > 0 {
+			n = max(n, slices.Max(e.Pullers)+1)
+		}
+	}
+	return n
+}
