@@ -1,0 +1,18 @@
+// Package version says which build of fairfeed is running.
+package version
+
+import "runtime/debug"
+
+// release is set by the linker in `make dist`.
+var release string
+
+// String returns the release, or else the module version that Go recorded in the build.
+func String() string {
+	if release != "" {
+		return release
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
