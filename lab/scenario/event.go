@@ -113,14 +113,20 @@ var eventFields = map[string]fields{
 }
 
 // Occurrences returns the timeline in time order, with each repetition of an
-// event as an event of its own. Events at one time keep the file's order.
+// event, and each random fault, as an event of its own. Events at one time
+// keep the file's order.
 func (s *Scenario) Occurrences() []Event {
 	var events []Event
 	for _, e := range s.Timeline {
 		for i := range e.Times {
 			once := e
 			once.At, once.Every, once.Times = e.At+Seconds(i)*e.Every, 0, 1
-			events = append(events, once)
+			if e.Do == RandomFaults {
+				once.Until += once.At - e.At
+				events = append(events, s.drawFaults(once, len(events))...)
+			} else {
+				events = append(events, once)
+			}
 		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
