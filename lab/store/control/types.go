@@ -1,0 +1,116 @@
+// Package control is the lab's API to the stand-in store: it causes the
+// store's events and reads the store's own record. Times are timestamps on
+// placement's clock (see workload.Time).
+package control
+
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// Status is the store at one moment.
+type Status struct {
+	ClusterID uint64
+	// Origin and Zero are for workload.New and SetZero. Zero is 0 until Start.
+	Origin, Zero uint64
+	Now          uint64
+	SafePoint    uint64
+	Shards       int
+	// Nodes holds the address of each node's first endpoint, or "" if it is down.
+	Nodes []string
+	// Ready is whether every node is up and has its shards.
+	Ready bool
+	// Registrations counts those on all nodes.
+	Registrations int
+}
+
+// Change is an event on randomly picked shards.
+type Change struct {
+	// Do is scenario.ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit or InvertCommits.
+	Do     string
+	Range  scenario.Range
+	Shards int
+	Parts  int
+}
+
+// Stall holds up one puller's traffic with the process that is told, without a reset.
+type Stall struct {
+	Puller               int
+	ToPuller, FromPuller bool
+	// For is how long it lasts. Stalls may overlap.
+	For time.Duration
+}
+
+// Bucket is the resolution of Record.Load.
+const Bucket = 100 * workload.Millisecond
+
+// Load is the store's scan work during one Bucket.
+type Load struct {
+	At uint64
+	// NodePages and NodeTasks are the most snapshot pages, and the most pages
+	// plus catch-ups, that were running or waiting at once on any one node.
+	NodePages, NodeTasks int
+	// Pages and Catchups add up each node's peak. Both are 0 if the store was idle throughout.
+	Pages, Catchups int
+	// PagesServed counts the snapshot pages that finished.
+	PagesServed int
+	// Registrations adds up each node's peak.
+	Registrations int
+}
+
+// Wait is the time from an error on a registered shard to the next
+// registration that was served there, for any puller.
+type Wait struct {
+	Span  workload.Span
+	Since uint64
+	For   time.Duration
+}
+
+// Retries is a count of one puller's requests for one shard. Puller is -1 for the first endpoint.
+type Retries struct {
+	Shard  uint64
+	Puller int
+	At     uint64
+	Count  int
+}
+
+// Record is what the store has seen since its origin. It outlives the kill of
+// any process, except for a killed node's last 100 ms.
+type Record struct {
+	// Load has one entry for each Bucket since the origin.
+	Load              []Load
+	RegistrationsPeak int
+	// Rejected counts the pullers' registrations and pages that were refused on arrival.
+	Rejected int64
+	// WorstRetries is the most rejected requests in any 5 s.
+	WorstRetries Retries
+	// BlockedRetries counts registrations that repeated one within 5 s while
+	// a transaction blocked the shard, and names the last.
+	BlockedRetries Retries
+	// LongestWait is the longest wait that has ended. OpenWaits have not, which
+	// is right only for shards that nobody subscribes to any more.
+	LongestWait Wait
+	OpenWaits   []Wait
+	// Congested counts the times that a node's send quota ended a shard's registrations.
+	Congested int64
+	// LateChanges counts background changes that a node applied over a second
+	// late for want of CPU. The store did not achieve those.
+	LateChanges int64
+	// ClientChanges counts the rows that store clients committed.
+	ClientChanges int64
+}
+
+// Page is the first snapshot page that a shard served at some timestamp.
+type Page struct {
+	Span workload.Span
+	At   uint64
+}
+
+// Commit is a change that a store client committed.
+type Commit struct {
+	Key, Value        []byte
+	Delete            bool
+	StartTS, CommitTS uint64
+}

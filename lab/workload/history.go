@@ -1,0 +1,158 @@
+package workload
+
+// Version is one state of a key.
+type Version struct {
+	// N counts the key's changes: version N-1 is the one before. Version 0 is
+	// the state before any write, which for a transaction's key is a delete.
+	N        int64
+	StartTS  uint64
+	CommitTS uint64
+	Delete   bool
+	// Size is the length of the value.
+	Size int
+	seed uint64
+}
+
+// History gives the versions of one computed key, each in constant time. Get a
+// new one after SetZero.
+//
+// A background row's n-th change falls in its n-th period, at a hashed
+// offset. The period is the inverse of the row's share of its stream's work.
+type History struct {
+	// Row is the key's row or, for a transaction's key, the row that it follows.
+	Row    Row
+	w      *Workload
+	seed   uint64
+	sizes  *sizes
+	absent bool
+
+	stream *stream // nil unless a stream writes the row
+	clock  clock
+	share  float64
+	shift  float64 // version n commits when n+shift+jitter periods have passed
+	skip   int64   // 1 if the row's first period ended before the origin
+
+	puts  *Run // nil unless this is a transaction's key
+	index int64
+}
+
+// baseAge is how long before the origin the initial rows were committed.
+const baseAge = 24 * 3600 * Second
+
+// History returns the history of a background row.
+func (w *Workload) History(row Row) (h History) {
+	w.load(&h, row)
+	return h
+}
+
+func (w *Workload) load(h *History, row Row) {
+	z := w.zoneOf(row)
+	*h = History{Row: row, w: w, seed: Hash(Hash(w.scenario.Seed, 0), uint64(row)), sizes: &z.segment.sizes, absent: z.segment.empty}
+	if z.stream == nil {
+		return
+	}
+	if h.share = z.stream.share(z.first + uint64(row-z.Lo)); h.share == 0 {
+		return
+	}
+	h.stream, h.clock, h.shift = z.stream, w.plan.Load().clocks[z.stream.number], -1-unit(h.seed)
+	if h.periods(1) <= 0 {
+		h.skip = 1
+	}
+}
+
+// Background reports whether the key is a background row and not a transaction's.
+func (h *History) Background() bool { return h.puts == nil }
+
+// AppendKey appends the key to dst.
+func (h *History) AppendKey(dst []byte) []byte {
+	dst = h.w.AppendKey(dst, h.Row)
+	if h.puts != nil {
+		dst = h.puts.appendSuffix(dst, h.index)
+	}
+	return dst
+}
+
+// draw returns the random bits of version n. The low half is its jitter.
+func (h *History) draw(n int64) uint64 { return Hash(h.seed, uint64(n+h.skip)) }
+
+// periods keeps the jitter off both ends of the period, so that commits are
+// distinct and At is safe from rounding.
+func (h *History) periods(n int64) float64 {
+	return float64(n+h.skip) + h.shift + 0.1 + float64(0.8*unit(h.draw(n)))
+}
+
+// CommitTS returns when version n commits, or Never.
+func (h *History) CommitTS(n int64) uint64 {
+	switch {
+	case n == 0:
+		return h.w.origin - baseAge
+	case h.stream != nil:
+		return h.clock.when(h.periods(n) / h.share)
+	}
+	if run, _ := h.writer(n); run != nil && run.Commits() {
+		return run.EndTS
+	}
+	return Never
+}
+
+// At returns the number of the last version committed at or before ts, or 0.
+func (h *History) At(ts uint64) (n int64) {
+	if h.stream == nil {
+		for h.puts != nil && h.CommitTS(n+1) <= min(ts, Never-1) {
+			n++
+		}
+		return n
+	}
+	n = int64(float64(h.clock.work(ts)*h.share)-h.shift) - h.skip
+	if n > 0 && h.CommitTS(n) > min(ts, Never-1) {
+		n--
+	}
+	return max(n, 0)
+}
+
+// Deleted reports whether the key has no value in version n.
+func (h *History) Deleted(n int64) bool {
+	switch {
+	case h.puts != nil:
+		return n != 1
+	case h.stream == nil || n == 0:
+		return h.absent
+	}
+	// Only every other version may be a delete, so the next one re-inserts the key.
+	return (uint64(n)+h.seed>>63)&1 == 0 && unit(h.draw(n)>>32) < 2*h.stream.DeleteShare
+}
+
+// Value returns version n without its timestamps, which is cheaper.
+func (h *History) Value(n int64) Version {
+	v := Version{N: n, Delete: h.Deleted(n)}
+	if !v.Delete {
+		v.seed = Hash(^h.seed, uint64(n))
+		v.Size = h.sizes.pick(v.seed)
+	}
+	return v
+}
+
+// Version returns version n. Its CommitTS is Never if there is no such version.
+func (h *History) Version(n int64) Version {
+	v := h.Value(n)
+	v.CommitTS = h.CommitTS(n)
+	v.StartTS = v.CommitTS - 1
+	if n > 0 && h.stream != nil {
+		v.StartTS = v.CommitTS - h.held(h.CommitTS(n-1), v.CommitTS)
+	} else if run, _ := h.writer(n); run != nil {
+		v.StartTS = run.StartTS
+	}
+	return v
+}
+
+// Change returns the change committed at exactly commitTS, if there is one. It has no StartTS.
+func (h *History) Change(commitTS uint64) (Version, bool) {
+	v := h.Value(h.At(commitTS))
+	v.CommitTS = h.CommitTS(v.N)
+	return v, v.CommitTS == commitTS && (v.N > 0 || !v.Delete)
+}
+
+// held returns how long before its commit a background transaction starts.
+func (h *History) held(previous, commit uint64) uint64 {
+	return max(min(h.stream.open, (commit-previous)/2), 1)
+}

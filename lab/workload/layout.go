@@ -1,0 +1,195 @@
+package workload
+
+import (
+	"bytes"
+	"math"
+	"sort"
+	"strconv"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+)
+
+// Row numbers the background rows densely, in key order. A shard with no rows
+// still takes one number, whose key never has a value.
+type Row int64
+
+// Span is a half-open range of rows. As a key range it also holds the keys
+// that sort between its last row and the next.
+type Span struct{ Lo, Hi Row }
+
+// Empty reports whether s holds no row.
+func (s Span) Empty() bool { return s.Lo >= s.Hi }
+
+// Contains reports whether row is in s.
+func (s Span) Contains(row Row) bool { return s.Lo <= row && row < s.Hi }
+
+// Intersect returns what s and t share.
+func (s Span) Intersect(t Span) Span { return Span{max(s.Lo, t.Lo), min(s.Hi, t.Hi)} }
+
+// Layout maps scenario positions, rows and keys to each other. A row's key is
+// "k<initial shard>.<row in shard>", both zero-padded, as in "k0042.007".
+type Layout struct {
+	segments    []segment
+	shards      int64
+	rows        Row
+	shardDigits int
+	keyLen      int
+}
+
+// segment is one entry of store.data.
+type segment struct {
+	firstShard int64
+	firstRow   Row
+	perShard   int64
+	empty      bool
+	sizes      sizes
+}
+
+// NewLayout returns the layout of a valid scenario.
+func NewLayout(s *scenario.Scenario) *Layout {
+	l := &Layout{shards: int64(s.Store.Shards), shardDigits: len(strconv.Itoa(s.Store.Shards))}
+	for _, d := range s.Store.Data {
+		perShard := int64(max(d.RowsPerShard, 1))
+		l.segments = append(l.segments, segment{int64(d.Range[0]), l.rows, perShard, d.RowsPerShard == 0, newSizes(d.ValueBytes)})
+		l.rows += Row(int64(d.Range.Width()) * perShard)
+		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
+	}
+	return l
+}
+
+// Rows returns the number of rows, which is also the row just past the last.
+func (l *Layout) Rows() Row { return l.rows }
+
+func (l *Layout) segmentOfShard(shard int64) *segment {
+	return &l.segments[sort.Search(len(l.segments)-1, func(i int) bool { return l.segments[i+1].firstShard > shard })]
+}
+
+func (l *Layout) segmentOfRow(row Row) *segment {
+	return &l.segments[sort.Search(len(l.segments)-1, func(i int) bool { return l.segments[i+1].firstRow > row })]
+}
+
+// RowAt returns the first row at or after a position, measured in initial shards.
+func (l *Layout) RowAt(position float64) Row {
+	const rounding = 1e-4 // of a row: 0.3 * 10 is row 3
+	shard, part := math.Modf(min(position, float64(l.shards)))
+	s := l.segmentOfShard(int64(shard))
+	return s.firstRow + Row((int64(shard)-s.firstShard)*s.perShard) + Row(math.Ceil(part*float64(s.perShard)-rounding))
+}
+
+// Span returns the rows of a scenario's range.
+func (l *Layout) Span(r scenario.Range) Span { return Span{l.RowAt(r[0]), l.RowAt(r[1])} }
+
+// KeyAt returns the key at a position. Both ends of a scenario's range map through it.
+func (l *Layout) KeyAt(position float64) []byte { return l.Key(l.RowAt(position)) }
+
+// Shard returns the initial shard that holds row.
+func (l *Layout) Shard(row Row) int {
+	s := l.segmentOfRow(row)
+	return int(s.firstShard + int64(row-s.firstRow)/s.perShard)
+}
+
+// Key returns the key of a row from 0 to Rows.
+func (l *Layout) Key(row Row) []byte { return l.AppendKey(make([]byte, 0, l.keyLen), row) }
+
+// AppendKey appends the key of row to dst.
+func (l *Layout) AppendKey(dst []byte, row Row) []byte {
+	s := l.segmentOfRow(row)
+	n := int64(row - s.firstRow)
+	dst = appendDigits(append(dst, 'k'), s.firstShard+n/s.perShard, l.shardDigits)
+	return appendDigits(append(dst, '.'), n%s.perShard, l.keyLen-l.shardDigits-len("k."))
+}
+
+// ClientKey returns a key just after row's that is never a computed key.
+func (l *Layout) ClientKey(row Row, name string) []byte {
+	return append(append(l.Key(row), "/c"...), name...)
+}
+
+// Bounds returns the keys that enclose a shard of these rows. Shards cover the
+// whole key space, so the first start and the last end are empty.
+func (l *Layout) Bounds(s Span) (start, end []byte) {
+	if s.Lo > 0 {
+		start = l.Key(s.Lo)
+	}
+	if s.Hi < l.rows {
+		end = l.Key(s.Hi)
+	}
+	return start, end
+}
+
+// Ceil returns the first row whose key is at least key, or Rows.
+func (l *Layout) Ceil(key []byte) Row {
+	if row, ok := l.parse(key); ok {
+		if len(key) > l.keyLen {
+			row++
+		}
+		return row
+	}
+	var buf [48]byte
+	return Row(sort.Search(int(l.rows), func(i int) bool { return bytes.Compare(l.AppendKey(buf[:0], Row(i)), key) >= 0 }))
+}
+
+// Floor returns the row whose shard holds key: the last whose key is at most key, or 0.
+func (l *Layout) Floor(key []byte) Row {
+	if row, ok := l.parse(key); ok {
+		return row
+	}
+	return max(l.Ceil(key)-1, 0)
+}
+
+// RowsIn returns the rows whose keys are in [start, end). An empty end is unbounded.
+func (l *Layout) RowsIn(start, end []byte) Span {
+	if len(end) == 0 {
+		return Span{l.Ceil(start), l.rows}
+	}
+	return Span{l.Ceil(start), l.Ceil(end)}
+}
+
+// ValueSize returns the size of a value near row, picked by the random number draw.
+func (l *Layout) ValueSize(row Row, draw uint64) int { return l.segmentOfRow(row).sizes.pick(draw) }
+
+// Bytes returns the expected size of the keys and values of s.
+func (l *Layout) Bytes(s Span) (total float64) {
+	for i, seg := range l.segments {
+		whole := Span{seg.firstRow, l.rows}
+		if i+1 < len(l.segments) {
+			whole.Hi = l.segments[i+1].firstRow
+		}
+		if part := whole.Intersect(s); !part.Empty() && !seg.empty {
+			total += float64(part.Hi-part.Lo) * (float64(l.keyLen) + seg.sizes.mean)
+		}
+	}
+	return total
+}
+
+// parse returns the row whose key is a prefix of key.
+func (l *Layout) parse(key []byte) (Row, bool) {
+	dot := 1 + l.shardDigits
+	if len(key) < l.keyLen || key[0] != 'k' || key[dot] != '.' {
+		return 0, false
+	}
+	shard, n := parseDigits(key[1:dot]), parseDigits(key[dot+1:l.keyLen])
+	if shard < 0 || n < 0 || shard >= l.shards {
+		return 0, false
+	}
+	s := l.segmentOfShard(shard)
+	return s.firstRow + Row((shard-s.firstShard)*s.perShard+n), n < s.perShard
+}
+
+func appendDigits(dst []byte, n int64, width int) []byte {
+	dst = append(dst, "0000000000000000000"[:width]...)
+	for i, u := len(dst)-1, uint64(n); u > 0; i, u = i-1, u/10 {
+		dst[i] = byte('0' + u%10)
+	}
+	return dst
+}
+
+// parseDigits returns -1 for anything but digits.
+func parseDigits(text []byte) (n int64) {
+	for _, c := range text {
+		if c < '0' || c > '9' {
+			return -1
+		}
+		n = n*10 + int64(c-'0')
+	}
+	return n
+}

@@ -1,0 +1,101 @@
+package workload
+
+// StepKind is what a step does to its key.
+type StepKind uint8
+
+// The kinds of step.
+const (
+	Prewrite StepKind = iota + 1
+	Commit
+	Rollback
+	// OnePhase commits without a lock.
+	OnePhase
+)
+
+// Step is one write to a key, as the key's leader applies it.
+type Step struct {
+	// At is when it is applied, or Never. It increases strictly for one key.
+	At   uint64
+	Kind StepKind
+	// Version is what the transaction writes. Its CommitTS is Never if it rolls back.
+	Version Version
+}
+
+const (
+	// maxApplyDelay bounds the time from a commit timestamp to its COMMIT,
+	// which is what puts commits on different keys out of order.
+	maxApplyDelay = Millisecond
+	onePhaseOneIn = 8
+)
+
+// Next returns the first step of a background row after the given time.
+func (h *History) Next(after uint64) Step {
+	if h.stream == nil {
+		return Step{At: Never}
+	}
+	n := h.At(after)
+	previous, commit := h.CommitTS(n), h.CommitTS(n+1)
+	if n > 0 && after < previous+maxApplyDelay {
+		if at := h.applied(n, previous, commit); at > after {
+			return Step{at, Commit, h.Version(n)}
+		}
+	}
+	if commit == Never {
+		return Step{At: Never}
+	}
+	v, held := h.Value(n+1), h.held(previous, commit)
+	luck := Hash(h.draw(n+1), 0)
+	// A doomed transaction runs just before the real one, in the first half of the gap.
+	if rollback := commit - held - held/4; after < rollback && held >= 8 && unit(luck>>32) < h.stream.RollbackShare {
+		v.StartTS, v.CommitTS, v.seed = rollback-held/2, Never, ^v.seed
+		if after < v.StartTS {
+			return Step{v.StartTS, Prewrite, v}
+		}
+		return Step{rollback, Rollback, v}
+	}
+	v.StartTS, v.CommitTS = commit-held, commit
+	switch {
+	case luck%onePhaseOneIn == 0:
+		return Step{commit, OnePhase, v}
+	case after < v.StartTS:
+		return Step{v.StartTS, Prewrite, v}
+	}
+	return Step{h.applied(n+1, commit, h.CommitTS(n+2)), Commit, v}
+}
+
+// applied returns when version n's commit is applied, which is before any step of the next version.
+func (h *History) applied(n int64, commit, next uint64) uint64 {
+	luck := Hash(h.draw(n), 0)
+	if luck%onePhaseOneIn == 0 {
+		return commit
+	}
+	room := (next - commit - min(2*h.stream.open, (next-commit)/8*7)) / 2
+	return commit + min(luck>>8%maxApplyDelay, room)
+}
+
+// Holds reports whether the key is locked until s is applied.
+func (s Step) Holds() bool { return s.Kind == Commit || s.Kind == Rollback }
+
+// Lock is an open transaction's claim on a computed key.
+type Lock struct {
+	Version Version
+	// Run and Index name the key if a transaction event locked it. A
+	// background transaction has one row, which is its own primary.
+	Run   *Run
+	Index int64
+}
+
+// Lock returns the lock on the key at a time. An abandoned transaction's
+// locks never end here: the store records which of them readers have cleared.
+func (h *History) Lock(at uint64) (Lock, bool) {
+	if h.puts == nil {
+		step := h.Next(at)
+		return Lock{Version: step.Version}, step.Holds()
+	}
+	for n := int64(1); n <= 2; n++ {
+		if run, i := h.writer(n); run != nil && run.Finished(at) <= i && i < run.Prewritten(at) {
+			return Lock{h.Version(n), run, i}, true
+		}
+	}
+	return Lock{}, false
+}

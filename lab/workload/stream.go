@@ -1,0 +1,200 @@
+package workload
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+)
+
+// stream is a background write stream: it gives each of its rows a share of its changes.
+type stream struct {
+	scenario.Write
+	number int
+	seed   uint64
+	open   uint64 // txn_ms
+	rows   uint64
+	hot    uint64
+	// hotShare is the share of each hot key, and shares that of each row in a band of ranks.
+	hotShare float64
+	shares   []float64
+}
+
+// zone is a run of rows with one stream, or none, and one data segment.
+type zone struct {
+	Span
+	segment *segment
+	stream  *stream
+	first   uint64 // the stream's own number for the row Lo
+}
+
+// divide cuts the rows into zones, giving each to the narrowest stream over it.
+func (w *Workload) divide() {
+	cuts := []Row{w.rows}
+	for _, s := range w.segments {
+		cuts = append(cuts, s.firstRow)
+	}
+	for _, write := range w.scenario.Writes {
+		if write.Clients == 0 {
+			n := len(w.streams)
+			w.streams = append(w.streams, &stream{Write: write, number: n, seed: Hash(^w.scenario.Seed, uint64(n)), open: Ticks(write.TxnOpen.Duration())})
+			cuts = append(cuts, w.Span(write.Range).Lo, w.Span(write.Range).Hi)
+		}
+	}
+	slices.Sort(cuts)
+	cuts = slices.Compact(cuts)
+	for i := range len(cuts) - 1 {
+		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i])}
+		for _, s := range w.streams {
+			if !z.segment.empty && w.Span(s.Range).Contains(z.Lo) && (z.stream == nil || s.Range.Width() < z.stream.Range.Width()) {
+				z.stream = s
+			}
+		}
+		if z.stream != nil {
+			z.first = z.stream.rows
+			z.stream.rows += uint64(z.Hi - z.Lo)
+		}
+		w.zones = append(w.zones, z)
+	}
+	for _, s := range w.streams {
+		s.deal()
+	}
+}
+
+func (w *Workload) zoneOf(row Row) *zone {
+	return &w.zones[sort.Search(len(w.zones)-1, func(i int) bool { return w.zones[i].Hi > row })]
+}
+
+// Written reports whether a background stream writes to any row of s.
+func (w *Workload) Written(s Span) bool {
+	return slices.ContainsFunc(w.zones, func(z zone) bool { return z.stream != nil && !z.Intersect(s).Empty() })
+}
+
+// Ranks that agree in their first bandBits bits form a band and have one
+// share, which replaces a power per row by a look-up and is within 1% of Zipf's law.
+const bandBits = 7
+
+// band returns the band of a rank from 1 up, and the number of ranks in it.
+func band(rank uint64) (index int, width uint64) {
+	shift := max(bits.Len64(rank)-bandBits, 0)
+	return shift<<(bandBits-1) + int(rank>>shift), 1 << shift
+}
+
+// deal works out the shares, which add up to one.
+func (s *stream) deal() {
+	s.hot = min(uint64(s.HotKeys), s.rows)
+	others, rest := s.rows-s.hot, 1.0
+	if s.hot > 0 {
+		if others > 0 {
+			rest -= s.HotShare
+		} else {
+			rest = 0
+		}
+		s.hotShare = (1 - rest) / float64(s.hot)
+	}
+	var total float64
+	s.shares = []float64{0}
+	for rank := uint64(1); rank <= others; {
+		_, width := band(rank)
+		width = min(width, others+1-rank)
+		weight := math.Pow(float64(rank)+float64(width-1)/2, -s.ZipfS)
+		s.shares = append(s.shares, weight)
+		total += weight * float64(width)
+		rank += width
+	}
+	for i := 1; i < len(s.shares); i++ {
+		s.shares[i] *= rest / total
+	}
+}
+
+// share returns the part of the stream's changes that its n-th row gets.
+func (s *stream) share(n uint64) float64 {
+	if s.hot == 0 && s.ZipfS == 0 {
+		return s.shares[1]
+	}
+	rank := s.scatter(n)
+	if rank < s.hot {
+		return s.hotShare
+	}
+	index, _ := band(rank - s.hot + 1)
+	return s.shares[index]
+}
+
+// scatter permutes [0, rows): it permutes the enclosing power of two until the result is in range.
+func (s *stream) scatter(n uint64) uint64 {
+	width := bits.Len64(s.rows - 1)
+	mask, half := uint64(1)<<width-1, width/2+1
+	for {
+		n = (n*golden + s.seed) & mask
+		n = ((n ^ n>>half) * 0xbf58476d1ce4e5b9) & mask
+		n = ((n ^ n>>half) * 0x94d049bb133111eb) & mask
+		if n ^= n >> half; n < s.rows {
+			return n
+		}
+	}
+}
+
+// clock maps time to a stream's work, the number of changes planned so far.
+// It is piecewise linear, with a new leg at each change of rate.
+type clock []leg
+
+type leg struct {
+	from uint64
+	work float64 // done before from
+	rate float64 // changes per tick
+}
+
+func newClock(w scenario.Write, origin, zero, end uint64, events []scenario.Event) clock {
+	var changes []leg
+	for _, e := range events {
+		if e.Do != scenario.SetWriteRate || e.Stream != w.ID {
+			continue
+		}
+		at, before := zero+Ticks(e.At.Duration()), w.ChangesPerS/Second
+		for _, c := range changes {
+			if c.from <= at {
+				before = c.rate
+			}
+		}
+		changes = append(changes, leg{from: at, rate: e.ChangesPerS / Second})
+		if e.For > 0 {
+			changes = append(changes, leg{from: at + Ticks(e.For.Duration()), rate: before})
+		}
+		slices.SortStableFunc(changes, func(a, b leg) int { return cmp.Compare(a.from, b.from) })
+	}
+	changes = slices.DeleteFunc(changes, func(l leg) bool { return l.from >= end })
+	if end != Never {
+		changes = append(changes, leg{from: end})
+	}
+	c := clock{{from: origin, rate: w.ChangesPerS / Second}}
+	for _, l := range changes {
+		l.work = c.work(l.from)
+		c = append(c, l)
+	}
+	return c
+}
+
+func (c clock) work(ts uint64) float64 {
+	for i := len(c) - 1; i >= 0; i-- {
+		if l := &c[i]; l.from <= ts {
+			return l.work + float64(float64(ts-l.from)*l.rate)
+		}
+	}
+	return 0
+}
+
+// when returns the time at which the work reaches a positive amount.
+func (c clock) when(work float64) uint64 {
+	i := len(c) - 1
+	for i > 0 && c[i].work >= work {
+		i--
+	}
+	ticks := (work - c[i].work) / c[i].rate
+	if ticks > 1<<60 {
+		return Never
+	}
+	return c[i].from + 1 + uint64(ticks)
+}

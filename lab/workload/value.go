@@ -1,0 +1,86 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const golden = 0x9e3779b97f4a7c15
+
+// Hash mixes two numbers into one that looks random.
+func Hash(a, b uint64) uint64 {
+	x := a + (b+1)*golden
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// unit maps the low 32 bits of a hash to [0, 1).
+func unit(hash uint64) float64 { return float64(uint32(hash)) / (1 << 32) }
+
+// noise returns the i-th word of a value. One multiplication is enough to defeat compression.
+func noise(seed uint64, i int) uint64 {
+	x := seed + uint64(i)*golden
+	hi, lo := bits.Mul64(x, x^0xe7037ed1a0b428db)
+	return hi ^ lo
+}
+
+// AppendValue appends the value of a version to dst; a delete has none.
+func (v Version) AppendValue(dst []byte) []byte {
+	n := len(dst)
+	dst = slices.Grow(dst, v.Size)[:n+v.Size]
+	rest, i := dst[n:], 0
+	for ; len(rest) >= 8; rest, i = rest[8:], i+1 {
+		binary.LittleEndian.PutUint64(rest, noise(v.seed, i))
+	}
+	for j, word := 0, noise(v.seed, i); j < len(rest); j, word = j+1, word>>8 {
+		rest[j] = byte(word)
+	}
+	return dst
+}
+
+// HasValue reports whether value is, byte for byte, the value of v.
+func (v Version) HasValue(value []byte) bool {
+	if len(value) != v.Size {
+		return false
+	}
+	var diff uint64
+	i := 0
+	for ; len(value) >= 8; value, i = value[8:], i+1 {
+		diff |= binary.LittleEndian.Uint64(value) ^ noise(v.seed, i)
+	}
+	for j, word := 0, noise(v.seed, i); j < len(value); j, word = j+1, word>>8 {
+		diff |= uint64(value[j] ^ byte(word))
+	}
+	return diff == 0
+}
+
+// sizes is a distribution of value sizes.
+type sizes struct {
+	bytes []int
+	below []float64 // cumulative probabilities
+	mean  float64
+}
+
+func newSizes(pairs [][2]float64) (s sizes) {
+	var total, sum float64
+	for _, p := range pairs {
+		total += p[1]
+	}
+	for _, p := range pairs {
+		sum += p[1] / total
+		s.bytes, s.below = append(s.bytes, int(p[0])), append(s.below, sum)
+		s.mean += p[0] * p[1] / total
+	}
+	return s
+}
+
+func (s *sizes) pick(hash uint64) int {
+	for i, below := range s.below {
+		if unit(hash) < below || i == len(s.below)-1 {
+			return s.bytes[i]
+		}
+	}
+	return 0
+}
