@@ -116,3 +116,13 @@ func (s Set) Subtract(other Set) Set {
 	}
 	return rest
 }
+
+// After returns the part of s at or after key.
+func (s Set) After(key string) Set {
+	rest := s.From(key)
+	if len(rest) > 0 && rest[0].Start < key {
+		rest = slices.Clone(rest)
+		rest[0].Start = key
+	}
+	return rest
+}

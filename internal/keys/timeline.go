@@ -1,0 +1,96 @@
+package keys
+
+import (
+	"slices"
+	"sort"
+)
+
+// Step gives a range a timestamp.
+type Step struct {
+	Range
+	TS uint64
+}
+
+// Timeline gives every key a timestamp, by ascending steps that do not overlap.
+// Keys outside them have 0. Raise and Forget work in place.
+type Timeline []Step
+
+func (t Timeline) search(key string) int {
+	return sort.Search(len(t), func(i int) bool { return t[i].End > key })
+}
+
+// At returns key's timestamp.
+func (t Timeline) At(key []byte) uint64 {
+	i := sort.Search(len(t), func(i int) bool { return t[i].End > string(key) })
+	if i < len(t) && t[i].Start <= string(key) {
+		return t[i].TS
+	}
+	return 0
+}
+
+// Max returns the highest timestamp.
+func (t Timeline) Max() (ts uint64) {
+	for _, step := range t {
+		ts = max(ts, step.TS)
+	}
+	return ts
+}
+
+// Reached returns the keys whose timestamp is ts or later. ts must not be 0.
+func (t Timeline) Reached(ts uint64) Set {
+	var ranges []Range
+	for _, step := range t {
+		if step.TS >= ts {
+			ranges = append(ranges, step.Range)
+		}
+	}
+	return NewSet(ranges...)
+}
+
+// Clip returns a copy of the steps inside r.
+func (t Timeline) Clip(r Range) Timeline {
+	var clipped Timeline
+	for _, step := range t[t.search(r.Start):] {
+		if step.Range = step.Intersect(r); step.Empty() {
+			break
+		}
+		clipped = append(clipped, step)
+	}
+	return clipped
+}
+
+// Raise lifts the keys of r to at least ts.
+func (t *Timeline) Raise(r Range, ts uint64) {
+	if r.Empty() {
+		return
+	}
+	// Rewrite one more step on either side, so that equal neighbours join.
+	old := *t
+	from, to := max(old.search(r.Start)-1, 0), min(old.search(r.End)+1, len(old))
+	var fresh Timeline
+	covered := r.Start
+	for _, step := range old[from:to] {
+		fresh.add(Range{covered, min(step.Start, r.End)}, ts)
+		fresh.add(Range{step.Start, min(step.End, r.Start)}, step.TS)
+		fresh.add(step.Intersect(r), max(step.TS, ts))
+		fresh.add(Range{max(step.Start, r.End), step.End}, step.TS)
+		covered = max(covered, step.End)
+	}
+	fresh.add(Range{covered, r.End}, ts)
+	*t = slices.Replace(old, from, to, fresh...)
+}
+
+// Forget drops the steps at or below ts.
+func (t *Timeline) Forget(ts uint64) {
+	*t = slices.DeleteFunc(*t, func(step Step) bool { return step.TS <= ts })
+}
+
+func (t *Timeline) add(r Range, ts uint64) {
+	switch last := len(*t) - 1; {
+	case r.Empty():
+	case last >= 0 && (*t)[last].End == r.Start && (*t)[last].TS == ts:
+		(*t)[last].End = r.End
+	default:
+		*t = append(*t, Step{r, ts})
+	}
+}

@@ -1,0 +1,100 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/txnkv/txnlock"
+	"github.com/tikv/pd/client/opt"
+)
+
+const (
+	locksPerScan     = 4096
+	resolveBackoffMS = 5000
+)
+
+// Bypass lists transactions whose locks need not stop a snapshot read.
+type Bypass struct {
+	later     []uint64 // rolled back, or certain to commit after the snapshot
+	committed []uint64 // committed before it
+}
+
+// ResolveForRead settles the locks that a read as of ts met. If blocked, a
+// transaction that may still commit below ts is open, and the read must wait.
+func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.LockInfo, known Bypass) (_ Bypass, blocked bool, _ error) {
+	resolver, err := s.lockResolver()
+	if err != nil {
+		return known, false, err
+	}
+	waitMS, later, committed, err := resolver.ResolveLocksForRead(tikv.NewBackoffer(ctx, resolveBackoffMS), ts, newLocks(locks), false)
+	if err != nil {
+		return known, false, fmt.Errorf("resolving locks: %w", err)
+	}
+	return Bypass{later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
+}
+
+// ResolveLocks clears the shard's locks at or below ts whose transactions have
+// ended or expired. The feed never does, and until then they hold its resolved
+// timestamp. It stops at a transaction that is alive, and says for how long at least.
+func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive time.Duration, _ error) {
+	resolver, err := s.lockResolver()
+	if err != nil {
+		return 0, err
+	}
+	conn, err := s.readConn(ctx, route.Node)
+	if err != nil {
+		return 0, err
+	}
+	request := &kvrpcpb.ScanLockRequest{
+		Context: route.context(), MaxVersion: ts, Limit: locksPerScan,
+		StartKey: []byte(route.Range.Start), EndKey: route.Range.EndBytes(),
+	}
+	for {
+		response, err := tikvpb.NewTikvClient(conn).KvScanLock(ctx, request)
+		if err != nil {
+			return 0, err
+		}
+		if response.RegionError != nil {
+			return 0, regionError(response.RegionError)
+		}
+		// A caller timestamp of 0 leaves live transactions undisturbed.
+		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, newLocks(response.Locks))
+		if err != nil || aliveMS > 0 || len(response.Locks) < locksPerScan {
+			return time.Duration(aliveMS) * time.Millisecond, err
+		}
+		request.StartKey = append(response.Locks[locksPerScan-1].Key, 0)
+	}
+}
+
+func (s *Store) lockResolver() (*txnlock.LockResolver, error) {
+	s.locks.Lock()
+	defer s.locks.Unlock()
+	if s.locks.resolver == nil {
+		resolver, err := tikv.NewLockResolver(s.config.PD, s.config.TLS.security(),
+			opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(1), opt.WithGRPCDialOptions(reconnect))
+		if err != nil {
+			return nil, fmt.Errorf("starting the lock resolver: %w", err)
+		}
+		s.locks.resolver = resolver
+	}
+	return s.locks.resolver, nil
+}
+
+func newLocks(infos []*kvrpcpb.LockInfo) []*txnlock.Lock {
+	locks := make([]*txnlock.Lock, len(infos))
+	for i, info := range infos {
+		locks[i] = txnlock.NewLock(info)
+	}
+	return locks
+}
+
+func union(a, b []uint64) []uint64 {
+	both := slices.Concat(a, b)
+	slices.Sort(both)
+	return slices.Compact(both)
+}

@@ -1,0 +1,115 @@
+package source
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc"
+)
+
+const (
+	// maxMessageBytes fits the store's largest batch of rows with their old values.
+	maxMessageBytes = 256 << 20
+	// windowBytes bounds what one stream buffers unread.
+	windowBytes = 1 << 20
+)
+
+// Node is a storage node.
+type Node struct {
+	ID      uint64
+	Address string
+}
+
+// Nodes lists the storage nodes.
+func (s *Store) Nodes(ctx context.Context) ([]Node, error) {
+	stores, err := s.pd.GetAllStores(ctx, opt.WithExcludeTombstone())
+	if err != nil {
+		return nil, fmt.Errorf("listing storage nodes: %w", err)
+	}
+	nodes := make([]Node, len(stores))
+	for i, store := range stores {
+		nodes[i] = Node{ID: store.GetId(), Address: store.GetAddress()}
+	}
+	return nodes, nil
+}
+
+// nodeClient is guarded by Store.mu.
+type nodeClient struct {
+	address string
+	// reads carries pages and old history. The live feed has a connection of
+	// its own, so that it never queues behind them.
+	reads *grpc.ClientConn
+}
+
+func (n *nodeClient) disconnect() {
+	if n.reads != nil {
+		_ = n.reads.Close()
+		n.reads = nil
+	}
+}
+
+// Address returns the node's last known address, or "".
+func (s *Store) Address(node uint64) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.mu.nodes[node]; n != nil {
+		return n.address
+	}
+	return ""
+}
+
+// Disconnect fails the reads in flight on a node that has stopped answering.
+func (s *Store) Disconnect(node uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.mu.nodes[node]; n != nil {
+		n.disconnect()
+	}
+}
+
+// locate asks for the node's address, since nodes move. While the placement
+// server is away the last known one serves.
+func (s *Store) locate(ctx context.Context, node uint64) (string, error) {
+	store, err := s.pd.GetStore(ctx, node)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.mu.nodes[node]
+	switch {
+	case err != nil && n != nil:
+	case err != nil:
+		return "", fmt.Errorf("looking up storage node %d: %w", node, err)
+	case store == nil:
+		return "", fmt.Errorf("storage node %d has been removed", node)
+	case n == nil:
+		n = &nodeClient{address: store.GetAddress()}
+		s.mu.nodes[node] = n
+	case n.address != store.GetAddress():
+		n.disconnect()
+		n.address = store.GetAddress()
+	}
+	return n.address, nil
+}
+
+func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, error) {
+	if s.Address(node) == "" {
+		if _, err := s.locate(ctx, node); err != nil {
+			return nil, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.mu.nodes[node]
+	var err error
+	if n.reads == nil {
+		n.reads, err = s.dial(n.address)
+	}
+	return n.reads, err
+}
+
+func (s *Store) dial(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address, reconnect,
+		grpc.WithTransportCredentials(s.credentials),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(16*windowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+}

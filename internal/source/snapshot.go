@@ -1,0 +1,90 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+)
+
+// ErrPageTooLarge means that a page exceeded its MaxBytes and was not read.
+var ErrPageTooLarge = errors.New("the page is larger than the memory set aside for it")
+
+// PageRequest asks for the first rows of Span, which lies in one shard, as of TS.
+type PageRequest struct {
+	Route             Route
+	Span              keys.Range
+	TS                uint64
+	MaxRows, MaxBytes int
+	// Bypass is what ResolveForRead learned of earlier pages' locks.
+	Bypass Bypass
+}
+
+// Page is the rows from the start of the span up to End.
+type Page struct {
+	Rows []*kvrpcpb.KvPair
+	End  string
+	// Locks, if any, begin at End, and must be resolved before reading on.
+	Locks []*kvrpcpb.LockInfo
+}
+
+// ReadPage reads one page of a snapshot. It does not check the GC safepoint.
+func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
+	conn, err := s.readConn(ctx, r.Route.Node)
+	if err != nil {
+		return Page{}, err
+	}
+	request := &kvrpcpb.ScanRequest{
+		Context: r.Route.context(), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
+		Limit: uint32(r.MaxRows), Version: r.TS,
+	}
+	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
+	request.Context.NotFillCache = true
+	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes))
+	switch {
+	case status.Code(err) == codes.ResourceExhausted:
+		return Page{}, ErrPageTooLarge
+	case err != nil:
+		return Page{}, err
+	case response.RegionError != nil:
+		return Page{}, regionError(response.RegionError)
+	case response.Error != nil:
+		return lockedPage(r.Span, []*kvrpcpb.KvPair{{Error: response.Error}})
+	}
+	pairs := response.Pairs
+	if slices.ContainsFunc(pairs, isLocked) {
+		return lockedPage(r.Span, pairs)
+	}
+	if len(pairs) < r.MaxRows {
+		return Page{Rows: pairs, End: r.Span.End}, nil
+	}
+	return Page{Rows: pairs, End: keys.Next(string(pairs[len(pairs)-1].Key))}, nil
+}
+
+func isLocked(pair *kvrpcpb.KvPair) bool { return pair.Error != nil }
+
+// lockedPage keeps the rows before the first lock.
+func lockedPage(span keys.Range, pairs []*kvrpcpb.KvPair) (Page, error) {
+	first := slices.IndexFunc(pairs, isLocked)
+	page := Page{Rows: pairs[:first], End: span.Start}
+	if first > 0 {
+		page.End = keys.Next(string(pairs[first-1].Key))
+	}
+	for _, pair := range pairs[first:] {
+		switch {
+		case pair.Error.GetLocked() != nil:
+			page.Locks = append(page.Locks, pair.Error.Locked)
+		case isLocked(pair):
+			return Page{}, fmt.Errorf("the store refused a snapshot read: %s", pair.Error.GetAbort()+pair.Error.GetRetryable())
+		}
+	}
+	return page, nil
+}
