@@ -6,3 +6,10 @@ plugins:
   - local: protoc-gen-go-grpc
     out: api
     opt: paths=source_relative
+  - local: protoc-gen-grpc-gateway
+    out: internal/jsonapi/routes
+    strategy: all
+    opt:
+      - standalone=true
+      - module=github.com/fairfeed/fairfeed/api/fairfeed/v1
+      - grpc_api_configuration=api/fairfeed/v1/http.yaml

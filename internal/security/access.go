@@ -1,0 +1,112 @@
+package security
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Role is a kind of caller. Roles combine with |.
+type Role uint8
+
+// The roles of the access file.
+const (
+	Admin Role = 1 << iota
+	Monitor
+	Consumer
+	Peer
+
+	AnyRole = Admin | Monitor | Consumer | Peer
+)
+
+var roleByName = map[string]Role{"admin": Admin, "monitor": Monitor, "consumer": Consumer, "peer": Peer}
+
+var (
+	// RFC 6750's alphabet, and too long to guess.
+	tokenSyntax = regexp.MustCompile(`^[A-Za-z0-9._~+/-]{16,512}=*$`)
+	// A subscription's name, or the start of one and a star.
+	patternSyntax = regexp.MustCompile(`^([A-Za-z0-9._-]+\*?|\*)$`)
+)
+
+// accessList is a parsed access file.
+type accessList struct {
+	// Keyed by digest, so that the time of a look-up says nothing about any token.
+	grants map[[sha256.Size]byte]grant
+	// peerToken is what this puller presents to the others.
+	peerToken string
+}
+
+// grant is what one token may do.
+type grant struct {
+	role     Role
+	roleName string
+	patterns []string
+	line     int
+}
+
+func (g grant) covers(subscription string) bool {
+	return slices.ContainsFunc(g.patterns, func(pattern string) bool {
+		prefix, wild := strings.CutSuffix(pattern, "*")
+		return subscription == pattern || wild && strings.HasPrefix(subscription, prefix)
+	})
+}
+
+// parseAccessList reads lines of ROLE TOKEN [SUBSCRIPTION...]. Its errors quote
+// nothing from the file: on a bad line, any word may be the token.
+func parseAccessList(contents [][]byte) (*accessList, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), contents[0])
+	if err != nil {
+		return nil, err
+	}
+	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
+	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
+	for i, line := range strings.Split(lines, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if words := strings.Fields(line); len(words) > 0 {
+			if err := list.add(words, i+1); err != nil {
+				return nil, fmt.Errorf("line %d: %w", i+1, err)
+			}
+		}
+	}
+	if list.peerToken == "" {
+		return nil, errors.New(`no line "peer TOKEN": a puller needs one to call itself and the others`)
+	}
+	return list, nil
+}
+
+func (l *accessList) add(words []string, line int) error {
+	roleName := strings.ToLower(words[0])
+	role, ok := roleByName[roleName]
+	if !ok || len(words) < 2 {
+		return errors.New("want a role (admin, monitor, consumer or peer), a space and a token")
+	}
+	token, patterns := words[1], words[2:]
+	switch {
+	case !tokenSyntax.MatchString(token):
+		return errors.New("a token is 16 to 512 letters, digits or ._~+/- characters, unquoted; try `openssl rand -hex 24`")
+	case role == Consumer && len(patterns) == 0:
+		return errors.New("list the consumer's subscriptions after its token")
+	case role != Consumer && len(patterns) > 0:
+		return errors.New("only a consumer's token can be limited to some subscriptions; start a comment with #")
+	}
+	for i, pattern := range patterns {
+		if !patternSyntax.MatchString(pattern) {
+			return fmt.Errorf("word %d is not a subscription's name or a prefix ending in *; separate names with spaces", i+3)
+		}
+	}
+	digest := sha256.Sum256([]byte(token))
+	if earlier, ok := l.grants[digest]; ok {
+		return fmt.Errorf("the same token is on line %d", earlier.line)
+	}
+	l.grants[digest] = grant{role: role, roleName: roleName, patterns: patterns, line: line}
+	if role == Peer && l.peerToken == "" {
+		l.peerToken = token
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package security decides who may call a puller: TLS, bearer tokens with
+// roles, and the checks that keep other web sites out. Certificates and tokens
+// are read again while the puller runs.
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"time"
+)
+
+const reloadInterval = time.Second
+
+// Files names a puller's credentials. Each is optional.
+type Files struct {
+	// Cert and Key turn on TLS, for callers and between pullers.
+	Cert, Key string
+	// CA verifies other pullers. By default, the system's roots do.
+	CA string
+	// Access lists the tokens. Without it, every caller may do everything.
+	Access string
+}
+
+// Guard enforces what the files currently say.
+type Guard struct {
+	// Each is nil if its files are not named.
+	certificate *watched[*tls.Certificate]
+	roots       *watched[*x509.CertPool]
+	access      *watched[*accessList]
+
+	reloaders []reloader
+}
+
+// Load reads the files. Call Run to follow their changes.
+func Load(files Files) (*Guard, error) {
+	if (files.Cert == "") != (files.Key == "") {
+		return nil, errors.New("--tls-cert and --tls-key go together")
+	}
+	if files.CA != "" && files.Cert == "" {
+		return nil, errors.New("--tls-ca needs --tls-cert and --tls-key")
+	}
+	g := &Guard{}
+	if files.Cert != "" {
+		g.certificate = watch(g, parseCertificate, files.Cert, files.Key)
+	}
+	if files.CA != "" {
+		g.roots = watch(g, parseRoots, files.CA)
+	}
+	if files.Access != "" {
+		g.access = watch(g, parseAccessList, files.Access)
+	}
+	for _, r := range g.reloaders {
+		if _, err := r.reload(); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// Encrypts reports whether TLS is on.
+func (g *Guard) Encrypts() bool { return g.certificate != nil }
+
+// Authenticates reports whether callers need a token.
+func (g *Guard) Authenticates() bool { return g.access != nil }
+
+// Run applies changes to the files until ctx ends. A file that turns bad leaves its last good contents in force.
+func (g *Guard) Run(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, r := range g.reloaders {
+			wasStale := r.stale()
+			switch changed, err := r.reload(); {
+			case err != nil && (changed || !wasStale):
+				logger.Error("keeping the previous credentials", "err", err)
+			case err == nil && changed:
+				logger.Info("reloaded credentials", "files", r.String())
+			}
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package security
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// RegisterMetrics exports what would otherwise fail in silence.
+func (g *Guard) RegisterMetrics(registry prometheus.Registerer) {
+	metrics := promauto.With(registry)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fairfeed_credentials_stale",
+		Help: "1 while a certificate or the access file cannot be reloaded, so that older contents are in force.",
+	}, func() float64 {
+		if slices.ContainsFunc(g.reloaders, reloader.stale) {
+			return 1
+		}
+		return 0
+	})
+	if g.Encrypts() {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "fairfeed_certificate_expiry_timestamp_seconds",
+			Help: "When this puller's certificate expires.",
+		}, func() float64 { return float64(g.certificate.get().Leaf.NotAfter.Unix()) })
+	}
+}

@@ -1,0 +1,72 @@
+package security
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+)
+
+type reloader interface {
+	fmt.Stringer
+	// reload reports whether the files differ from the last time that they were read.
+	reload() (changed bool, err error)
+	// stale reports whether the last reload failed.
+	stale() bool
+}
+
+// watched is the last good value parsed from some files. It compares their
+// contents, since times and notifications miss a swapped symbolic link.
+type watched[T any] struct {
+	paths []string
+	parse func(contents [][]byte) (T, error)
+
+	current atomic.Pointer[edition[T]]
+	failed  atomic.Bool
+
+	// Only reload touches these.
+	contents [][]byte
+	parseErr error
+}
+
+type edition[T any] struct {
+	value    T
+	replaced chan struct{}
+}
+
+func watch[T any](g *Guard, parse func([][]byte) (T, error), paths ...string) *watched[T] {
+	w := &watched[T]{paths: paths, parse: parse}
+	g.reloaders = append(g.reloaders, w)
+	return w
+}
+
+func (w *watched[T]) get() T { return w.current.Load().value }
+
+func (w *watched[T]) stale() bool { return w.failed.Load() }
+
+func (w *watched[T]) String() string { return strings.Join(w.paths, " and ") }
+
+func (w *watched[T]) reload() (changed bool, err error) {
+	defer func() { w.failed.Store(err != nil) }()
+	contents := make([][]byte, len(w.paths))
+	for i, path := range w.paths {
+		if contents[i], err = os.ReadFile(path); err != nil {
+			return false, err
+		}
+	}
+	if slices.EqualFunc(contents, w.contents, bytes.Equal) {
+		return false, w.parseErr
+	}
+	value, err := w.parse(contents)
+	w.contents, w.parseErr = contents, nil
+	if err != nil {
+		w.parseErr = fmt.Errorf("%s: %w", w, err)
+		return true, w.parseErr
+	}
+	if old := w.current.Swap(&edition[T]{value, make(chan struct{})}); old != nil {
+		close(old.replaced)
+	}
+	return true, nil
+}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"context"
+	"math"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/test/bufconn"
+)
+
+const (
+	// Room for a create or an import of a million ranges.
+	maxRequestBytes = 64 << 20
+	maxHeaderBytes  = 64 << 10
+)
+
+var grpcOptions = []grpc.ServerOption{
+	grpc.MaxRecvMsgSize(maxRequestBytes),
+	grpc.MaxHeaderListSize(maxHeaderBytes),
+	grpc.InitialWindowSize(4 << 20),
+	grpc.InitialConnWindowSize(16 << 20),
+	grpc.WriteBufferSize(256 << 10),
+	grpc.ConnectionTimeout(greetingTimeout),
+	// A silent peer is dropped within ten seconds. The timeout outlasts the five
+	// that gRPC's C library may take to answer while its program is busy elsewhere.
+	grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * time.Second, Timeout: 7 * time.Second}),
+	grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 500 * time.Millisecond, PermitWithoutStream: true}),
+}
+
+func (s *Server) newGRPCServer(puller Puller) *grpc.Server {
+	server := grpc.NewServer(append(s.config.Guard.ServerOptions(), grpcOptions...)...)
+	puller.Register(server)
+	reflection.Register(server)
+	return server
+}
+
+// dialPipe connects the JSON API to this process's own gRPC server. A direct
+// call would not do: Subscribe sends changes already encoded, for a client to decode.
+func dialPipe(pipe *bufconn.Listener) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///self",
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pipe.DialContext(ctx) }),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		// A fixed window bounds what a stalled HTTP reader holds.
+		grpc.WithInitialWindowSize(1<<20),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+}
