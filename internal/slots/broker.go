@@ -1,72 +1,180 @@
-// Package slots hands out the storage nodes' scan slots, cluster-wide.
 package slots
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/sched"
 )
+
+// horizon bounds a task's times, so that arithmetic on them cannot overflow.
+const horizon = 100 * 365 * 24 * time.Hour
 
 // Config describes a Broker.
 type Config struct {
 	// Self is this puller's address, as it appears among the members.
 	Self string
-	// Cap is the number of slots per storage node, for the whole cluster.
+	// Cap is the number of slots per storage node, as in SetCap.
 	Cap int
 	// Dial returns a connection to another puller. It must not block.
-	Dial    func(addr string) grpc.ClientConnInterface
-	Logger  *slog.Logger
+	Dial func(addr string) grpc.ClientConnInterface
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
 
-// Task is work that needs a slot on one storage node.
-type Task struct {
-	Node  uint64
-	Class sched.Class
-	// Owner is the subscription, for taking turns.
-	Owner uint64
-	// Since is when the wait began, and Due when the task becomes urgent.
-	Since, Due time.Time
-	// Start is called once the task has a slot, from the broker's goroutine
-	// with no lock held. It must not block for long and may race with Release.
-	Start func(*Ticket)
+// Broker finds slots for this puller's tasks, and lends those of the nodes homed
+// here. It is safe for concurrent use.
+type Broker struct {
+	dial     func(addr string) grpc.ClientConnInterface
+	logger   *slog.Logger
+	origin   time.Time
+	borrower *borrower
+	lender   *lender
+	metrics  *metrics
+
+	members        atomic.Pointer[[]string]
+	membersChanged signal
 }
 
-// Ticket is a submitted task.
-type Ticket struct{ task Task }
-
-// Release cancels a waiting task or frees a started one's slot. It is idempotent.
-func (t *Ticket) Release() {}
-
-// Broker schedules this puller's tasks, and those of the nodes homed here.
-type Broker struct{ cfg Config }
-
-// New returns a broker that grants nothing before Run and SetMembers.
-func New(cfg Config) *Broker { return &Broker{cfg: cfg} }
-
-// Run starts tasks until ctx ends.
-func (b *Broker) Run(ctx context.Context) error { <-ctx.Done(); return nil }
+// New returns a broker. It starts nothing before Run, and uses only its spare
+// slots before SetMembers.
+func New(cfg Config) *Broker {
+	b := &Broker{
+		dial:           cfg.Dial,
+		logger:         cmp.Or(cfg.Logger, slog.Default()),
+		origin:         time.Now(),
+		borrower:       newBorrower(cfg.Self),
+		lender:         newLender(cfg.Self),
+		membersChanged: newSignal(),
+	}
+	b.SetCap(cfg.Cap)
+	b.metrics = newMetrics(b, cfg.Metrics)
+	return b
+}
 
 // Register serves slots to the other pullers.
-func (b *Broker) Register(grpc.ServiceRegistrar) {}
+func (b *Broker) Register(server grpc.ServiceRegistrar) {
+	peerv1.RegisterSlotsServer(server, service{broker: b})
+}
 
-// SetCap changes the number of slots per node.
-func (b *Broker) SetCap(n int) { b.cfg.Cap = n }
+// SetCap changes the number of slots, at least one, of each node homed here.
+// Running tasks are not interrupted.
+func (b *Broker) SetCap(slots int) { b.lender.setCap(max(1, slots), b.now()) }
 
 // Cap returns the number of slots per node.
-func (b *Broker) Cap() int { return b.cfg.Cap }
+func (b *Broker) Cap() int {
+	b.lender.mu.Lock()
+	defer b.lender.mu.Unlock()
+	return b.lender.cap
+}
 
-// SetMembers names every live puller, draining ones included.
-func (b *Broker) SetMembers(addrs []string) {}
+// SetMembers names every puller that may run tasks, so draining ones too.
+func (b *Broker) SetMembers(addrs []string) {
+	members := slices.Compact(slices.Sorted(slices.Values(addrs)))
+	b.members.Store(&members)
+	b.membersChanged.raise()
+}
 
-// Stats reports the queues. The reports of all pullers add up.
-func (b *Broker) Stats() ([]*fairfeedv1.QueueStatus, []*fairfeedv1.NodeStatus) { return nil, nil }
+// Submit queues a task. It never blocks and never calls Start itself, so it may
+// be called under the caller's mutex or from a Start.
+func (b *Broker) Submit(task Task) *Ticket {
+	t := &Ticket{start: task.Start}
+	t.task = sched.Task[*Ticket]{
+		Lane:  sched.Lane{Class: task.Class, Owner: task.Owner},
+		Since: b.offset(task.Since),
+		Due:   b.offset(task.Due),
+		Value: t,
+	}
+	b.borrower.submit(task.Node, t)
+	return t
+}
 
-// Submit queues a task. It never blocks and never calls Start itself.
-func (b *Broker) Submit(task Task) *Ticket { return &Ticket{task: task} }
+// Run starts tasks and lends slots until ctx ends, and then returns nil. It may
+// be called once.
+func (b *Broker) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	defer b.lender.stop()
+	defer wg.Wait()
+	defer cancel()
+
+	// Leases have a goroutine of their own, so that a slow Start cannot lose one.
+	wg.Go(func() { b.keepLeases(ctx) })
+
+	var own *session // nil until the members are known
+	ownLink := b.borrower.links[b.borrower.self]
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-b.borrower.wake:
+		case <-b.membersChanged:
+			members := *b.members.Load()
+			b.lender.setMembers(members, b.now())
+			for _, l := range b.borrower.setMembers(members) {
+				wg.Go(func() { b.runLink(ctx, l) })
+			}
+			if own == nil {
+				own = b.lender.openOwn(ownLink.wake, b.now())
+			}
+		}
+		if own != nil {
+			now := b.now()
+			if err := b.lender.receive(own, b.borrower.report(ownLink, now), now); err != nil {
+				return fmt.Errorf("borrowing this puller's own slots: %w", err)
+			}
+			b.borrower.receive(ownLink, b.lender.takeGrants(own))
+		}
+		b.startTasks()
+	}
+}
+
+func (b *Broker) startTasks() {
+	now := b.now()
+	for _, t := range b.borrower.takeStarting() {
+		if !t.released.Load() {
+			b.metrics.wait[t.task.Class].Observe(max(0, now-t.task.Since).Seconds())
+			t.start(t)
+		}
+	}
+}
+
+func (b *Broker) keepLeases(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	auditor := newAuditor(b)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		b.borrower.tick()
+		for _, addr := range b.lender.tick(b.now()) {
+			b.logger.Info("took back the slots of a silent puller", "puller", addr)
+		}
+		auditor.tick()
+	}
+}
+
+// now reads the monotonic clock that all of this broker's tasks are timed by.
+func (b *Broker) now() time.Duration { return time.Since(b.origin) }
+
+func (b *Broker) offset(t time.Time) time.Duration {
+	if t.IsZero() {
+		return b.now()
+	}
+	return min(max(t.Sub(b.origin), -horizon), horizon)
+}

@@ -1,0 +1,29 @@
+package sched
+
+import "time"
+
+// pick is the whole ordering rule. It returns the waiting task that deserves
+// the next free slot, or nil.
+//
+// Plain aging would let a large scan's pages all grow old together and pass
+// every fresh recovery; strict priority would let endless errors starve them.
+// So tasks age by a due time, which callers spread so that few are ever overdue.
+func (q *Queue[T]) pick(now time.Duration) *Task[T] {
+	inTurn := q.InTurn()
+	if inTurn == nil {
+		return nil
+	}
+
+	// Recovery has one slot on demand, however much else is overdue. If that is
+	// the only slot, it may claim it every other time.
+	if inTurn.Class == Recovery && q.running[Recovery] == 0 && (q.cap > 1 || !q.afterRecovery) {
+		return inTurn
+	}
+
+	// The longest overdue goes first. Recoveries are always overdue, so a slot
+	// that they win goes by turns, lest one owner's errors bury another's.
+	if t := q.earliest(); t.Due <= now && t.Class != Recovery {
+		return t
+	}
+	return inTurn
+}

@@ -1,0 +1,120 @@
+package slots
+
+import (
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/sched"
+)
+
+// pool is one storage node's slots, at its home. The queue's running tasks are
+// those that the accounts report plus the grants still on their way.
+type pool struct {
+	id       uint64
+	queue    *sched.Queue[*claim]
+	accounts map[*session]*account // of the borrowers that name this puller as the home
+	// disputed is set while only some borrowers have an account. The others may
+	// run tasks that are not counted here.
+	disputed     bool
+	disputeTicks int
+}
+
+// account is one borrower's use of a pool.
+type account struct {
+	pool    *pool
+	session *session
+	running [sched.Classes]uint32
+	claims  map[sched.Lane]*claim
+}
+
+// claim stands in the queue for all of a borrower's tasks in one lane, with the
+// times of the first. It is in the queue exactly when waiting > unseen.
+type claim struct {
+	task    sched.Task[*claim]
+	account *account
+	waiting uint64 // as last reported
+	unseen  uint64 // grants that the borrower had not seen by then
+}
+
+func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienceTicks }
+
+// dispatch grants every free slot.
+func (p *pool) dispatch(now time.Duration) {
+	if p.suspended() {
+		return
+	}
+	for t := p.queue.Next(now); t != nil; t = p.queue.Next(now) {
+		c := t.Value
+		c.unseen++
+		c.requeue()
+		c.account.session.grant(c)
+	}
+}
+
+// load returns the slots that borrowers hold and the tasks that wait for one.
+func (p *pool) load() (held int, waiting uint64) {
+	for _, a := range p.accounts {
+		for _, n := range a.running {
+			held += int(n)
+		}
+		for _, c := range a.claims {
+			waiting += c.waiting - min(c.waiting, c.unseen)
+		}
+	}
+	return held, waiting
+}
+
+// update applies the borrower's latest report.
+func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
+	a.setRunning([sched.Classes]uint32(usage.Running))
+	for _, d := range usage.Demands {
+		lane := sched.Lane{Class: sched.Class(d.Class), Owner: d.Owner}
+		c := a.claims[lane]
+		if c == nil {
+			c = &claim{account: a}
+			c.task.Lane, c.task.Value = lane, c
+			a.claims[lane] = c
+		}
+		c.waiting = d.Waiting
+		a.pool.queue.Reschedule(&c.task, now-time.Duration(d.AgeNanos), now+time.Duration(d.DueInNanos))
+		c.requeue()
+	}
+}
+
+func (a *account) setRunning(running [sched.Classes]uint32) {
+	for class := range sched.Classes {
+		a.pool.queue.Finish(class, int(a.running[class]))
+		a.pool.queue.Adopt(class, int(running[class]))
+	}
+	a.running = running
+}
+
+// withdraw forgets the borrower's waiting tasks.
+func (a *account) withdraw() {
+	for _, c := range a.claims {
+		c.waiting = 0
+		c.requeue()
+	}
+}
+
+// settle ends a grant's time in flight. If the borrower used the slot, the same
+// report counts it among the running tasks and brings the claim up to date.
+func (c *claim) settle() {
+	c.account.pool.queue.Finish(c.task.Class, 1)
+	c.unseen--
+	c.waiting -= min(c.waiting, 1)
+	c.requeue()
+}
+
+func (c *claim) requeue() {
+	queue := c.account.pool.queue
+	switch {
+	case c.waiting <= c.unseen:
+		queue.Remove(&c.task)
+	case !c.task.Waiting():
+		queue.Add(&c.task)
+	}
+	if c.waiting == 0 && c.unseen == 0 && c.account.claims[c.task.Lane] == c {
+		delete(c.account.claims, c.task.Lane)
+	}
+}

@@ -1,0 +1,69 @@
+package slots
+
+import (
+	"errors"
+	"fmt"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/sched"
+)
+
+// session is the lender's end of one borrower's stream. It outlives the stream
+// until its lease runs out, since the borrower's tasks may still be running.
+type session struct {
+	addr      string
+	homes     []string // the borrower's view; empty for a member not heard from yet
+	ticksLeft int
+	wake      signal        // raised when there is something to send
+	ended     chan struct{} // closed when the lender has forgotten the session
+
+	unsent  []*peerv1.SlotGrant
+	unseen  []*claim // one per grant that no report accounts for yet, oldest first
+	settled uint64   // how many grants came before those
+}
+
+func newSession(addr string, wake signal) *session {
+	return &session{addr: addr, ticksLeft: patienceTicks, wake: wake, ended: make(chan struct{})}
+}
+
+func (s *session) grant(c *claim) {
+	s.unseen = append(s.unseen, c)
+	s.unsent = append(s.unsent, &peerv1.SlotGrant{
+		NodeId: c.account.pool.id,
+		Class:  uint32(c.task.Class),
+		Owner:  c.task.Owner,
+	})
+	s.wake.raise()
+}
+
+// settle accounts for the oldest n grants in flight, and returns their pools.
+func (s *session) settle(n int) (pools []*pool) {
+	for _, c := range s.unseen[:n] {
+		c.settle()
+		pools = append(pools, c.account.pool)
+	}
+	s.unseen = s.unseen[n:]
+	s.settled += uint64(n)
+	return pools
+}
+
+// validate refuses a request that would corrupt the lender's accounts.
+func (s *session) validate(req *peerv1.BorrowRequest) error {
+	if sent := s.settled + uint64(len(s.unseen)); req.GrantsSeen < s.settled || req.GrantsSeen > sent {
+		return fmt.Errorf("grants_seen is %d, want %d to %d", req.GrantsSeen, s.settled, sent)
+	}
+	if req.View != nil && len(req.View.Homes) == 0 {
+		return errors.New("the view names no home")
+	}
+	for _, usage := range req.Nodes {
+		if len(usage.Running) != int(sched.Classes) {
+			return fmt.Errorf("node %d counts %d classes of tasks, want %d", usage.NodeId, len(usage.Running), sched.Classes)
+		}
+		for _, d := range usage.Demands {
+			if d.Class >= uint32(sched.Classes) {
+				return fmt.Errorf("node %d has tasks of unknown class %d", usage.NodeId, d.Class)
+			}
+		}
+	}
+	return nil
+}

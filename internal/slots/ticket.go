@@ -1,0 +1,40 @@
+package slots
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sched"
+)
+
+// Task is work that needs a slot on one storage node.
+type Task struct {
+	Node  uint64
+	Class sched.Class
+	// Owner is whom the task takes turns for, usually a subscription's id.
+	Owner uint64
+	// Since is when the wait began, and Due when the task becomes urgent. The
+	// zero time means now. Tasks of one owner and class start in order of Due,
+	// then of submission.
+	Since, Due time.Time
+	// Start is called once the task has a slot, from the broker's goroutine
+	// with no lock held. It must not block for long and may race with Release.
+	Start func(*Ticket)
+}
+
+// Ticket is a submitted task. A cold start holds millions, so it is kept small.
+type Ticket struct {
+	task     sched.Task[*Ticket]
+	node     *backlog
+	start    func(*Ticket)
+	released atomic.Bool
+}
+
+// Release cancels a waiting task or frees a started one's slot. The broker has no
+// timeout of its own, so every started task must be released. Release is
+// idempotent, never blocks and never calls a Start.
+func (t *Ticket) Release() {
+	if !t.released.Swap(true) {
+		t.node.borrower.release(t)
+	}
+}
