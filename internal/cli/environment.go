@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 
@@ -15,9 +14,9 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 	var failures error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := "FAIRFEED_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		if value := os.Getenv(name); value != "" && !flag.Changed && flag.Name != "version" && flag.Name != "help" {
 			if err := flags.Set(flag.Name, value); err != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
+				failures = errors.Join(failures, usagef("%s: %w", name, err))
 			}
 		}
 	})

@@ -1,33 +1,94 @@
-// Package cli is the fairfeed command line, one file to a command.
+// Package cli is the fairfeed command line.
 package cli
 
 import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fairfeed/fairfeed/internal/version"
 )
 
+// flagsTemplate lists a command's own flags before those that every client command has.
+const flagsTemplate = `{{.LocalNonPersistentFlags.FlagUsages | trimTrailingWhitespaces}}{{if .HasPersistentFlags}}
+
+Common Flags:
+{{.PersistentFlags.FlagUsages | trimTrailingWhitespaces}}{{end}}`
+
 // Run executes one command line and returns its exit status.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := &cobra.Command{
-		Use:               "fairfeed",
-		Short:             "Shared, fair change feeds for TiKV",
-		Version:           version.String(),
-		SilenceErrors:     true,
-		SilenceUsage:      true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return applyEnvironment(cmd.Flags()) },
-	}
+	root := newRootCommand()
 	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "error:", err)
-		return 1
+	cmd, err := root.ExecuteContextC(ctx)
+	if err != nil {
+		return report(cmd, err)
 	}
 	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	root := newGroup("fairfeed", "Shared, fair change feeds for TiKV",
+		newSubscriptionCommand(), newConsumeCommand(), newClusterCommand(), newVersionCommand())
+	root.Long = root.Short + ".\n\nEvery flag can also be set in the environment: FAIRFEED_SERVER for --server."
+	root.Example = `  fairfeed serve --pd 127.0.0.1:2379
+  fairfeed subscription create orders --prefix order/
+  fairfeed consume orders`
+	root.Version = version.String()
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetUsageTemplate(strings.Replace(root.UsageTemplate(), "{{.LocalFlags.FlagUsages | trimTrailingWhitespaces}}", flagsTemplate, 1))
+	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return applyEnvironment(cmd.Flags()) }
+	return root
+}
+
+// newGroup returns a command that only holds others, and fails on a word that is none of them.
+func newGroup(name, summary string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:                        name,
+		Short:                      summary,
+		SuggestionsMinimumDistance: 2,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return nil
+			}
+			if similar := cmd.SuggestionsFor(args[0]); len(similar) > 0 {
+				return usagef("unknown command %q; did you mean %s?", args[0], similar[0])
+			}
+			return usagef("unknown command %q", args[0])
+		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+// takes checks for the required arguments, and at most optional more.
+func takes(optional int, required ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, args []string) error {
+		if len(args) < len(required) {
+			return usagef("missing %s", required[len(args)])
+		}
+		if most := len(required) + optional; len(args) > most {
+			return usagef("unexpected argument %q", args[most])
+		}
+		return nil
+	}
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  takes(0),
+		Run: func(cmd *cobra.Command, _ []string) {
+			fmt.Fprintf(cmd.OutOrStdout(), "fairfeed %s %s %s/%s\n", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
 }

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
+)
+
+func newCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "create [NAME]",
+		Aliases: []string{"add"},
+		Short:   "Create a subscription",
+		Long: `Create a subscription to the union of some key ranges and prefixes.
+
+By default it delivers the present rows, then every later change. Repeating an
+identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGITS.`,
+		Example: `  fairfeed subscription create orders --prefix order/
+  fairfeed subscription create recent --range a..m --range hex:7480..hex:7481 --start 10m
+  fairfeed subscription create --file orders.yaml --wait`,
+		Args:              takes(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	draft := newDraft(cmd.Flags())
+	file := cmd.Flags().String("file", "", "YAML `FILE` of settings, or - for standard input; NAME and flags override it")
+	wait := cmd.Flags().Bool("wait", false, "show progress until a consumer has read the snapshot")
+	return remote(cmd, func(s *session, args []string) error {
+		if *file != "" {
+			if err := draft.load(cmd, *file); err != nil {
+				return err
+			}
+		}
+		spec, err := draft.finish(args)
+		if err != nil {
+			return err
+		}
+		return s.create(spec, *wait)
+	})
+}
+
+func (s *session) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error {
+	sub, err := call(s, s.api.CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+	if err != nil {
+		return err
+	}
+	if wait {
+		if sub, err = s.waitUntilRunning(spec.GetName()); err != nil {
+			return err
+		}
+	}
+	return s.show(sub, func(p page) {
+		p.linef("Subscription %s is %s, from %s.", spec.GetName(), state(sub), notation.Timestamp(sub.GetStartTs()))
+		if pacing := sub.GetScan().GetPacing(); pacing != nil {
+			p.linef("Its scan is paced: %s", pacing.GetReason())
+		}
+		if !wait {
+			p.linef("Read it with: fairfeed consume %s", spec.GetName())
+		}
+	})
+}
+
+// draft gathers a subscription's settings from flags and from a file.
+type draft struct {
+	spec     *fairfeedv1.SubscriptionSpec
+	start    moment
+	snapshot *bool
+}
+
+func newDraft(flags *pflag.FlagSet) *draft {
+	d := &draft{spec: &fairfeedv1.SubscriptionSpec{}}
+	flags.Func("prefix", "follow the keys that begin with `KEY`; may be repeated", d.addPrefix)
+	flags.Func("range", "follow the keys in `START..END`, END excluded, either one optional; may be repeated", d.addRange)
+	flags.Func("start", "`TIME` above which changes are delivered: "+timeHelp, d.start.parse)
+	flags.BoolFunc("snapshot", "deliver the rows as of the start first (default yes, but no with --start)", func(text string) error {
+		snapshot, err := parseYesNo(text)
+		d.snapshot = &snapshot
+		return err
+	})
+	flags.BoolFunc("previous-values", "deliver the value that each change replaced", func(text string) (err error) {
+		d.spec.PreviousValues, err = parseYesNo(text)
+		return err
+	})
+	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
+	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)
+	acceptPeerSpellings(flags)
+	return d
+}
+
+func (d *draft) addPrefix(text string) error {
+	prefix, err := notation.ParseKey(text)
+	if err == nil && len(prefix) == 0 {
+		return errors.New("the prefix is empty; to follow every key, give the range .. instead")
+	}
+	d.spec.Prefixes = append(d.spec.Prefixes, prefix)
+	return err
+}
+
+func (d *draft) addRange(text string) error {
+	r, err := notation.ParseRange(text)
+	d.spec.Ranges = append(d.spec.Ranges, r)
+	return err
+}
+
+func (d *draft) finish(args []string) (*fairfeedv1.SubscriptionSpec, error) {
+	spec := d.spec
+	if len(args) > 0 {
+		spec.Name = args[0]
+	}
+	if spec.GetName() == "" {
+		return nil, usagef("missing the subscription's NAME")
+	}
+	if len(spec.GetRanges())+len(spec.GetPrefixes()) == 0 {
+		return nil, usagef("no keys to follow: give --prefix KEY or --range START..END (--range .. is every key)")
+	}
+	snapshot := !d.start.set
+	if d.snapshot != nil {
+		snapshot = *d.snapshot
+	}
+	switch spec.StartTs = d.start.ts; {
+	case snapshot:
+		spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
+	case spec.GetStartTs() == 0:
+		spec.Start = fairfeedv1.SubscriptionSpec_NOW
+	default:
+		spec.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP
+	}
+	return spec, nil
+}

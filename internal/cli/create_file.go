@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// fileFields gives the flag behind each field of a subscription file, so that both are parsed alike.
+var fileFields = map[string]struct {
+	flag string
+	list bool
+}{
+	"name":            {},
+	"prefixes":        {flag: "prefix", list: true},
+	"ranges":          {flag: "range", list: true},
+	"start":           {flag: "start"},
+	"snapshot":        {flag: "snapshot"},
+	"previous_values": {flag: "previous-values"},
+	"parts":           {flag: "parts"},
+	"scan_rate":       {flag: "scan-rate"},
+}
+
+// load takes from a YAML file the settings that the flags left out.
+func (d *draft) load(cmd *cobra.Command, path string) error {
+	text, err := readText(cmd, path)
+	if err != nil {
+		return err
+	}
+	fields, err := parseFields(text)
+	for i := 0; err == nil && i < len(fields); i += 2 {
+		err = d.setField(cmd.Flags(), fields[i], fields[i+1])
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// parseFields returns the names and values, alternating, of the one mapping in text.
+func parseFields(text []byte) (fields []*yaml.Node, _ error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && fields == nil:
+			return nil, errors.New("the file holds no settings")
+		case errors.Is(err, io.EOF):
+			return fields, nil
+		case err != nil:
+			return nil, err
+		}
+		switch top := document.Content[0]; {
+		case top.ShortTag() == "!!null":
+		case top.Kind != yaml.MappingNode:
+			return nil, fmt.Errorf("line %d: expected fields, such as \"name: orders\"", top.Line)
+		case fields != nil:
+			return nil, fmt.Errorf("line %d: a second document; a file holds one subscription", top.Line)
+		default:
+			// Decoding to a map is what finds a repeated field.
+			if err := top.Decode(new(map[string]yaml.Node)); err != nil {
+				return nil, err
+			}
+			fields = top.Content
+		}
+	}
+}
+
+func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
+	field, known := fileFields[name.Value]
+	if !known {
+		return fmt.Errorf("line %d: unknown field %q; the fields are %s",
+			name.Line, name.Value, strings.Join(slices.Sorted(maps.Keys(fileFields)), ", "))
+	}
+	if flags.Changed(field.flag) {
+		return nil
+	}
+	items := []*yaml.Node{value}
+	if field.list && value.Kind == yaml.SequenceNode {
+		items = value.Content
+	}
+	for _, item := range items {
+		var text string
+		if item.Decode(&text) != nil || item.ShortTag() == "!!null" {
+			return fmt.Errorf("line %d: %s: expected one value, such as order/, a..m or 10m", item.Line, name.Value)
+		}
+		if field.flag == "" {
+			d.spec.Name = text
+		} else if err := flags.Lookup(field.flag).Value.Set(text); err != nil {
+			return fmt.Errorf("line %d: %s: %q: %w", item.Line, name.Value, text, err)
+		}
+	}
+	return nil
+}

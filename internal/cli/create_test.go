@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+func draftSpec(flags, file string) (*fairfeedv1.SubscriptionSpec, error) {
+	cmd := &cobra.Command{}
+	cmd.SetIn(strings.NewReader(file))
+	d := newDraft(cmd.Flags())
+	if err := cmd.ParseFlags(strings.Fields(flags)); err != nil {
+		return nil, err
+	}
+	if file != "" {
+		if err := d.load(cmd, "-"); err != nil {
+			return nil, err
+		}
+	}
+	return d.finish(cmd.Flags().Args())
+}
+
+func TestSettingsBecomeASpec(t *testing.T) {
+	const ts = "464613801984000000"
+	for _, test := range []struct{ flags, file, want string }{
+		{flags: `s --prefix a,b --prefix hex:00ff --range \x01..`, want: `prefixes: ["a,b", "\x00\xff"] ranges {start: "\x01"}`},
+		{flags: "s --prefix a --start now", want: `prefixes: "a" start: NOW`},
+		{flags: "s --prefix a --snapshot=no", want: `prefixes: "a" start: NOW`},
+		{flags: "s --prefix a --start " + ts, want: `prefixes: "a" start: TIMESTAMP start_ts: ` + ts},
+		{flags: "s --span .. --start-ts " + ts + " --initial-scan=yes --diff", want: `ranges {} previous_values: true start_ts: ` + ts},
+		{file: "\ufeff---\r\nname: s\r\n\r\nprefixes: [007, no]\r\nprevious_values: Yes\r\n---\r\n", want: `prefixes: ["007", "no"] previous_values: true`},
+		{file: "name: s\nranges: a..b\nstart: 2026-03-01T10:30:00Z\nscan_rate: 5", want: `ranges {start: "a" end: "b"} start: TIMESTAMP scan_rows_per_second: 5 start_ts: ` + ts},
+		{flags: "s --prefix flag", file: "name: other\nprefixes: [file]\nsnapshot: no", want: `prefixes: "flag" start: NOW`},
+	} {
+		want := &fairfeedv1.SubscriptionSpec{}
+		if err := prototext.Unmarshal([]byte(`name: "s" parts: 1 `+test.want), want); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := draftSpec(test.flags, test.file); err != nil || !proto.Equal(got, want) {
+			t.Errorf("%s %q:\ngot  %v, %v\nwant %v", test.flags, test.file, got, err, want)
+		}
+	}
+}
+
+func TestMistakesInAFileNameTheirLine(t *testing.T) {
+	for file, want := range map[string]string{
+		"name: s\nprefix: a":                 `line 2: unknown field "prefix"`,
+		"name: s\nname: t":                   `line 2: mapping key "name" already defined`,
+		"name: s\nprefixes:\n  - a\n  -\n":   "line 4: prefixes: expected one value",
+		"name: s\nprefixes: ['']":            "line 2: prefixes: \"\": the prefix is empty",
+		"name: s\nranges:\n  - {start: a}":   "line 3: ranges: expected one value",
+		"name: s\n\nranges: [a-b]":           `line 3: ranges: "a-b": write a range as START..END`,
+		"name: s\nparts: -1":                 "line 2: parts",
+		"name: s\nstart: 1772361000":         "line 2: start",
+		"name: s\nprefixes: a\n---\nname: t": "line 4: a second document",
+		"- name: s":                          "line 1: expected fields",
+		"name: s\n\tparts: 1":                "line 2",
+		"# nothing\n":                        "holds no settings",
+		"name: s":                            "no keys to follow",
+	} {
+		if _, err := draftSpec("", file); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", file, err, want)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
+)
+
+// maxListed bounds the ranges that a page names. JSON has them all.
+const maxListed = 10
+
+func newListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the subscriptions and their lags", Args: takes(0)}
+	return remote(cmd, func(s *session, _ []string) error {
+		list, err := call(s, s.api.ListSubscriptions, &fairfeedv1.ListSubscriptionsRequest{})
+		if err != nil {
+			return err
+		}
+		return s.show(list, func(p page) { p.subscriptions(list.GetSubscriptions()) })
+	})
+}
+
+func newDescribeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "describe NAME", Aliases: []string{"info", "query"}, Short: "Show a subscription, and why its watermark is where it is"}
+	return remote(cmd, func(s *session, args []string) error {
+		sub, err := s.describe(args[0])
+		if err != nil {
+			return err
+		}
+		return s.show(sub, func(p page) {
+			p.settings(sub)
+			p.progress(sub)
+			if len(sub.GetParts()) > 1 {
+				p.row()
+				p.parts(sub)
+			}
+			if len(sub.GetSlowestShards()) > 0 {
+				p.row()
+				p.row("Slowest shards:")
+				p.shards(sub)
+			}
+		})
+	})
+}
+
+func newShardsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "shards NAME", Short: "Show the shards that hold the watermark back"}
+	slowest := cmd.Flags().Uint32("slowest", 10, "list `N` shards")
+	return remote(cmd, func(s *session, args []string) error {
+		sub, err := call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest})
+		if err != nil {
+			return err
+		}
+		return s.show(sub, func(p page) { p.shards(sub) })
+	})
+}
+
+func (p page) subscriptions(subs []*fairfeedv1.Subscription) {
+	p.row("NAME", "STATE", "SHARDS", "CONSUMERS", "RESOLVED LAG", "WATERMARK LAG", "ACKED LAG", "NOTE")
+	for _, sub := range subs {
+		now, note := sub.GetNowTs(), sub.GetStateReason()
+		if sub.GetState() == fairfeedv1.Subscription_SCANNING {
+			note = scanProgress(sub.GetScan())
+		}
+		p.row(sub.GetSpec().GetName(), state(sub), count(sub.GetShards().GetTotal()), consumers(sub),
+			notation.Lag(now, sub.GetResolvedTs()), notation.Lag(now, sub.GetWatermarkTs()), notation.Lag(now, sub.GetCheckpointTs()), note)
+	}
+}
+
+func (p page) settings(sub *fairfeedv1.Subscription) {
+	spec := sub.GetSpec()
+	p.row("Name:", spec.GetName())
+	p.row("State:", state(sub))
+	if reason := sub.GetStateReason(); reason != "" {
+		p.row("Reason:", reason)
+	}
+	if len(spec.GetPrefixes()) > 0 {
+		p.row("Prefixes:", listed(spec.GetPrefixes(), notation.Key))
+	}
+	if len(spec.GetRanges()) > 0 {
+		p.row("Ranges:", listed(spec.GetRanges(), notation.Range))
+	}
+	p.row("Previous values:", map[bool]string{true: "yes", false: "no"}[spec.GetPreviousValues()])
+	p.row("Created:", sub.GetCreateTime().AsTime().Format(notation.TimeLayout))
+	p.row("Start:", fmt.Sprintf("%s, generation %d", notation.Timestamp(sub.GetStartTs()), sub.GetGeneration()))
+}
+
+func (p page) progress(sub *fairfeedv1.Subscription) {
+	lagged := func(ts uint64) string {
+		if ts == 0 {
+			return "-"
+		}
+		return notation.Timestamp(ts) + ", lag " + notation.Lag(sub.GetNowTs(), ts)
+	}
+	p.row("Resolved:", lagged(sub.GetResolvedTs()))
+	p.row("Watermark:", lagged(sub.GetWatermarkTs()))
+	p.row("Acknowledged:", lagged(sub.GetCheckpointTs()))
+	if expiry := sub.GetHoldExpireTime(); expiry != nil {
+		p.row("History held until:", expiry.AsTime().Format(notation.TimeLayout))
+	}
+	p.row("Consumers:", consumers(sub))
+	shards := sub.GetShards()
+	p.row("Shards:", fmt.Sprintf("%s: %s live, %s queued, %s catching up, %s retrying", count(shards.GetTotal()),
+		count(shards.GetLive()), count(shards.GetQueued()), count(shards.GetCatchingUp()), count(shards.GetRetrying())))
+	scan := sub.GetScan()
+	if scan == nil {
+		return
+	}
+	p.row("Scan:", progressBar(scan))
+	p.row("Scan tasks:", fmt.Sprintf("%s running, %s queued", count(scan.GetShardsScanning()), count(scan.GetShardsQueued())))
+	p.row("Scan time:", fmt.Sprintf("%s since acceptance, %s of it waiting for the consumer",
+		notation.Seconds(scan.GetSecondsSinceAccepted()), notation.Seconds(scan.GetSecondsWaitingForConsumer())))
+	p.row("Scan rate:", scanRate(sub.GetSpec()))
+	if pacing := scan.GetPacing(); pacing != nil {
+		p.row("Paced:", pacing.GetReason())
+		p.row("Held back:", count(pacing.GetShardsHeldBack())+" shards  "+listed(pacing.GetHeldBack(), notation.Range))
+	}
+}
+
+func (p page) parts(sub *fairfeedv1.Subscription) {
+	p.row("PART", "CONNECTED", "ACKED LAG", "KEYS")
+	for i, part := range sub.GetParts() {
+		p.row(i, part.GetConnected(), notation.Lag(sub.GetNowTs(), part.GetCheckpointTs()), listed(part.GetRanges(), notation.Range))
+	}
+}
+
+func (p page) shards(sub *fairfeedv1.Subscription) {
+	p.row("SHARD", "LAG", "NODE", "PULLER", "KEYS", "WAITING FOR")
+	for _, shard := range sub.GetSlowestShards() {
+		p.row(shard.GetShardId(), notation.Lag(sub.GetNowTs(), shard.GetResolvedTs()), fmt.Sprint(shard.GetNodeId(), " ", shard.GetNodeAddress()),
+			shard.GetPuller(), notation.Range(shard.GetRange()), cmp.Or(shard.GetWaitingFor(), "-"))
+	}
+}
+
+func state(sub *fairfeedv1.Subscription) string { return strings.ToLower(sub.GetState().String()) }
+
+func scanRate(spec *fairfeedv1.SubscriptionSpec) string {
+	if spec.GetScanRowsPerSecond() == 0 {
+		return "no limit"
+	}
+	return fmt.Sprintf("at most %d rows/s", spec.GetScanRowsPerSecond())
+}
+
+func consumers(sub *fairfeedv1.Subscription) string {
+	connected := 0
+	for _, part := range sub.GetParts() {
+		if part.GetConnected() {
+			connected++
+		}
+	}
+	return fmt.Sprintf("%d/%d", connected, len(sub.GetParts()))
+}
+
+func listed[T any](items []T, write func(T) string) string {
+	var texts []string
+	for _, item := range items[:min(len(items), maxListed)] {
+		texts = append(texts, write(item))
+	}
+	if more := len(items) - maxListed; more > 0 {
+		texts = append(texts, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(texts, "  ")
+}

@@ -1,0 +1,78 @@
+package printer
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
+)
+
+const ts = 464613801984000000
+
+func TestLines(t *testing.T) {
+	for _, test := range []struct {
+		format Format
+		want   string
+	}{
+		{Format{Encoding: Text, PreviousValues: true}, "" +
+			"2026-03-01T10:30:00.000Z\t464613801984000000\tput\tk\ta\\x0a\told\n" +
+			"2026-03-01T10:30:00.000Z\t464613801984000001\tdelete\tk\t\t\n" +
+			"2026-03-01T10:30:00.001Z\t464613801984262144\twatermark\n" +
+			"2026-03-01T10:30:00.000Z\t464613801984000000\trewind\tk\t\n"},
+		{Format{JSON: true, Encoding: Hex}, `{"type":"put","ts":"464613801984000000","time":"2026-03-01T10:30:00.000Z","key":"6b","value":"610a"}
+{"type":"delete","ts":"464613801984000001","time":"2026-03-01T10:30:00.000Z","key":"6b"}
+{"type":"watermark","ts":"464613801984262144","time":"2026-03-01T10:30:00.001Z"}
+{"type":"rewind","ts":"464613801984000000","time":"2026-03-01T10:30:00.000Z","start":"6b","end":""}
+`},
+	} {
+		var out strings.Builder
+		p := New(&out, test.format)
+		p.Change(&client.Change{Op: client.Put, CommitTS: ts, Key: []byte("k"), Value: []byte("a\n"), PreviousValue: []byte("old")})
+		p.Change(&client.Change{Op: client.Delete, CommitTS: ts + 1, Key: []byte("k")})
+		p.Marker("watermark", ts+1<<18)
+		p.Rewind([]*fairfeedv1.KeyRange{{Start: []byte("k")}}, ts)
+		if err := p.Flush(); err != nil || out.String() != test.want {
+			t.Errorf("got %v and\n%s\nwant\n%s", err, &out, test.want)
+		}
+	}
+}
+
+func randomBytes(n int) []byte {
+	raw := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(raw)
+	return raw
+}
+
+func TestTextInJSONKeepsEveryByteOfAHugeRow(t *testing.T) {
+	var out bytes.Buffer
+	value := randomBytes(8 << 20)
+	p := New(&out, Format{JSON: true, Encoding: Text})
+	p.Change(&client.Change{Op: client.Put, CommitTS: ts, Key: []byte(`"é"`), Value: value})
+	var row struct{ Key, Value string }
+	if err := json.Unmarshal(out.Bytes(), &row); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := notation.ParseKey(row.Value); err != nil || !bytes.Equal(got, value) || row.Key != `"é"` {
+		t.Errorf("the row changed: key %s, %d bytes, %v", row.Key, len(got), err)
+	}
+}
+
+func BenchmarkChange(b *testing.B) {
+	for name, format := range map[string]Format{"text": {Encoding: Text}, "json": {JSON: true, Encoding: Base64}} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			p := New(io.Discard, format)
+			row := &client.Change{Op: client.Put, CommitTS: ts, Key: []byte("orders/0000012345"), Value: randomBytes(200)}
+			for b.Loop() {
+				row.CommitTS += 1000
+				p.Change(row)
+			}
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
+)
+
+const scanRateHelp = "most `ROWS` a second in the initial scan; 0 means no limit"
+
+func newSubscriptionCommand() *cobra.Command {
+	cmd := newGroup("subscription", "Create, inspect and change subscriptions",
+		newCreateCommand(), newListCommand(), newDescribeCommand(), newShardsCommand(),
+		newPauseCommand(true, "pause", "Stop delivering, and keep the position"),
+		newPauseCommand(false, "resume", "Deliver again after a pause"),
+		newUpdateCommand(), newSeekCommand(), newDeleteCommand(), newExportCommand(), newImportCommand())
+	cmd.Aliases = []string{"sub", "subscriptions", "changefeed"}
+	return cmd
+}
+
+func newPauseCommand(paused bool, verb, summary string) *cobra.Command {
+	return remote(&cobra.Command{Use: verb + " NAME", Short: summary}, func(s *session, args []string) error {
+		return s.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], Paused: &paused})
+	})
+}
+
+func newUpdateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "update NAME",
+		Short:   "Change the rate limit of the initial scan",
+		Example: "  fairfeed subscription update orders --scan-rate 50000",
+	}
+	rate := cmd.Flags().Uint64("scan-rate", 0, scanRateHelp)
+	return remote(cmd, func(s *session, args []string) error {
+		if !cmd.Flags().Changed("scan-rate") {
+			return usagef("nothing to change: give --scan-rate")
+		}
+		return s.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ScanRowsPerSecond: rate})
+	})
+}
+
+func (s *session) update(request *fairfeedv1.UpdateSubscriptionRequest) error {
+	sub, err := call(s, s.api.UpdateSubscription, request)
+	if err != nil {
+		return err
+	}
+	return s.show(sub, func(p page) {
+		p.linef("Subscription %s is %s. Scan rate: %s.", request.GetName(), state(sub), scanRate(sub.GetSpec()))
+	})
+}
+
+func newSeekCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "seek NAME",
+		Short: "Replay from, or skip to, another time",
+		Long:  "Replay from, or skip to, another time.\n\nThis discards the acknowledged position and ends the consumers' streams.",
+		Example: `  fairfeed subscription seek orders --to 10m
+  fairfeed subscription seek orders --to now --snapshot`,
+	}
+	var to moment
+	cmd.Flags().Func("to", "`TIME` above which changes are delivered: "+timeHelp, to.parse)
+	snapshot := cmd.Flags().Bool("snapshot", false, "deliver the rows as of that time first")
+	addForceFlag(cmd)
+	return remote(cmd, func(s *session, args []string) error {
+		if !to.set {
+			return usagef("missing --to TIME")
+		}
+		if err := s.confirmFor(args[0], "Discard the position of"); err != nil {
+			return err
+		}
+		sub, err := call(s, s.api.SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{Name: args[0], Ts: to.ts, Snapshot: *snapshot})
+		if err != nil {
+			return err
+		}
+		return s.show(sub, func(p page) {
+			p.linef("Subscription %s starts generation %d at %s.", args[0], sub.GetGeneration(), notation.Timestamp(sub.GetStartTs()))
+		})
+	})
+}
+
+func newDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete NAME", Aliases: []string{"rm", "remove"}, Short: "Delete a subscription and its position"}
+	addForceFlag(cmd)
+	return remote(cmd, func(s *session, args []string) error {
+		if err := s.confirmFor(args[0], "Delete"); err != nil {
+			return err
+		}
+		reply, err := call(s, s.api.DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: args[0]})
+		if err != nil {
+			return err
+		}
+		return s.show(reply, func(p page) { p.linef("Deleted subscription %s.", args[0]) })
+	})
+}
+
+// confirmFor shows the position that would be lost, and asks unless --force is set.
+func (s *session) confirmFor(name, action string) error {
+	if force, _ := s.cmd.Flags().GetBool("force"); force {
+		return nil
+	}
+	sub, err := s.describe(name)
+	if err != nil {
+		return err
+	}
+	return confirm(s.cmd, fmt.Sprintf("%s subscription %s, acknowledged up to %s?", action, name, notation.Timestamp(sub.GetCheckpointTs())))
+}
