@@ -1,0 +1,9 @@
+# fairfeed subscription create --file examples/orders.yaml
+name: orders-and-refunds
+prefixes:
+  - order/
+  - refund/
+ranges:
+  - invoice/2025..invoice/2026
+previous_values: true
+scan_rate: 50000
