@@ -1388,14 +1388,16 @@ func (x *Export) GetSubscriptions() []*ExportedSubscription {
 }
 
 type ExportedSubscription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	CreateTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	StartTs       uint64                 `protobuf:"varint,4,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	Paused        bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
-	Parts         []*ExportedPart        `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Spec       *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Id         uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	CreateTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	StartTs    uint64                 `protobuf:"varint,4,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Generation uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Paused     bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
+	Parts      []*ExportedPart        `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Whether this generation began with a snapshot.
+	Snapshot      bool `protobuf:"varint,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,12 +1481,21 @@ func (x *ExportedSubscription) GetParts() []*ExportedPart {
 	return nil
 }
 
+func (x *ExportedSubscription) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
 type ExportedPart struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ranges       []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	CheckpointTs uint64                 `protobuf:"varint,2,opt,name=checkpoint_ts,json=checkpointTs,proto3" json:"checkpoint_ts,omitempty"`
 	// The part of the snapshot that is not yet acknowledged.
-	Unscanned     []*KeyRange `protobuf:"bytes,3,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
+	Unscanned []*KeyRange `protobuf:"bytes,3,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
+	// The consumer that may acknowledge.
+	Session       uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,6 +1549,13 @@ func (x *ExportedPart) GetUnscanned() []*KeyRange {
 		return x.Unscanned
 	}
 	return nil
+}
+
+func (x *ExportedPart) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
 }
 
 type SubscribeRequest struct {
@@ -2872,7 +2890,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
-	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\x9a\x02\n" +
+	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xb6\x02\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -2883,11 +2901,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12/\n" +
-	"\x05parts\x18\a \x03(\v2\x19.fairfeed.v1.ExportedPartR\x05parts\"\x97\x01\n" +
+	"\x05parts\x18\a \x03(\v2\x19.fairfeed.v1.ExportedPartR\x05parts\x12\x1a\n" +
+	"\bsnapshot\x18\b \x01(\bR\bsnapshot\"\xb1\x01\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
-	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\"\xab\x01\n" +
+	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xab\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
