@@ -19,7 +19,7 @@ func newClusterCommand() *cobra.Command {
 func newClusterStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status",
-		Aliases: []string{"info", "health"},
+		Aliases: []string{"info"},
 		Short:   "Show the pullers, the task queues and the storage nodes",
 		Args:    takes(0),
 	}

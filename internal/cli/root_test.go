@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+func TestUsageErrorsSayWhatToTry(t *testing.T) {
+	for line, want := range map[string]string{
+		"subscription lst":                "did you mean list?",
+		"subscription describe":           "missing the subscription's NAME",
+		"subscription list extra":         `unexpected argument "extra"`,
+		"subscription create s --prefx a": "unknown flag: --prefx",
+		"consume s --encoding rot13":      "choose text, hex or base64",
+		"consume s --cert c.pem":          "--cert and --key go together",
+	} {
+		var stdout, stderr strings.Builder
+		exit := Run(t.Context(), strings.Fields(line), nil, &stdout, &stderr)
+		if got := stderr.String(); exit != exitUsage || stdout.Len() > 0 || !strings.Contains(got, want) || !strings.Contains(got, "--help") {
+			t.Errorf("%s: exit %d and %q, want %s", line, exit, got, want)
+		}
+	}
+}
+
+func TestEnvironmentFillsOnlyTheFlagsLeftOut(t *testing.T) {
+	t.Setenv("FAIRFEED_SCAN_CAP", "3")
+	t.Setenv("FAIRFEED_PARTS", "many")
+	parse := func(args ...string) (int, error) {
+		flags := pflag.NewFlagSet("", pflag.PanicOnError)
+		scanCap := flags.Int("scan-cap", 6, "")
+		flags.Int("parts", 1, "")
+		_ = flags.Parse(args)
+		err := applyEnvironment(flags)
+		return *scanCap, err
+	}
+	if got, err := parse("--parts=2"); got != 3 || err != nil {
+		t.Errorf("got %d, %v; want the variable's 3", got, err)
+	}
+	if got, err := parse("--scan-cap=4"); got != 4 || err == nil || !strings.Contains(err.Error(), "FAIRFEED_PARTS") {
+		t.Errorf("got %d, %v; want the flag's 4 and an error that names FAIRFEED_PARTS", got, err)
+	}
+}
+
+func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
+	reference, err := os.ReadFile("../../docs/reference.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect := func(text string) {
+		if !strings.Contains(string(reference), text) {
+			t.Errorf("docs/reference.md lacks %s", text)
+		}
+	}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		expect(strings.TrimPrefix(cmd.CommandPath(), "fairfeed "))
+		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) { expect("--" + flag.Name) })
+		for _, child := range cmd.Commands() {
+			visit(child)
+		}
+	}
+	visit(newRootCommand())
+}
