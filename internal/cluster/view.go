@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
 
@@ -19,6 +21,9 @@ type View struct {
 	// Layout is never empty. Until the cluster has one, it has version 0 and
 	// gives everything to this puller. It may still list pullers that are gone.
 	Layout *pullerv1.Layout
+	// Provisional is set until the layout has been cut by the store's shards.
+	// It is usable meanwhile, but not balanced.
+	Provisional bool
 	// Members are listed oldest first, and include this puller.
 	Members []Info
 }
@@ -52,4 +57,12 @@ func (v *View) Serving() []string {
 		}
 	}
 	return addrs
+}
+
+func layoutProto(l layout.Layout, version uint64) *pullerv1.Layout {
+	message := &pullerv1.Layout{Version: version}
+	for i, s := range l {
+		message.Slices = append(message.Slices, &fairfeedv1.Slice{Range: l.Range(i).Proto(), Pullers: s.Pullers})
+	}
+	return message
 }

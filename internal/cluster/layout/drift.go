@@ -1,0 +1,57 @@
+package layout
+
+import "math"
+
+const (
+	// An owner is overloaded above this share of the mean, and by at least
+	// minExcess, so that a nearly idle cluster is left alone.
+	overloadShare = 1.3
+	minExcess     = 1000
+	// lastingChecks is how many measurements in a row must agree.
+	lastingChecks = 4
+	// While the number of followed shards moves faster than this between
+	// measurements, subscriptions are still filling or going.
+	maxShardDrift = 0.05
+	// A recut must bring the peak down to this share of what it was. No recut
+	// helps a hot spot that cannot be split, so none is made.
+	maxPeakAfter = 0.9
+)
+
+// Drift tells a large and lasting imbalance from a passing one. Set it to its
+// zero value whenever a measurement is incomplete or the layout changes.
+type Drift struct {
+	overloaded string
+	shards     float64
+	checks     int
+}
+
+// Observe takes the next complete measurement of the work under plan, and
+// reports whether one of its pullers has been overloaded for long enough.
+func (d *Drift) Observe(plan Layout, samples []Sample, pullers int) bool {
+	var shards float64
+	for _, s := range samples {
+		shards += float64(s.Shards)
+	}
+	work := new(Profile).WithLoad(samples, plan)
+	busiest, peak := plan.Peak(work)
+	if mean := work.Total() / float64(pullers); peak < max(overloadShare*mean, mean+minExcess) {
+		*d = Drift{}
+		return false
+	}
+	if busiest != d.overloaded || math.Abs(shards-d.shards) > maxShardDrift*shards {
+		d.checks = 0
+	}
+	d.overloaded, d.shards = busiest, shards
+	d.checks++
+	return d.checks >= lastingChecks
+}
+
+// Relieve returns a rebalanced plan, or plan itself if that would gain little.
+func Relieve(plan Layout, weights *Profile, pullers []string) Layout {
+	next := Rebalance(plan, weights, pullers)
+	_, before := plan.Peak(weights)
+	if _, after := next.Peak(weights); after > maxPeakAfter*before {
+		return plan
+	}
+	return next
+}

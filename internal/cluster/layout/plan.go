@@ -1,0 +1,234 @@
+package layout
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Shares of the mean weight that a puller owns.
+const (
+	// Rebalance leaves owners alone between these two.
+	highShare = 1.08
+	lowShare  = 0.85
+	// A donor gives this much even if that takes it below the mean, so that
+	// one newcomer does not take a sliver from every puller of a large cluster.
+	minGiftShare = 1.0 / 8
+	// A move that gains less is not worth a hand-over.
+	minGainShare = 1.0 / 50
+)
+
+// Cut plans from nothing: slices of equal weight, dealt to the pullers in
+// turn, with a different standby in each round.
+func Cut(weights *Profile, pullers []string) Layout {
+	n := len(pullers)
+	plan := make(Layout, max(1, min(WantedSlices(n), weights.Runs())))
+	run := 0
+	for i := range plan {
+		if i > 0 {
+			share := float64(i) / float64(len(plan))
+			run = weights.nearest(share*weights.Total(), run+1, weights.Runs()-(len(plan)-i))
+			plan[i].Start = weights.starts[run]
+		}
+		plan[i].Pullers = []string{pullers[i%n]}
+		if n > 1 {
+			plan[i].Pullers = append(plan[i].Pullers, pullers[(i+1+i/n%(n-1))%n])
+		}
+	}
+	return plan
+}
+
+// Rebalance adapts a plan to new weights or pullers, moving few keys.
+func Rebalance(plan Layout, weights *Profile, pullers []string) Layout {
+	d := draft{Layout: slices.Clone(plan), weights: weights, pullers: pullers}
+	d.dropStrangers()
+	d.mergeSlivers()
+	d.levelOwners()
+	d.splitHeavySlices()
+	d.spreadStandbys()
+	return d.Layout
+}
+
+// draft is a plan being edited. Its slices share their lists of pullers with
+// other layouts, so a list is replaced and never written to.
+type draft struct {
+	Layout
+	weights *Profile
+	pullers []string
+}
+
+func (d *draft) weight(i int) float64 { return d.weights.Weight(d.Range(i)) }
+
+func (d *draft) mean() float64 { return d.weights.Total() / float64(len(d.pullers)) }
+
+// indexes returns the slices that match.
+func (d *draft) indexes(match func(i int) bool) []int {
+	var found []int
+	for i := range d.Layout {
+		if match(i) {
+			found = append(found, i)
+		}
+	}
+	return found
+}
+
+func (d *draft) split(i int, key string) {
+	d.Layout = slices.Insert(d.Layout, i+1, Slice{Start: key, Pullers: d.Layout[i].Pullers})
+}
+
+// dropStrangers takes out former pullers. Their standbys move up.
+func (d *draft) dropStrangers() {
+	for i, s := range d.Layout {
+		kept := among(s.Pullers, d.pullers)
+		if len(kept) == 0 {
+			kept = []string{d.pullers[i%len(d.pullers)]}
+		}
+		d.Layout[i].Pullers = kept[:min(len(kept), copies)]
+	}
+}
+
+// mergeSlivers bounds the number of slices, which every other step raises.
+// It merges where the least weight changes owner.
+func (d *draft) mergeSlivers() {
+	for len(d.Layout) > WantedSlices(len(d.pullers))*3/2 {
+		i := least(d.indexes(func(i int) bool { return i > 0 }), func(i int) float64 {
+			if d.Layout[i-1].Pullers[0] == d.Layout[i].Pullers[0] {
+				return (d.weight(i-1) + d.weight(i)) / 8
+			}
+			return min(d.weight(i-1), d.weight(i))
+		})
+		if d.weight(i) > d.weight(i-1) {
+			d.Layout[i-1].Pullers = d.Layout[i].Pullers
+		}
+		d.Layout = slices.Delete(d.Layout, i, i+1)
+	}
+}
+
+// levelOwners moves weight from the heaviest owner to the lightest until all
+// are near the mean. It ends because every move narrows the gap between the
+// two, and an owner that has nothing such to give is not asked again.
+func (d *draft) levelOwners() {
+	mean := d.mean()
+	for donors := d.pullers; len(donors) > 0; {
+		owned := d.owned(d.weights)
+		donor := least(donors, func(p string) float64 { return -owned[p] })
+		taker := least(d.pullers, func(p string) float64 { return owned[p] })
+		if owned[donor] <= mean || owned[donor] <= highShare*mean && owned[taker] >= lowShare*mean {
+			return
+		}
+		amount := min(mean-owned[taker], max(owned[donor]-mean, minGiftShare*mean))
+		if usual := mean / slicesPerPuller; amount > 1.5*usual {
+			amount = usual // Several gifts interleave better than a large one.
+		}
+		if !d.give(donor, taker, amount, owned[donor]-owned[taker]) {
+			donors = Except(donors, []string{donor})
+		}
+	}
+}
+
+// give moves about amount, and less than gap, from donor to taker, if it can.
+func (d *draft) give(donor, taker string, amount, gap float64) bool {
+	minGain := minGainShare * d.mean()
+	for _, i := range d.byCrowding(donor, taker) {
+		r := d.Range(i)
+		head, tail := r, r
+		if whole := d.weight(i); whole > 1.15*amount {
+			if key, ok := d.weights.divide(r, amount); ok {
+				head.End = key
+				tail.Start, _ = d.weights.divide(r, whole-amount)
+			}
+		}
+		gift := head
+		if math.Abs(d.weights.Weight(tail)-amount) < math.Abs(d.weights.Weight(head)-amount) {
+			gift = tail
+		}
+		if w := d.weights.Weight(gift); w < minGain || w > gap-minGain {
+			continue
+		}
+		if gift.End != r.End {
+			d.split(i, gift.End)
+		} else if gift.Start != r.Start {
+			d.split(i, gift.Start)
+			i++
+		}
+		// The standby stays, or changes places with the donor if it is the taker.
+		others := Except(d.Layout[i].Pullers, []string{taker})
+		d.Layout[i].Pullers = []string{taker, others[len(others)-1]}
+		return true
+	}
+	return false
+}
+
+// byCrowding returns donor's slices, first those in whose neighbourhood it owns
+// the most and taker the least. Giving these keeps both interleaved.
+func (d *draft) byCrowding(donor, taker string) []int {
+	total := d.weights.Total()
+	middles, lead := make([]float64, len(d.Layout)), make([]float64, len(d.Layout))
+	var before float64
+	for i, s := range d.Layout {
+		w := d.weight(i)
+		middles[i] = (before + w/2) / total
+		before += w
+		switch s.Pullers[0] {
+		case donor:
+			lead[i] = w
+		case taker:
+			lead[i] = -w
+		}
+	}
+	own := d.indexes(func(i int) bool { return d.Layout[i].Pullers[0] == donor })
+	crowding := map[int]float64{}
+	for _, i := range own {
+		for j := range d.Layout {
+			crowding[i] += lead[j] * max(0, 1-slicesPerPuller*math.Abs(middles[i]-middles[j]))
+		}
+	}
+	slices.SortStableFunc(own, func(a, b int) int { return cmp.Compare(crowding[b], crowding[a]) })
+	return own
+}
+
+// splitHeavySlices halves slices until there are enough. That moves nothing.
+func (d *draft) splitHeavySlices() {
+	for len(d.Layout) < WantedSlices(len(d.pullers)) {
+		middle := func(i int) (string, bool) { return d.weights.divide(d.Range(i), d.weight(i)/2) }
+		divisible := d.indexes(func(i int) bool { _, ok := middle(i); return ok })
+		if len(divisible) == 0 {
+			return
+		}
+		i := least(divisible, func(i int) float64 { return -d.weight(i) })
+		key, _ := middle(i)
+		d.split(i, key)
+	}
+}
+
+// spreadStandbys gives every slice a standby. A candidate costs what it
+// follows already, plus what it would inherit from the same owner. Each change
+// lowers the sum of the squares of these terms, so the search ends.
+func (d *draft) spreadStandbys() {
+	if len(d.pullers) < copies {
+		return
+	}
+	follows, inherits := d.owned(d.weights), map[[copies]string]float64{}
+	count := func(i int, sign float64) {
+		if list := d.Layout[i].Pullers; len(list) == copies {
+			follows[list[1]] += sign * d.weight(i)
+			inherits[[copies]string(list)] += sign * d.weight(i)
+		}
+	}
+	for i := range d.Layout {
+		count(i, +1)
+	}
+	for changed := true; changed; {
+		changed = false
+		for i, s := range d.Layout {
+			count(i, -1)
+			owner := s.Pullers[0]
+			cost := func(p string) float64 { return follows[p] + inherits[[copies]string{owner, p}] }
+			best := least(Except(d.pullers, s.Pullers[:1]), cost)
+			if len(s.Pullers) < copies || cost(s.Pullers[1])-cost(best) > (1-lowShare)*d.mean() {
+				d.Layout[i].Pullers, changed = []string{owner, best}, true
+			}
+			count(i, +1)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+var errLeaseLost = errors.New("this puller's lease lapsed")
+
+// mirror is a copy of the keys under rootPrefix.
+type mirror map[string]*mvccpb.KeyValue
+
+// snapshot is a decoded mirror. It is immutable.
+type snapshot struct {
+	view       *View
+	state      state // zero if no layout is stored
+	unreadable error // why the stored layout cannot be used
+	// The revisions that last wrote the layout and this member; 0 for a missing key.
+	layoutRevision, selfRevision int64
+}
+
+// session keeps the lease alive, the view current and a coordinator running,
+// until etcd fails at any of it. A compacted watch counts as a failure.
+func (m *Member) session(ctx context.Context) error {
+	var coordinating sync.WaitGroup
+	defer coordinating.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	renewals, err := m.cfg.Etcd.KeepAlive(ctx, m.lease)
+	if err != nil {
+		return err
+	}
+	stored, revision, err := m.load(ctx)
+	if err != nil {
+		return err
+	}
+	watch := m.cfg.Etcd.Watch(clientv3.WithRequireLeader(ctx), rootPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	coordinating.Go(func() { newCoordinator(m).run(ctx) })
+
+	for draining := m.draining; stored[m.key()] != nil; {
+		select {
+		case _, ok := <-renewals:
+			if !ok {
+				return errLeaseLost
+			}
+		case <-draining:
+			draining = nil
+			if err := m.announce(ctx); err != nil {
+				return err
+			}
+		case response, ok := <-watch:
+			if !ok || response.Err() != nil {
+				return cmp.Or(response.Err(), errors.New("the watch ended"))
+			}
+			stored.apply(response.Events)
+			m.publish(stored)
+		}
+	}
+	return errLeaseLost
+}
+
+func (stored mirror) apply(events []*clientv3.Event) {
+	for _, event := range events {
+		if event.Type == clientv3.EventTypeDelete {
+			delete(stored, string(event.Kv.Key))
+		} else {
+			stored[string(event.Kv.Key)] = event.Kv
+		}
+	}
+}
+
+func (m *Member) key() string { return memberPrefix + m.cfg.Self }
+
+// register moves this member's key to a new lease. A key that still exists
+// keeps its creation revision, and so the member its age.
+func (m *Member) register(ctx context.Context) error {
+	grantCtx, cancel := context.WithTimeout(ctx, m.cfg.timing.etcdCall)
+	defer cancel()
+	lease, err := m.cfg.Etcd.Grant(grantCtx, int64(m.cfg.timing.lease/time.Second))
+	if err != nil {
+		return fmt.Errorf("get a lease from etcd: %w", err)
+	}
+	m.lease = lease.ID
+	return m.announce(ctx)
+}
+
+func (m *Member) announce(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, m.cfg.timing.etcdCall)
+	defer cancel()
+	value, err := json.Marshal(memberRecord{Format: format, Version: m.cfg.Version, Draining: m.info().Draining})
+	if err != nil {
+		return err
+	}
+	if _, err := m.cfg.Etcd.Put(ctx, m.key(), string(value), clientv3.WithLease(m.lease)); err != nil {
+		return fmt.Errorf("register in etcd: %w", err)
+	}
+	return nil
+}
+
+func (m *Member) info() Info {
+	info := Info{Address: m.cfg.Self, Version: m.cfg.Version}
+	select {
+	case <-m.draining:
+		info.Draining = true
+	default:
+	}
+	return info
+}
+
+// leave gives back the lease. It is only a courtesy, so it gets the shorter timeout.
+func (m *Member) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, m.cfg.timing.peerCall)
+	defer cancel()
+	if _, err := m.cfg.Etcd.Revoke(ctx, m.lease); err != nil {
+		m.cfg.Logger.Warn("could not give back the lease; it will lapse", "error", err)
+	}
+}
+
+// load reads and publishes everything, and returns it with its revision.
+func (m *Member) load(ctx context.Context) (mirror, int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, m.cfg.timing.etcdCall)
+	defer cancel()
+	response, err := m.cfg.Etcd.Get(ctx, rootPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, 0, fmt.Errorf("read %s from etcd: %w", rootPrefix, err)
+	}
+	stored := mirror{}
+	for _, kv := range response.Kvs {
+		stored[string(kv.Key)] = kv
+	}
+	m.publish(stored)
+	return stored, response.Header.Revision, nil
+}
+
+// publish replaces the snapshot. The last good layout outlives a stored one
+// that is missing or unreadable.
+func (m *Member) publish(stored mirror) {
+	last := m.View()
+	next := &snapshot{view: &View{Layout: last.Layout, Provisional: last.Provisional, Members: stored.members()}}
+	if self := stored[m.key()]; self != nil {
+		next.selfRevision = self.ModRevision
+	} else {
+		next.view.Members = append(next.view.Members, m.info())
+	}
+	if kv := stored[layoutKey]; kv != nil {
+		next.layoutRevision = kv.ModRevision
+		if decoded, err := decodeState(kv.Value); err != nil {
+			next.unreadable = fmt.Errorf("cannot use %s in etcd: %w", layoutKey, err)
+		} else {
+			next.state = decoded
+			next.view.Layout = layoutProto(decoded.live, uint64(kv.ModRevision))
+			next.view.Provisional = len(decoded.seats) == 0
+		}
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.mu.snapshot = next
+	close(m.mu.changed)
+	m.mu.changed = make(chan struct{})
+}
+
+// members returns the registered members, oldest first.
+func (stored mirror) members() []Info {
+	byAge := func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) }
+	var members []Info
+	for _, kv := range slices.SortedFunc(maps.Values(stored), byAge) {
+		var record memberRecord
+		if addr, ok := strings.CutPrefix(string(kv.Key), memberPrefix); ok && json.Unmarshal(kv.Value, &record) == nil {
+			members = append(members, Info{Address: addr, Version: record.Version, Draining: record.Draining})
+		}
+	}
+	return members
+}
