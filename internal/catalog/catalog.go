@@ -1,74 +1,138 @@
-// Package catalog keeps subscriptions and their acknowledged positions in etcd.
+// Package catalog keeps what cannot be recomputed: subscriptions and their
+// acknowledged positions. They live in etcd, every puller caches them, and one
+// puller keeps a GC hold for each.
+//
+// Every write is conditional on the revisions that it was computed from, so a
+// stale cache costs a retry and never a wrong answer. Errors carry gRPC codes.
 package catalog
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/position"
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 )
+
+// DefaultHoldTTL is how long history is held for a position that does not advance.
+const DefaultHoldTTL = 24 * time.Hour
+
+// callTimeout bounds one call to etcd or the placement server, whose clients
+// would otherwise wait for a connection for ever.
+const callTimeout = 5 * time.Second
 
 // Store is what the catalog needs of the placement server.
 type Store interface {
 	ClusterID() uint64
+	// Now returns a timestamp that nobody else gets.
 	Now(ctx context.Context) (uint64, error)
+	// Safepoint returns the timestamp below which history may be gone.
 	Safepoint(ctx context.Context) (uint64, error)
+	// Hold sets a GC hold, or with ttl 0 releases it. It returns the lowest
+	// hold of all: if that is above ts, this one was not set.
 	Hold(ctx context.Context, id string, ts uint64, ttl time.Duration) (uint64, error)
 }
 
 // Config configures a Catalog.
 type Config struct {
-	Etcd    *clientv3.Client
-	Store   Store
+	Etcd  *clientv3.Client
+	Store Store
+	// HoldTTL is DefaultHoldTTL if 0.
 	HoldTTL time.Duration
 	Logger  *slog.Logger
 }
 
-// Part is one consumer's share.
-type Part struct {
-	Ranges  keys.Set
-	Session uint64
+// Catalog is safe for concurrent use. Its cached reads (All, Acked, Progress,
+// ScanCap and a Get that hits) work while etcd is unreachable.
+type Catalog struct {
+	*cache
+	etcd    *clientv3.Client
+	store   Store
+	holdTTL time.Duration
+	logger  *slog.Logger
+	writes  chan *write
 }
 
-// Subscription is immutable.
-type Subscription struct {
-	ID, Generation                   uint64
-	Name                             string
-	Ranges                           keys.Set
-	Parts                            []Part
-	StartTS                          uint64
-	Snapshot, PreviousValues, Paused bool
-	ScanRowsPerSecond                uint64
-	Failure                          string
-	StartTime                        time.Time
+// Open loads the catalog, creating it if need be. It refuses one that has a
+// newer format or belongs to another store.
+func Open(ctx context.Context, cfg Config) (*Catalog, error) {
+	if cfg.HoldTTL < 0 {
+		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
+	}
+	c := &Catalog{
+		cache:   newCache(),
+		etcd:    cfg.Etcd,
+		store:   cfg.Store,
+		holdTTL: cmp.Or(cfg.HoldTTL, DefaultHoldTTL),
+		logger:  cmp.Or(cfg.Logger, slog.Default()),
+		writes:  make(chan *write),
+	}
+	if err := c.claim(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.Sync(ctx); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
-// Outdated is closed when s is replaced or deleted.
-func (s *Subscription) Outdated() <-chan struct{} { return nil }
-
-// Catalog is the cached catalog.
-type Catalog struct{}
-
-var errUnbuilt = errors.ErrUnsupported
-
-func Open(context.Context, Config) (*Catalog, error)                    { return nil, errUnbuilt }
-func (*Catalog) Run(context.Context) error                              { return errUnbuilt }
-func (*Catalog) RunHolds(context.Context, func() bool) error            { return errUnbuilt }
-func (*Catalog) Get(context.Context, string) (*Subscription, error)     { return nil, errUnbuilt }
-func (*Catalog) Refresh(context.Context, string) (*Subscription, error) { return nil, errUnbuilt }
-func (*Catalog) TakeOver(context.Context, string, uint32) (*Subscription, error) {
-	return nil, errUnbuilt
+// claim binds a new catalog to the store, or checks an existing one.
+func (c *Catalog) claim(ctx context.Context) error {
+	ours := &catalogv1.Meta{FormatVersion: formatVersion, ClusterId: c.store.ClusterID()}
+	resp, err := c.commit(ctx, conditions(revisionIs(metaKey, 0)), putOp(metaKey, ours))
+	if err != nil || resp.Succeeded {
+		return err
+	}
+	found, err := c.get(ctx, metaKey)
+	if err != nil {
+		return err
+	}
+	var meta catalogv1.Meta
+	switch {
+	case len(found.Kvs) == 0 || proto.Unmarshal(found.Kvs[0].Value, &meta) != nil:
+		return damaged(metaKey)
+	case meta.FormatVersion != formatVersion:
+		return status.Errorf(codes.FailedPrecondition,
+			"the catalog in etcd has format %d and this fairfeed reads format %d", meta.FormatVersion, formatVersion)
+	case meta.ClusterId != ours.ClusterId:
+		return status.Errorf(codes.FailedPrecondition,
+			"the catalog in etcd belongs to cluster id %d, but this store has cluster id %d; check --pd and --etcd",
+			meta.ClusterId, ours.ClusterId)
+	}
+	return nil
 }
-func (*Catalog) All() []*Subscription                          { return nil }
-func (*Catalog) ScanCap() int                                  { return 0 }
-func (*Catalog) Changed() <-chan struct{}                      { return nil }
-func (*Catalog) Acked(*Subscription, uint32) position.Position { return position.Position{} }
-func (*Catalog) ReadAcked(context.Context, *Subscription, uint32) (position.Position, error) {
-	return position.Position{}, errUnbuilt
+
+// Run keeps the cache fresh and commits acknowledgements. It outlasts every
+// outage, and returns nil when ctx ends.
+func (c *Catalog) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { c.follow(ctx) })
+	c.commitWrites(ctx)
+	group.Wait()
+	return nil
 }
-func (*Catalog) Fail(context.Context, *Subscription, string) error { return errUnbuilt }
+
+// HoldTTL returns how long history is held for a position that does not advance.
+func (c *Catalog) HoldTTL() time.Duration { return c.holdTTL }
+
+// SetScanCap stores the cluster's scan cap; 0 unsets it.
+func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32) error {
+	if scanCap > MaxScanCap {
+		return invalid("a scan cap of %d is over the limit of %d", scanCap, MaxScanCap)
+	}
+	settings := &catalogv1.Settings{ScanCap: scanCap}
+	resp, err := c.commit(ctx, nil, putOp(settingsKey, settings))
+	if err != nil {
+		return err
+	}
+	c.apply(update{revision: resp.Header.Revision, settings: settings})
+	return nil
+}

@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// call makes one bounded call to server, and gives a failure its gRPC code.
+func call[T any](ctx context.Context, server string, do func(context.Context) (T, error)) (T, error) {
+	bounded, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	result, err := do(bounded)
+	if err != nil {
+		return result, Unreachable(ctx, server, err)
+	}
+	return result, nil
+}
+
+// Unreachable is the gRPC error for a call to server that failed with err.
+func Unreachable(ctx context.Context, server string, err error) error {
+	code := codes.Unavailable
+	if ctx.Err() != nil {
+		code = status.FromContextError(ctx.Err()).Code()
+	}
+	return status.Errorf(code, "%s did not answer: %v", server, err)
+}
+
+func (c *Catalog) get(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return call(ctx, "etcd", func(ctx context.Context) (*clientv3.GetResponse, error) {
+		return c.etcd.Get(ctx, key, opts...)
+	})
+}
+
+// commit runs ops if every condition holds. After an error, they may or may not have run.
+func (c *Catalog) commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return call(ctx, "etcd", func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return c.etcd.Txn(ctx).If(when...).Then(ops...).Commit()
+	})
+}
+
+func conditions(all ...clientv3.Cmp) []clientv3.Cmp { return all }
+
+// revisionIs holds if key was last written at revision, or is absent and revision is 0.
+func revisionIs(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
+// Placement names the placement server in errors.
+const Placement = "the store's placement server"
+
+func (c *Catalog) now(ctx context.Context) (uint64, error) {
+	return call(ctx, Placement, c.store.Now)
+}
+
+func (c *Catalog) safepoint(ctx context.Context) (uint64, error) {
+	return call(ctx, Placement, c.store.Safepoint)
+}
+
+func invalid(format string, args ...any) error {
+	return status.Errorf(codes.InvalidArgument, format, args...)
+}
+
+func overLimit(what string, count, limit int) error {
+	return status.Errorf(codes.ResourceExhausted, "%d %s is over the limit of %d", count, what, limit)
+}
+
+func notFound(name string) error {
+	return status.Errorf(codes.NotFound, "no subscription is named %q", name)
+}
+
+func damaged(key string) error {
+	return status.Errorf(codes.DataLoss, "the catalog's record %q in etcd is damaged", key)
+}
+
+// about says which subscription err concerns, and keeps its code.
+func about(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	s := status.Convert(err)
+	return status.Error(s.Code(), fmt.Sprintf("subscription %.140q: %s", name, s.Message()))
+}
