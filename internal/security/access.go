@@ -28,6 +28,8 @@ const (
 var roleByName = map[string]Role{"admin": Admin, "monitor": Monitor, "consumer": Consumer, "peer": Peer}
 
 var (
+	// A # within a word starts none, lest it shorten a token in silence.
+	comment = regexp.MustCompile(`(^|\s)#.*`)
 	// RFC 6750's alphabet, and too long to guess.
 	tokenSyntax = regexp.MustCompile(`^[A-Za-z0-9._~+/-]{16,512}=*$`)
 	// A subscription's name, or the start of one and a star.
@@ -67,8 +69,7 @@ func parseAccessList(contents [][]byte) (*accessList, error) {
 	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
 	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
 	for i, line := range strings.Split(lines, "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		if words := strings.Fields(line); len(words) > 0 {
+		if words := strings.Fields(comment.ReplaceAllString(line, "")); len(words) > 0 {
 			if err := list.add(words, i+1); err != nil {
 				return nil, fmt.Errorf("line %d: %w", i+1, err)
 			}

@@ -4,7 +4,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -143,10 +142,7 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 func (s *Server) newMux() cmux.CMux {
 	listener := s.listener
 	if s.config.Guard.Encrypts() {
-		config := s.config.Guard.ServerTLS()
-		// Browsers and curl offer both and get the first; gRPC clients offer only the second.
-		config.NextProtos = []string{"http/1.1", "h2"}
-		listener = tls.NewListener(listener, config)
+		listener = newTLSListener(listener, s.config.Guard.ServerTLS(), s.config.Logger)
 	}
 	mux := cmux.New(listener)
 	mux.SetReadTimeout(greetingTimeout)

@@ -1,0 +1,103 @@
+# Prometheus alert rules. They expect each cluster to be scraped as one job whose
+# name starts with "fairfeed". Every puller reports the whole cluster's
+# subscriptions, so those rules drop the instance label and fire once.
+groups:
+  - name: fairfeed-subscriptions
+    rules:
+      - alert: FairfeedPullersLag
+        expr: min without (instance) (fairfeed_resolved_lag_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The pullers lag on {{ $labels.subscription }}. `fairfeed subscription shards` says which shards hold it, and why."
+
+      - alert: FairfeedConsumerLags
+        expr: min without (instance) (fairfeed_watermark_lag_seconds - fairfeed_resolved_lag_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 30
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The consumer of {{ $labels.subscription }} reads more slowly than the pullers deliver."
+
+      # By Prometheus's clock, so it fires even if the store's stands still.
+      - alert: FairfeedWatermarkStuck
+        expr: time() - max without (instance) (fairfeed_watermark_timestamp_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 300
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The watermark of {{ $labels.subscription }} is over five minutes old."
+
+      - alert: FairfeedNoConsumer
+        expr: max without (instance) (fairfeed_connected_consumers unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nobody reads {{ $labels.subscription }}, and the store keeps history for it."
+
+      - alert: FairfeedHoldExpiring
+        expr: max without (instance) (fairfeed_hold_expiry_timestamp_seconds unless ignoring (state) fairfeed_subscription_state{state="failed"}) - time() < 4 * 3600
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.subscription }} loses its history within four hours unless its consumer acknowledges."
+
+      - alert: FairfeedSubscriptionFailed
+        expr: max without (instance) (fairfeed_subscription_state{state="failed"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.subscription }} has failed. `fairfeed subscription describe` says why."
+
+  - name: fairfeed-cluster
+    rules:
+      - alert: FairfeedPullerDown
+        expr: up{job=~"fairfeed.*"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: FairfeedStatusUnknown
+        expr: fairfeed_status_up == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot gather the cluster's status."
+
+      - alert: FairfeedPullerUnreachable
+        expr: max without (instance) (fairfeed_pullers{state="unreachable"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A puller cannot reach another. `fairfeed cluster status` says which."
+
+      - alert: FairfeedStorageNodeUnreachable
+        expr: max without (instance) (fairfeed_storage_nodes{state="unreachable"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A puller cannot reach a storage node. `fairfeed cluster status` says which."
+
+      - alert: FairfeedRecoveriesWait
+        expr: fairfeed_oldest_task_age_seconds{class="recovery"} > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shards on {{ $labels.instance }} wait over 30 seconds to recover. The scan cap may be too low."
+
+      - alert: FairfeedSchedulerInvariantViolated
+        expr: increase(fairfeed_scheduler_invariant_violations_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "On {{ $labels.instance }} a task waited over ten minutes, or a slot was mishandled. The log says which."
+
+      - alert: FairfeedCredentialsStale
+        expr: fairfeed_credentials_stale == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reload its certificate or access file, so revoked tokens may still work."
+
+      - alert: FairfeedCertificateExpiring
+        expr: fairfeed_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a week."
