@@ -74,7 +74,7 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	flags.StringVar(&o.credentials.Access, "access-file", "", "`file` of tokens, a line each: admin|monitor|consumer|peer TOKEN [SUBSCRIPTION...]")
 	flags.BoolVar(&o.server.Insecure, "insecure", false, "serve other machines without TLS or tokens")
 	flags.StringSliceVar(&o.server.AllowHosts, "allow-host", nil, "further host `names` under which HTTP is served without tokens")
-	flags.StringVar(&o.puller.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify the store and etcd; turns on TLS towards them")
+	flags.StringVar(&o.puller.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify the store and etcd; needs the next two")
 	flags.StringVar(&o.puller.StoreTLS.Cert, "store-cert", "", "certificate `file` to present to the store and etcd")
 	flags.StringVar(&o.puller.StoreTLS.Key, "store-key", "", "that certificate's key `file`")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
@@ -93,10 +93,9 @@ func (o *serveOptions) validate() error {
 		return usagef("--memory-limit must be at least %s; give a unit, as in 2GiB", humanize.IBytes(minMemoryLimit))
 	case o.puller.HoldTTL < time.Second:
 		return usagef("--hold-ttl must be at least 1s")
-	case (store.Cert == "") != (store.Key == ""):
-		return usagef("--store-cert and --store-key go together")
-	case store.Cert != "" && store.CA == "":
-		return usagef("--store-cert needs --store-ca")
+	case (store.CA == "") != (store.Cert == "") || (store.CA == "") != (store.Key == ""):
+		// Given only an authority, the placement client would use plain text.
+		return usagef("--store-ca, --store-cert and --store-key go together")
 	}
 	if err := normalizeEndpoints("--pd", o.puller.PD, store.CA != ""); err != nil {
 		return err
@@ -109,7 +108,7 @@ func normalizeEndpoints(flag string, endpoints []string, encrypted bool) error {
 	for i, endpoint := range endpoints {
 		address, https := strings.CutPrefix(strings.TrimSpace(endpoint), "https://")
 		if https && !encrypted {
-			return usagef("%s %s needs --store-ca", flag, endpoint)
+			return usagef("%s %s needs --store-ca, --store-cert and --store-key", flag, endpoint)
 		}
 		endpoints[i] = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
 		if _, port, err := net.SplitHostPort(endpoints[i]); err != nil || port == "" {

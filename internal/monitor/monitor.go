@@ -21,9 +21,13 @@ const (
 	// HistoryLength is how far back a subscription's History goes.
 	HistoryLength = 10 * time.Minute
 
-	// However many people look, samples are at least this far apart.
-	minInterval = 1500 * time.Millisecond
-	timeout     = 5 * time.Second
+	// Past a few thousand subscriptions, histories get shorter instead of using more memory.
+	maxPoints = 1 << 20
+
+	// However many people look, samples are at least this far apart, and further as they get costlier.
+	minInterval             = 1500 * time.Millisecond
+	intervalPerSubscription = 300 * time.Microsecond
+	timeout                 = 5 * time.Second
 )
 
 // API is the part of fairfeed.v1 that only reports.
@@ -72,7 +76,7 @@ func New(api API) *Monitor { return &Monitor{api: api} }
 func (m *Monitor) Sample() Sample {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.latest.Time) < minInterval {
+	if time.Since(m.latest.Time) < max(minInterval, time.Duration(len(m.latest.Subscriptions))*intervalPerSubscription) {
 		return m.latest
 	}
 	cluster, subscriptions, err := m.fetch()
@@ -122,7 +126,7 @@ func extendHistories(previous []Subscription, statuses []*fairfeedv1.Subscriptio
 	subscriptions := make([]Subscription, len(statuses))
 	for i, s := range statuses {
 		history := histories[s.GetSpec().GetName()]
-		for len(history) > 0 && history[0].UnixMilli < oldest {
+		for len(history) > 0 && (history[0].UnixMilli < oldest || (len(history)+1)*len(statuses) > maxPoints) {
 			history = history[1:]
 		}
 		point := Point{now.UnixMilli(), float32(Lag(s.GetNowTs(), s.GetWatermarkTs())), float32(Lag(s.GetNowTs(), s.GetResolvedTs()))}

@@ -67,6 +67,20 @@ func TestSamplesOnlyWhenAskedAndKeepsABoundedHistory(t *testing.T) {
 	})
 }
 
+func TestHistoriesShareOneBudget(t *testing.T) {
+	api := &fakeAPI{}
+	for i := range maxPoints / 64 {
+		api.add(fmt.Sprint(i), fairfeedv1.Subscription_RUNNING, 0)
+	}
+	var sampled []Subscription
+	for range 70 {
+		sampled = extendHistories(sampled, api.subscriptions, tso.Time(now))
+	}
+	if points := len(sampled[0].History); points != 64 {
+		t.Errorf("a history has %d points", points)
+	}
+}
+
 func TestUrgentSubscriptionsComeFirst(t *testing.T) {
 	api := &fakeAPI{}
 	api.add("b", fairfeedv1.Subscription_RUNNING, 2*time.Second)
