@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +14,6 @@ import (
 
 // perSubscription is added to an Inspect's timeout for each name in it.
 const perSubscription = 100 * time.Microsecond
-
-var errNotMember = errors.New("it has left the cluster")
 
 // inspection is what the cluster said at one moment.
 type inspection struct {
@@ -43,13 +40,11 @@ func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *
 	in.members = roll(in.view)
 	asking, cancel := context.WithTimeout(ctx, statusTimeout+time.Duration(len(names))*perSubscription)
 	defer cancel()
+	req := &peerv1.InspectRequest{Subscriptions: names, Slowest: slowest}
 	var group sync.WaitGroup
 	for i := range in.members {
-		if m := &in.members[i]; m.err == nil {
-			group.Go(func() {
-				m.ask(asking, peerv1.NewPeerClient(s.cfg.Peers.Conn(m.Address)), &peerv1.InspectRequest{Subscriptions: names, Slowest: slowest})
-			})
-		}
+		m := &in.members[i]
+		group.Go(func() { m.ask(asking, peerv1.NewPeerClient(s.cfg.Peers.Conn(m.Address)), req) })
 	}
 	// Taken beside the reports, so that waiting for a frozen puller does not show as lag.
 	in.now, in.placementErr = s.cfg.Store.Now(asking)
@@ -61,7 +56,7 @@ func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *
 	return in
 }
 
-// roll lists the members, and any puller that has gone but still owns a slice.
+// roll lists the members, and any puller that is no longer one but still owns a slice.
 func roll(view *cluster.View) []member {
 	var members []member
 	listed := map[string]bool{}
@@ -73,7 +68,7 @@ func roll(view *cluster.View) []member {
 		if len(slice.Pullers) > 0 && !listed[slice.Pullers[0]] {
 			owner := slice.Pullers[0]
 			listed[owner] = true
-			members = append(members, member{Info: cluster.Info{Address: owner}, owned: view.Owned(owner), err: errNotMember})
+			members = append(members, member{Info: cluster.Info{Address: owner}, owned: view.Owned(owner)})
 		}
 	}
 	return members

@@ -80,16 +80,17 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	total := max(census.Shards, p.queued+p.scanning, 1)
 	left = min(left, total)
 	elapsed := max(tso.Time(o.now).Sub(o.sub.StartTime), 0)
-	scan := &fairfeedv1.ScanStatus{
-		ShardsTotal: total, ShardsDone: total - left, ShardsQueued: p.queued, ShardsScanning: p.scanning, Rows: p.rows,
-		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: p.consumerWait,
-	}
+	consumerWait := min(o.sub.FirstConsumerWait()+admission.Seconds(p.consumerWait), elapsed)
 	var spent time.Duration
 	switch {
 	case o.connected():
-		spent = elapsed - admission.Seconds(p.consumerWait)
+		spent = elapsed - consumerWait
 	case left == total:
-		scan.SecondsWaitingForConsumer = elapsed.Seconds()
+		consumerWait = elapsed
+	}
+	scan := &fairfeedv1.ScanStatus{
+		ShardsTotal: total, ShardsDone: total - left, ShardsQueued: p.queued, ShardsScanning: p.scanning, Rows: p.rows,
+		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
 	forecast := s.forecast(o.sub.Name, census, left, spent)
 	scan.SecondsLeftEstimate = forecast.Left.Seconds()

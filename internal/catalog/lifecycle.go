@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -83,7 +85,7 @@ func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 		head := proto.CloneOf(sub.head)
 		head.Generation++
 		head.AcceptTs, head.StartTs, head.Snapshot, head.Failure = staged.AcceptTs, staged.StartTs, snapshot, ""
-		head.Shape, head.ShapeChunks = staged.Shape, staged.ShapeChunks
+		head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.Shape, staged.ShapeChunks, 0
 		a.head = head
 		if sought, err := c.publish(ctx, a, sub); sought != nil || err != nil {
 			return sought, err
@@ -136,6 +138,7 @@ func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32) (*Subs
 			return err
 		}
 		head.Sessions[part]++
+		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
 		return nil
 	})
 }

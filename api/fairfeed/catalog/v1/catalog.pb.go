@@ -140,8 +140,10 @@ type Head struct {
 	// One for each part.
 	Sessions []uint64 `protobuf:"varint,11,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// A zstd-compressed Shape: here if it is small, otherwise in this many chunks.
-	Shape         []byte `protobuf:"bytes,12,opt,name=shape,proto3" json:"shape,omitempty"`
-	ShapeChunks   uint32 `protobuf:"varint,13,opt,name=shape_chunks,json=shapeChunks,proto3" json:"shape_chunks,omitempty"`
+	Shape       []byte `protobuf:"bytes,12,opt,name=shape,proto3" json:"shape,omitempty"`
+	ShapeChunks uint32 `protobuf:"varint,13,opt,name=shape_chunks,json=shapeChunks,proto3" json:"shape_chunks,omitempty"`
+	// When a consumer first took over in this generation, by that puller's clock.
+	OpenUnixMs    int64 `protobuf:"varint,14,opt,name=open_unix_ms,json=openUnixMs,proto3" json:"open_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *Head) GetShape() []byte {
 func (x *Head) GetShapeChunks() uint32 {
 	if x != nil {
 		return x.ShapeChunks
+	}
+	return 0
+}
+
+func (x *Head) GetOpenUnixMs() int64 {
+	if x != nil {
+		return x.OpenUnixMs
 	}
 	return 0
 }
@@ -522,7 +531,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x9b\x03\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbd\x03\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -539,7 +548,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	" \x01(\tR\afailure\x12\x1a\n" +
 	"\bsessions\x18\v \x03(\x04R\bsessions\x12\x14\n" +
 	"\x05shape\x18\f \x01(\fR\x05shape\x12!\n" +
-	"\fshape_chunks\x18\r \x01(\rR\vshapeChunks\"\x7f\n" +
+	"\fshape_chunks\x18\r \x01(\rR\vshapeChunks\x12 \n" +
+	"\fopen_unix_ms\x18\x0e \x01(\x03R\n" +
+	"openUnixMs\"\x7f\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +

@@ -1,0 +1,128 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+func wantProto(t *testing.T, got, want proto.Message) {
+	t.Helper()
+	if !proto.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
+	w := newWorld(t)
+	w.measure(700)
+	start := must(w.create(snapshotOf("orders", 1000))).StartTs
+	w.Advance(time.Minute)
+	if scan := w.show("orders").Scan; scan.SecondsSinceAccepted != 60 || scan.SecondsWaitingForConsumer != 60 {
+		t.Errorf("with no consumer, the scan is %v", scan)
+	}
+
+	w.consume("orders", start, shards(100, 1000))
+	w.report("a", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{
+		{Span: shards(0, 300), Phase: peerv1.LegReport_LOG, SnapshotRows: 2000, ShardsDone: 200},
+	}})
+	leg := &peerv1.LegReport{
+		Span: shards(300, 1000), Phase: peerv1.LegReport_SNAPSHOT, NextKey: []byte(key(500)),
+		SnapshotRows: 1000, ShardsDone: 100, ShardsQueued: 94, ShardsScanning: 6,
+	}
+	w.report("b", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{leg}})
+	sub := w.show("orders")
+	wantState(t, sub, fairfeedv1.Subscription_SCANNING, "paced")
+	scan := sub.Scan
+	if scan.ShardsDone != 400 || scan.ShardsQueued != 94 || scan.Rows != 3000 || scan.SecondsLeftEstimate != 1400 ||
+		scan.Pacing.ShardsHeldBack != 500 || sub.WatermarkTs != 0 {
+		t.Errorf("the scan is %v, at watermark %d", scan, sub.WatermarkTs)
+	}
+	wantProto(t, scan.Pacing.HeldBack[0], shards(500, 1000))
+
+	must(w.UpdateSubscription(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: proto.Uint64(2)}))
+	sub = w.show("orders")
+	wantState(t, sub, fairfeedv1.Subscription_SCANNING, "its own rate limit of 2 rows")
+	if sub.Scan.Pacing != nil || sub.Scan.SecondsLeftEstimate != 3000 {
+		t.Errorf("under its own limit, the scan is %v", sub.Scan)
+	}
+	leg.SecondsWaitingForConsumer = 1000
+	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "its consumer")
+
+	leg.Phase = peerv1.LegReport_HISTORY
+	if sub = w.show("orders"); sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {
+		t.Errorf("with every leg past its snapshot, the status is %v", sub)
+	}
+}
+
+func TestSilentPullerNeverFlattersTheFigures(t *testing.T) {
+	w := newWorld(t)
+	start := must(w.create(snapshotOf("orders", 1000))).StartTs
+	must(w.create(snapshotOf("small", 10)))
+	w.consume("orders", start)
+	w.Advance(time.Second)
+	for puller, share := range map[string]struct {
+		span *fairfeedv1.KeyRange
+		ts   uint64
+	}{"a": {shards(0, 300), start + 20}, "b": {shards(300, 1000), start + 10}} {
+		w.report(puller, &peerv1.SubscriptionReport{
+			Name: "orders", ResolvedTs: share.ts, Shards: &fairfeedv1.ShardCounts{Total: 5, Live: 4, Retrying: 1},
+			SlowestShards: []*fairfeedv1.ShardStatus{{ResolvedTs: share.ts}},
+			Legs:          []*peerv1.LegReport{{Span: share.span, Phase: peerv1.LegReport_LOG, SentTs: share.ts - 1, WaitingFor: "node " + puller}},
+		})
+	}
+	sub := must(w.DescribeSubscription(w.ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: "orders", Slowest: 1}))
+	wantState(t, sub, fairfeedv1.Subscription_RUNNING, "waiting for node b; waiting for 2 of 10 shards")
+	if sub.ResolvedTs != start+10 || sub.WatermarkTs != start+9 || sub.CheckpointTs != start || !sub.Parts[0].Connected ||
+		len(sub.SlowestShards) != 1 || sub.SlowestShards[0].Puller != "b" {
+		t.Errorf("the status is %v", sub)
+	}
+
+	w.frozen = "b"
+	list := must(w.ListSubscriptions(w.ctx, nil)).Subscriptions
+	wantState(t, list[0], fairfeedv1.Subscription_RUNNING, "no answer from puller b")
+	if list[0].ResolvedTs != 0 || list[0].WatermarkTs != 0 || list[0].Spec.Ranges != nil || list[0].SlowestShards != nil {
+		t.Errorf("the listing is %v", list[0])
+	}
+	if reason := list[1].StateReason; reason != "waiting for a consumer to read the snapshot" {
+		t.Errorf("a subscription with no keys on the silent puller says %q", reason)
+	}
+}
+
+func TestStatusOutlivesThePlacementServer(t *testing.T) {
+	w := newWorld(t)
+	must(w.create(snapshotOf("orders", 10)))
+	w.SetDown(true)
+	wantState(t, w.show("orders"), fairfeedv1.Subscription_PENDING, "no answer from the store's placement server")
+	_, err := w.DescribeSubscription(w.ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: "other"})
+	wantError(t, err, codes.NotFound, `"other"`)
+}
+
+func TestClusterStatusSumsThePullers(t *testing.T) {
+	w := newWorld(t)
+	for i, puller := range []string{"a", "b"} {
+		w.reports[puller].Nodes = []*fairfeedv1.NodeStatus{{Id: 1, Registrations: 10, UnreachableFrom: []string{puller}}}
+		w.reports[puller].Queues = []*fairfeedv1.QueueStatus{{Class: "page", Queued: 3, OldestWaitSeconds: float64(2 - i)}}
+	}
+	setCap := func(scanCap uint32) (*fairfeedv1.ClusterStatus, error) {
+		return w.UpdateCluster(w.ctx, &fairfeedv1.UpdateClusterRequest{ScanCap: &scanCap})
+	}
+	cluster := must(setCap(9))
+	wantProto(t, cluster.Nodes[0], &fairfeedv1.NodeStatus{Id: 1, Address: "node1", Registrations: 20, UnreachableFrom: []string{"a", "b"}})
+	wantProto(t, cluster.Queues[0], &fairfeedv1.QueueStatus{Class: "page", Queued: 6, OldestWaitSeconds: 2})
+	if cluster.ScanCap != 9 || cluster.ClusterId != 7 || cluster.GcSafepoint == 0 || len(cluster.Nodes) != 2 || len(cluster.Slices) != 2 {
+		t.Errorf("the status is %v", cluster)
+	}
+	_, err := setCap(5000)
+	wantError(t, err, codes.InvalidArgument, "limit of 1024")
+
+	w.frozen = "a"
+	if cluster = must(setCap(0)); cluster.ScanCap != 6 || cluster.Pullers[0].Error == "" || cluster.Pullers[1].Error != "" {
+		t.Errorf("the status is %v", cluster)
+	}
+}
