@@ -86,7 +86,7 @@ func TestSilentPullerNeverFlattersTheFigures(t *testing.T) {
 	w.frozen = "b"
 	list := must(w.ListSubscriptions(w.ctx, nil)).Subscriptions
 	wantState(t, list[0], fairfeedv1.Subscription_RUNNING, "no answer from puller b")
-	if list[0].ResolvedTs != 0 || list[0].WatermarkTs != 0 || list[0].Spec.Ranges != nil || list[0].SlowestShards != nil {
+	if list[0].ResolvedTs != 0 || list[0].WatermarkTs != 0 || list[0].Spec.Ranges != nil || len(list[0].SlowestShards) > 0 {
 		t.Errorf("the listing is %v", list[0])
 	}
 	if reason := list[1].StateReason; reason != "waiting for a consumer to read the snapshot" {

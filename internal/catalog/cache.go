@@ -60,11 +60,10 @@ func newCache() *cache {
 
 // All returns every cached subscription, in no order.
 func (c *cache) All() []*Subscription {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	all := make([]*Subscription, 0, len(c.entries))
-	for _, e := range c.entries {
-		all = append(all, e.sub)
+	entries := c.snapshot()
+	all := make([]*Subscription, len(entries))
+	for i, e := range entries {
+		all[i] = e.sub
 	}
 	return all
 }
@@ -122,6 +121,17 @@ func (c *cache) entry(name string) entry {
 		return *e
 	}
 	return entry{}
+}
+
+// snapshot returns a copy of every entry, in no order.
+func (c *cache) snapshot() []entry {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	all := make([]entry, 0, len(c.entries))
+	for _, e := range c.entries {
+		all = append(all, *e)
+	}
+	return all
 }
 
 func (c *cache) lookup(name string) *Subscription { return c.entry(name).sub }

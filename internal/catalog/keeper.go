@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -39,8 +40,10 @@ const (
 type keeper struct {
 	*Catalog
 	// written is the holds that this puller has set or tried to, by accept timestamp.
-	written map[uint64]*writtenHold
+	written map[uint64]writtenHold
 }
+
+func newKeeper(c *Catalog) *keeper { return &keeper{c, map[uint64]writtenHold{}} }
 
 type writtenHold struct {
 	name string
@@ -52,7 +55,7 @@ type writtenHold struct {
 // RunHolds keeps every subscription's GC hold and failure up to date whenever
 // leading reports true. Two leaders at once do no harm. It returns nil when ctx ends.
 func (c *Catalog) RunHolds(ctx context.Context, leading func() bool) error {
-	k := &keeper{c, map[uint64]*writtenHold{}}
+	k := newKeeper(c)
 	failing := false
 	for pause(ctx, min(roundInterval, max(c.holdTTL/8, roundInterval/10))) {
 		err := k.round(ctx, leading())
@@ -69,8 +72,8 @@ func (k *keeper) round(ctx context.Context, leading bool) error {
 		return err
 	}
 	if !leading {
-		for _, hold := range k.written {
-			hold.advanceTS, hold.at = 0, 0 // Another leader may overwrite it.
+		for acceptTS, hold := range k.written {
+			k.written[acceptTS] = writtenHold{name: hold.name} // Another leader may overwrite it.
 		}
 		return nil
 	}
@@ -82,14 +85,18 @@ func (k *keeper) round(ctx context.Context, leading bool) error {
 	if err != nil {
 		return err
 	}
-	var due, misjudged []entry
-	for _, sub := range k.All() {
-		e := entry{sub: sub, progress: k.Progress(sub)}
+	var (
+		due       []renewal
+		misjudged []*entry
+	)
+	entries := k.snapshot()
+	for i := range entries {
+		e := &entries[i]
 		if e.misjudged(safepoint) {
 			misjudged = append(misjudged, e)
 		}
-		if e.progress.Slowest().TS >= safepoint && k.isDue(e, now) {
-			due = append(due, e)
+		if last := k.written[e.sub.head.AcceptTs]; e.progress.Slowest().TS >= safepoint && k.isDue(e.progress, last, now) {
+			due = append(due, renewal{e, last.at})
 		}
 	}
 	return errors.Join(k.renew(ctx, due, now), k.reviewAll(ctx, misjudged), k.sweep(ctx, now))
@@ -113,56 +120,47 @@ func (k *keeper) releaseOrphans(ctx context.Context) error {
 	return nil
 }
 
-func (k *keeper) isDue(e entry, now uint64) bool {
-	if !k.HoldExpiry(e.progress).After(tso.Time(now)) {
+func (k *keeper) isDue(progress Progress, last writtenHold, now uint64) bool {
+	if !k.HoldExpiry(progress).After(tso.Time(now)) {
 		return false // The store ends the hold by itself.
 	}
-	hold := k.written[e.sub.head.AcceptTs]
-	if hold == nil || hold.at == 0 {
-		return true
-	}
 	interval := renewInterval
-	if hold.advanceTS != e.progress.Slowest().advanceTS {
+	if last.advanceTS != progress.Slowest().advanceTS {
 		interval = moveInterval
 	}
-	return tso.Sub(now, hold.at) >= min(interval, k.holdTTL/4)
+	return tso.Sub(now, last.at) >= min(interval, k.holdTTL/4)
+}
+
+// renewal is a hold that is due, with the time of its last write.
+type renewal struct {
+	*entry
+	at uint64
 }
 
 // renew writes the holds that have waited longest.
-func (k *keeper) renew(ctx context.Context, due []entry, now uint64) error {
-	type renewal struct {
-		entry
-		hold *writtenHold
-	}
-	renewals := make([]renewal, len(due))
-	for i, e := range due {
-		renewals[i] = renewal{e, k.written[e.sub.head.AcceptTs]}
-		if renewals[i].hold == nil {
-			renewals[i].hold = &writtenHold{name: e.sub.Name}
-		}
-	}
-	slices.SortFunc(renewals, func(a, b renewal) int { return cmp.Compare(a.hold.at, b.hold.at) })
-	renewals = renewals[:min(len(renewals), roundCalls)]
-	for _, r := range renewals {
-		k.written[r.sub.head.AcceptTs] = r.hold
-	}
-	return forEach(ctx, renewals, func(ctx context.Context, r renewal) error {
-		slowest := r.progress.Slowest()
-		lowest, err := k.setHold(ctx, r.sub.head.AcceptTs, slowest.TS, k.HoldExpiry(r.progress).Sub(tso.Time(now)))
+func (k *keeper) renew(ctx context.Context, due []renewal, now uint64) error {
+	slices.SortFunc(due, func(a, b renewal) int { return cmp.Compare(a.at, b.at) })
+	var mu sync.Mutex
+	return forEach(ctx, due[:min(len(due), roundCalls)], func(ctx context.Context, r renewal) error {
+		acceptTS, slowest := r.sub.head.AcceptTs, r.progress.Slowest()
+		lowest, err := k.setHold(ctx, acceptTS, slowest.TS, k.HoldExpiry(r.progress).Sub(tso.Time(now)))
+		mu.Lock()
+		defer mu.Unlock()
 		if err != nil {
+			k.written[acceptTS] = writtenHold{name: r.sub.Name} // It may have been written all the same.
 			return err
 		}
-		if lowest > slowest.TS && r.hold.advanceTS != slowest.advanceTS {
+		if lowest > slowest.TS && k.written[acceptTS].advanceTS != slowest.advanceTS {
 			k.logger.Warn("the store refused a GC hold: its history is about to go",
 				"subscription", r.sub.Name, "position", slowest.TS, "oldest_usable", lowest)
 		}
-		r.hold.advanceTS, r.hold.at = slowest.advanceTS, now
+		k.written[acceptTS] = writtenHold{r.sub.Name, slowest.advanceTS, now}
 		return nil
 	})
 }
 
-func (k *keeper) reviewAll(ctx context.Context, misjudged []entry) error {
-	return forEach(ctx, misjudged[:min(len(misjudged), roundCalls)], func(ctx context.Context, e entry) error {
+func (k *keeper) reviewAll(ctx context.Context, misjudged []*entry) error {
+	return forEach(ctx, misjudged[:min(len(misjudged), roundCalls)], func(ctx context.Context, e *entry) error {
 		if err := k.review(ctx, e.sub.Name); status.Code(err) != codes.NotFound {
 			return err
 		}

@@ -15,8 +15,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
-func newKeeper(c *Catalog) *keeper { return &keeper{c, map[uint64]*writtenHold{}} }
-
 // lead lets d pass and then runs one of k's rounds.
 func (w *world) lead(k *keeper, d time.Duration) {
 	w.t.Helper()
