@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"container/heap"
 	"container/list"
 	"iter"
 	"time"
@@ -12,8 +13,8 @@ import (
 // interval costs a burst of millions a few entries instead of a second index.
 const sinceResolution = 10 * time.Millisecond
 
-// Backlog holds one node's waiting tasks. Changes take O(log n) time. The zero
-// value is empty, and must not be copied once used.
+// Backlog holds one node's waiting tasks. Changes take O(log n) amortized time.
+// The zero value is empty, and must not be copied once used.
 type Backlog[T any] struct {
 	classes  [Classes]classBacklog[T]
 	arrivals uint64
@@ -23,17 +24,15 @@ type classBacklog[T any] struct {
 	size  int
 	lanes map[uint64]*lane[T]           // by owner; none is empty
 	turns list.List                     // the same lanes, next in turn first
-	heads *btree.BTreeG[*Task[T]]       // each lane's first task
+	byDue laneHeap[T]                   // the same lanes, earliest first task first
 	since btree.Map[time.Duration, int] // how many began to wait in each interval
 }
 
 type lane[T any] struct {
-	tasks *btree.BTreeG[*Task[T]]
-	turn  *list.Element
-}
-
-func newDueOrder[T any]() *btree.BTreeG[*Task[T]] {
-	return btree.NewBTreeGOptions((*Task[T]).before, btree.Options{NoLocks: true})
+	tasks taskHeap[T]
+	size  int
+	turn  *list.Element // in classBacklog.turns
+	index int           // in classBacklog.byDue
 }
 
 // Add makes a task wait. A new lane's turn comes after those already waiting.
@@ -43,17 +42,23 @@ func (b *Backlog[T]) Add(t *Task[T]) {
 	}
 	c := &b.classes[t.Class]
 	if c.lanes == nil {
-		c.lanes, c.heads = make(map[uint64]*lane[T]), newDueOrder[T]()
+		c.lanes = make(map[uint64]*lane[T])
 	}
 	l := c.lanes[t.Owner]
 	if l == nil {
-		l = &lane[T]{tasks: newDueOrder[T]()}
-		l.turn = c.turns.PushBack(l)
+		l = new(lane[T])
 		c.lanes[t.Owner] = l
 	}
 	b.arrivals++
 	t.arrival = b.arrivals
-	c.insert(l, t)
+	l.tasks.push(t)
+	c.count(t, +1)
+	if l.size++; l.size == 1 {
+		l.turn = c.turns.PushBack(l)
+		heap.Push(&c.byDue, l)
+	} else {
+		heap.Fix(&c.byDue, l.index)
+	}
 }
 
 // Remove cancels a task. It does nothing if the task is not waiting.
@@ -63,11 +68,15 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 	}
 	c := &b.classes[t.Class]
 	l := c.lanes[t.Owner]
-	c.extract(l, t)
+	l.tasks.remove(t)
+	c.count(t, -1)
 	t.arrival = 0
-	if l.tasks.Len() == 0 {
+	if l.size--; l.size == 0 {
 		c.turns.Remove(l.turn)
+		heap.Remove(&c.byDue, l.index)
 		delete(c.lanes, t.Owner)
+	} else {
+		heap.Fix(&c.byDue, l.index)
 	}
 }
 
@@ -80,13 +89,18 @@ func (b *Backlog[T]) Take(t *Task[T]) {
 
 // Reschedule changes a task's times without costing its lane a turn.
 func (b *Backlog[T]) Reschedule(t *Task[T], since, due time.Duration) {
-	if t.Waiting() {
-		c := &b.classes[t.Class]
-		l := c.lanes[t.Owner]
-		c.extract(l, t)
-		defer c.insert(l, t)
+	if !t.Waiting() {
+		t.Since, t.Due = since, due
+		return
 	}
+	c := &b.classes[t.Class]
+	l := c.lanes[t.Owner]
+	l.tasks.remove(t)
+	c.count(t, -1)
 	t.Since, t.Due = since, due
+	l.tasks.push(t)
+	c.count(t, +1)
+	heap.Fix(&c.byDue, l.index)
 }
 
 // Len returns the number of waiting tasks of a class.
@@ -104,7 +118,7 @@ func (b *Backlog[T]) First(of Lane) (*Task[T], int) {
 	if l == nil {
 		return nil, 0
 	}
-	return l.first(), l.tasks.Len()
+	return l.tasks.root, l.size
 }
 
 // Lanes yields every lane that has a waiting task, by class and then by turn.
@@ -112,7 +126,7 @@ func (b *Backlog[T]) Lanes() iter.Seq[Lane] {
 	return func(yield func(Lane) bool) {
 		for class := range Classes {
 			for e := b.classes[class].turns.Front(); e != nil; e = e.Next() {
-				if !yield(e.Value.(*lane[T]).first().Lane) {
+				if !yield(e.Value.(*lane[T]).tasks.root.Lane) {
 					return
 				}
 			}
@@ -125,7 +139,7 @@ func (b *Backlog[T]) Lanes() iter.Seq[Lane] {
 func (b *Backlog[T]) InTurn() *Task[T] {
 	for class := range Classes {
 		if e := b.classes[class].turns.Front(); e != nil {
-			return e.Value.(*lane[T]).first()
+			return e.Value.(*lane[T]).tasks.root
 		}
 	}
 	return nil
@@ -137,46 +151,12 @@ func (b *Backlog[T]) earliest() *Task[T] {
 	var best *Task[T]
 	for class := range Classes {
 		if c := &b.classes[class]; c.size > 0 {
-			if t, _ := c.heads.Min(); best == nil || t.Due < best.Due {
+			if t := c.byDue[0].tasks.root; best == nil || t.Due < best.Due {
 				best = t
 			}
 		}
 	}
 	return best
-}
-
-func (l *lane[T]) first() *Task[T] {
-	t, _ := l.tasks.Min()
-	return t
-}
-
-func (c *classBacklog[T]) insert(l *lane[T], t *Task[T]) {
-	head := l.first()
-	l.tasks.Load(t) // tasks mostly arrive in due order, which Load is quick for
-	c.replaceHead(head, l.first())
-	c.count(t, +1)
-}
-
-func (c *classBacklog[T]) extract(l *lane[T], t *Task[T]) {
-	if t == l.first() {
-		l.tasks.PopMin()
-		c.replaceHead(t, l.first())
-	} else {
-		l.tasks.Delete(t)
-	}
-	c.count(t, -1)
-}
-
-func (c *classBacklog[T]) replaceHead(old, head *Task[T]) {
-	if old == head {
-		return
-	}
-	if old != nil {
-		c.heads.Delete(old)
-	}
-	if head != nil {
-		c.heads.Set(head)
-	}
 }
 
 func (c *classBacklog[T]) count(t *Task[T], delta int) {

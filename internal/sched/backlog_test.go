@@ -1,6 +1,9 @@
 package sched_test
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +21,40 @@ func TestRescheduleKeepsTheTurn(t *testing.T) {
 	}
 	if since, _ := backlog.Oldest(sched.Recovery); since != -time.Minute {
 		t.Errorf("oldest since %v, want -1m", since)
+	}
+}
+
+// TestDueOrder compares a queue of overdue tasks with a plain sorted list, through
+// runs of ascending due times, jumps, ties and cancellations.
+func TestDueOrder(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		queue := sched.NewQueue[int](1)
+		var want []*sched.Task[int]
+		var due time.Duration
+		for step := range 1000 {
+			if due += time.Duration(random.IntN(2)); random.IntN(4) == 0 {
+				due = time.Duration(random.IntN(100))
+			}
+			slices.SortFunc(want, func(a, b *sched.Task[int]) int { return cmp.Or(cmp.Compare(a.Due, b.Due), a.Value-b.Value) })
+			switch action, i := random.IntN(7), random.IntN(len(want)+1); {
+			case action < 4 || i == len(want):
+				task := &sched.Task[int]{Lane: sched.Lane{Class: sched.Page, Owner: random.Uint64N(1 + seed%8)}, Due: due, Value: step}
+				queue.Add(task)
+				want = append(want, task)
+			case action == 4:
+				queue.Remove(want[i])
+				want = slices.Delete(want, i, i+1)
+			case action == 5:
+				queue.Reschedule(want[i], 0, due)
+			default:
+				if got := queue.Next(time.Hour); got != want[0] {
+					t.Fatalf("seed %d, step %d: started task %d, want %d", seed, step, got.Value, want[0].Value)
+				}
+				queue.Finish(sched.Page, 1)
+				want = want[1:]
+			}
+		}
 	}
 }
 

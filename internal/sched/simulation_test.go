@@ -15,16 +15,10 @@ import (
 // that no slot idles or leaks, the cap holds and nothing waits ten minutes. Each
 // history offers no more work than some order could serve in time.
 func TestSimulation(t *testing.T) {
-	const histories, groups = 2000, 8
-	for group := range uint64(groups) {
-		t.Run(fmt.Sprint("group", group), func(t *testing.T) {
-			t.Parallel()
-			for seed := group; seed < histories; seed += groups {
-				if err := newSimulation(seed).run(); err != nil {
-					t.Fatalf("seed %d: %v", seed, err)
-				}
-			}
-		})
+	for seed := range uint64(2000) {
+		if err := newSimulation(seed).run(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ type Task[T any] struct {
 	Value T
 
 	arrival uint64 // breaks ties between equal due times; 0 unless waiting
+	links[T]
 }
 
 // Waiting reports whether the task is in a backlog.

@@ -149,23 +149,27 @@ func BenchmarkHandOver(b *testing.B) {
 	}
 }
 
-// BenchmarkColdStart registers a million shards, at 2 ms each, on 60 nodes of 6 slots.
+// BenchmarkColdStart registers a million shards on 60 nodes of 6 slots. With tasks
+// that cost nothing, it shows the brokers' own limit.
 func BenchmarkColdStart(b *testing.B) {
 	const tasks, nodes = 1_000_000, 60
-	for _, size := range []int{1, 3} {
-		b.Run(fmt.Sprint("pullers=", size), func(b *testing.B) {
-			c := startCluster(b, size, 6)
+	for _, run := range []struct {
+		pullers int
+		cost    time.Duration
+	}{{1, 0}, {3, 0}, {1, 2 * time.Millisecond}, {3, 2 * time.Millisecond}} {
+		b.Run(fmt.Sprintf("pullers=%d,cost=%v", run.pullers, run.cost), func(b *testing.B) {
+			c := startCluster(b, run.pullers, 6)
 			for b.Loop() {
 				var wg sync.WaitGroup
 				wg.Add(tasks)
 				start := func(ticket *slots.Ticket) {
-					time.AfterFunc(2*time.Millisecond, func() {
+					time.AfterFunc(run.cost, func() {
 						ticket.Release()
 						wg.Done()
 					})
 				}
 				for i := range tasks {
-					c[i/nodes%size].Submit(slots.Task{Node: uint64(i % nodes), Class: sched.Start, Start: start})
+					c[i/nodes%run.pullers].Submit(slots.Task{Node: uint64(i % nodes), Class: sched.Start, Start: start})
 				}
 				wg.Wait()
 			}
