@@ -14,7 +14,7 @@ type Endpoint struct {
 	// Listen is a HOST:PORT. Port 0 picks a free one, which will not do for a
 	// placement process that is to be restarted.
 	Listen string
-	// Advertise is the HOST:PORT handed to clients; by default, the one listened on.
+	// Advertise is the HOST:PORT handed to clients, such as a proxy's; by default, the one listened on.
 	Advertise string
 }
 

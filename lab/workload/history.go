@@ -36,8 +36,8 @@ type History struct {
 	index int64
 }
 
-// baseAge is how long before the origin the initial rows were committed.
-const baseAge = 24 * 3600 * Second
+// BaseTS returns the commit timestamp of the initial rows, a day before the origin.
+func (w *Workload) BaseTS() uint64 { return w.origin - 24*3600*Second }
 
 // History returns the history of a background row.
 func (w *Workload) History(row Row) (h History) {
@@ -85,7 +85,7 @@ func (h *History) periods(n int64) float64 {
 func (h *History) CommitTS(n int64) uint64 {
 	switch {
 	case n == 0:
-		return h.w.origin - baseAge
+		return h.w.BaseTS()
 	case h.stream != nil:
 		return h.clock.when(h.periods(n) / h.share)
 	}

@@ -11,14 +11,13 @@ import (
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
-// The methods that the store serves. A node serves only StallMethod.
+// The methods that placement serves.
 const (
 	StatusMethod     rpc.Method[rpc.None, Status]                = "Status"
 	StartMethod      rpc.Method[rpc.None, uint64]                = "Start"
 	ChangeMethod     rpc.Method[Change, int]                     = "Change"
 	HandoverMethod   rpc.Method[Handover, rpc.None]              = "Handover"
 	IsolateMethod    rpc.Method[Isolation, rpc.None]             = "Isolate"
-	StallMethod      rpc.Method[Stall, rpc.None]                 = "Stall"
 	RecordMethod     rpc.Method[rpc.None, Record]                = "Record"
 	OfferedMethod    rpc.Method[OfferedQuery, []uint64]          = "Offered"
 	FirstPagesMethod rpc.Method[uint64, []Page]                  = "FirstPages"
@@ -44,8 +43,8 @@ type OfferedQuery struct {
 	At     []uint64
 }
 
-// Client talks to the first endpoint of placement or, for Stall, of a node.
-// Calls wait while the process is down or paused, until their context ends.
+// Client talks to the first endpoint of placement.
+// Calls wait while it is down or paused, until their context ends.
 type Client struct{ conn *grpc.ClientConn }
 
 // Dial returns a client without waiting for a connection.
@@ -137,12 +136,6 @@ func (c *Client) handover(ctx context.Context, h Handover, over time.Duration) e
 // IsolateNode cuts a node off from placement for a time, and returns at once.
 func (c *Client) IsolateNode(ctx context.Context, node int, d time.Duration) error {
 	_, err := IsolateMethod.Call(ctx, c.conn, Isolation{node, d})
-	return err
-}
-
-// Stall starts a stall, and returns at once.
-func (c *Client) Stall(ctx context.Context, s Stall) error {
-	_, err := StallMethod.Call(ctx, c.conn, s)
 	return err
 }
 

@@ -33,13 +33,7 @@ type Change struct {
 	Range  scenario.Range
 	Shards int
 	Parts  int
-}
-
-// Stall holds up one puller's traffic with the process that is told, without a reset.
-type Stall struct {
-	Puller               int
-	ToPuller, FromPuller bool
-	// For is how long it lasts. Stalls may overlap.
+	// For, if not 0, ends a silence after that time by failing the registrations that are still silent.
 	For time.Duration
 }
 

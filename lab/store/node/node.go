@@ -1,12 +1,133 @@
-// Package node is one process of the stand-in store.
+// Package node is the stand-in for a TiKV node: change feeds, snapshot reads
+// and transactions for the shards that it leads.
+//
+// It keeps nothing on disk. Background data is computed as time passes, and
+// client data comes from placement over the link. One lock guards all state;
+// scans read a snapshot outside it.
 package node
 
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tidwall/btree"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store"
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
+	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
+	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
+	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
-// Run serves until ctx ends.
-func Run(context.Context, store.Config) error { return errors.New("node: not built yet") }
+type node struct {
+	scenario *scenario.Scenario
+	config   *scenario.Store
+	layout   *workload.Layout
+	number   topology.Node
+	// unsent counts the bytes of live rows queued on all streams.
+	unsent atomic.Int64
+	// wantTick asks for a beat ahead of time.
+	wantTick chan struct{}
+
+	// mu guards the rest. Release it with unlock, which fills free slots and sends what was queued.
+	mu       sync.Mutex
+	workload *workload.Workload // nil until placement has answered
+	clock    clock
+	tick     link.Tick     // the latest
+	ticked   chan struct{} // closed and replaced by each tick
+	// frontier is the time up to which computed data has been applied.
+	frontier uint64
+	behind   bool // whether the last step of time began over a second late
+
+	shards btree.Map[workload.Row, *shard]
+	byID   map[uint64]*shard
+	// successors holds the next leader of shards that keep a peer here.
+	successors map[uint64]topology.Node
+	due        agenda[*shard]
+	data       mvcc.Store
+
+	streams  map[*stream]struct{}
+	unsealed []*stream
+	batch    batch
+	slots    slots
+	recorder recorder
+
+	commands    chan *link.Command // nil while there is no link
+	awaiting    map[uint64]chan []byte
+	lastCommand uint64
+}
+
+// Run serves until ctx ends, and then returns nil. It waits for placement for as long as it takes.
+func Run(ctx context.Context, config store.Config) error {
+	endpoints, err := listen.Open(config.Endpoints)
+	if err != nil {
+		return err
+	}
+	defer endpoints.Close()
+	conn, err := rpc.Dial(config.Placement)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+
+	n := &node{
+		scenario: config.Scenario, config: &config.Scenario.Store, layout: workload.NewLayout(config.Scenario), number: topology.Node(config.Node),
+		wantTick: make(chan struct{}, 1), ticked: make(chan struct{}), clock: clock{started: time.Now()},
+		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
+	}
+	n.slots = slots{size: n.config.ScanSlotsPerNode, queueLimit: n.config.ScanQueueLimit, recorder: &n.recorder}
+
+	server := grpc.NewServer(append(rpc.ServerOptions(), grpc.WaitForHandlers(true))...)
+	cdcpb.RegisterChangeDataServer(server, feeds{n})
+	tikvpb.RegisterTikvServer(server, &kv{node: n})
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+
+	group, running := errgroup.WithContext(ctx)
+	hello := &link.Hello{Node: n.number, Incarnation: uint64(time.Now().UnixNano()), Addresses: endpoints.Addresses}
+	group.Go(func() error { return endpoints.Serve(running, server) })
+	group.Go(func() error { return n.stayLinked(running, conn, hello) })
+	group.Go(func() error { return n.keepTime(running) })
+	if config.Ready != nil {
+		config.Ready(endpoints.Addresses)
+	}
+	if err := group.Wait(); !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) unlock() {
+	n.slots.fill()
+	for _, st := range n.unsealed {
+		st.listed = false
+		st.seal()
+	}
+	clear(n.unsealed)
+	n.unsealed = n.unsealed[:0]
+	n.mu.Unlock()
+}
+
+// sleep reports whether the whole time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,153 @@
+// Package mvcc holds what clients have done to the store: the keys they wrote,
+// and the locks of abandoned transaction events that they cleared. Placement
+// has all of it and decides every write; a node has a copy for its own shards.
+package mvcc
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tidwall/btree"
+
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// Version is a transaction's write to a key. Op is Put, Del or Lock.
+type Version struct {
+	StartTS, CommitTS uint64
+	Op                kvrpcpb.Op
+	Value             []byte
+}
+
+// Lock is a prewritten Version.
+type Lock struct {
+	Version
+	Primary     []byte
+	TTLMillis   uint64
+	MinCommitTS uint64
+	TxnSize     uint64
+	Async       bool
+	Secondaries [][]byte
+}
+
+// Info returns the lock in TiKV's protocol.
+func (l *Lock) Info(key []byte) *kvrpcpb.LockInfo {
+	return &kvrpcpb.LockInfo{
+		Key: slices.Clone(key), PrimaryLock: l.Primary, LockVersion: l.StartTS, LockTtl: l.TTLMillis, LockType: l.Op,
+		MinCommitTs: l.MinCommitTS, TxnSize: l.TxnSize, UseAsyncCommit: l.Async, Secondaries: l.Secondaries,
+	}
+}
+
+// Entry is all that is known of a key. What it points to never changes.
+type Entry struct {
+	Key  string
+	Lock *Lock
+	// Versions holds the puts and deletes, by ascending CommitTS.
+	Versions []Version
+	// Traces holds the transactions that ended without a change: lock-only
+	// commits, and rollbacks, whose CommitTS is 0.
+	Traces []Version
+}
+
+// At returns how many versions had committed by ts.
+func (e *Entry) At(ts uint64) int {
+	return sort.Search(len(e.Versions), func(i int) bool { return e.Versions[i].CommitTS > ts })
+}
+
+// Outcome returns the commit timestamp of a transaction that has ended on this key, or 0 for a rollback.
+func (e *Entry) Outcome(startTS uint64) (commitTS uint64, ended bool) {
+	for _, list := range [][]Version{e.Versions[e.At(startTS):], e.Traces} {
+		if i := slices.IndexFunc(list, func(v Version) bool { return v.StartTS == startTS }); i >= 0 {
+			return list[i].CommitTS, true
+		}
+	}
+	return 0, false
+}
+
+// LockedBy reports whether a transaction holds the key's lock.
+func (e *Entry) LockedBy(startTS uint64) bool { return e.Lock != nil && e.Lock.StartTS == startTS }
+
+// Write is one step of a client's transaction. A Prewrite uses all of Lock; the others use its Version.
+type Write struct {
+	Kind workload.StepKind
+	Key  []byte
+	Lock Lock
+}
+
+// Store is not safe for concurrent use, but its Snapshot is independent.
+type Store struct {
+	entries btree.Map[string, Entry]
+	locked  btree.Map[string, *Lock]
+	// Cleared is replaced, never changed.
+	Cleared Cleared
+}
+
+// Snapshot returns the store as it is now, in constant time.
+func (s *Store) Snapshot() *Store {
+	return &Store{entries: *s.entries.Copy(), locked: *s.locked.Copy(), Cleared: s.Cleared}
+}
+
+// Get returns a key's entry, which is empty if it was never written.
+func (s *Store) Get(key []byte) Entry {
+	e, _ := s.entries.Get(string(key))
+	return e
+}
+
+// Entries yields in order the entries in [start, end). An empty end is unbounded.
+func (s *Store) Entries(start, end []byte) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		s.entries.Ascend(string(start), func(key string, e Entry) bool { return (len(end) == 0 || key < string(end)) && yield(e) })
+	}
+}
+
+// Locks yields in order the locks in [start, end).
+func (s *Store) Locks(start, end []byte) iter.Seq2[[]byte, *Lock] {
+	return func(yield func([]byte, *Lock) bool) {
+		s.locked.Ascend(string(start), func(key string, l *Lock) bool {
+			return (len(end) == 0 || key < string(end)) && yield([]byte(key), l)
+		})
+	}
+}
+
+// Put replaces a key's entry.
+func (s *Store) Put(e Entry) {
+	s.entries.Set(e.Key, e)
+	if e.Lock != nil {
+		s.locked.Set(e.Key, e.Lock)
+	} else {
+		s.locked.Delete(e.Key)
+	}
+}
+
+// Forget removes the entries in [start, end).
+func (s *Store) Forget(start, end []byte) {
+	for _, e := range slices.Collect(s.Entries(start, end)) {
+		s.entries.Delete(e.Key)
+		s.locked.Delete(e.Key)
+	}
+}
+
+// Apply makes a write that placement has decided on.
+func (s *Store) Apply(w Write) {
+	e := s.Get(w.Key)
+	e.Key = string(w.Key)
+	if e.LockedBy(w.Lock.StartTS) {
+		e.Lock = nil
+	}
+	switch {
+	case w.Kind == workload.Prewrite:
+		e.Lock = &w.Lock
+	case w.Changes():
+		e.Versions = append(e.Versions, w.Lock.Version)
+	default:
+		e.Traces = append(e.Traces, w.Lock.Version)
+	}
+	s.Put(e)
+}
+
+// Changes reports whether w commits a put or a delete.
+func (w *Write) Changes() bool {
+	return (w.Kind == workload.Commit || w.Kind == workload.OnePhase) && w.Lock.Op != kvrpcpb.Op_Lock
+}

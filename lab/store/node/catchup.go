@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+)
+
+// startCatchUpLocked takes the snapshot from which live rows flow. They
+// overtake the scan, which has its setup time still to pay.
+func (n *node) startCatchUpLocked(reg *registration) {
+	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
+	ctx, cancel := context.WithCancel(context.Background())
+	reg.phase, reg.cancelScan = scanning, cancel
+	keys, _ := n.keysOf(reg.shard, nil, nil)
+	if reg.keys != nil {
+		keys = *reg.keys
+	}
+	c := &catchUp{registration: reg, pace: n.pace(n.config.CatchupSetup.Duration())}
+	go c.run(ctx, n.snapshotLocked(), keys)
+}
+
+// initialized frees the slot just before INITIALIZED is sent, so a client that
+// waits for that is never counted as over its cap.
+func (n *node) initialized(reg *registration) {
+	n.mu.Lock()
+	defer n.unlock()
+	reg.cancelScan()
+	reg.phase, reg.cancelScan = live, func() {}
+	n.slots.release(&reg.ticket)
+}
+
+// pace is the cost model of a slot: a setup time, then a reading speed.
+type pace struct {
+	ready     time.Time
+	bytesPerS float64
+}
+
+func (n *node) pace(setup time.Duration) pace {
+	return pace{time.Now().Add(setup), n.config.ScanMiBPerSlot * (1 << 20)}
+}
+
+// read waits until so many more bytes have been read, and reports whether ctx is still live.
+func (p *pace) read(ctx context.Context, bytes int) bool {
+	// Time spent blocked on the client earns no credit, beyond the timer's own lateness.
+	const slack = 5 * time.Millisecond
+	if earliest := time.Now().Add(-slack); p.ready.Before(earliest) {
+		p.ready = earliest
+	}
+	p.ready = p.ready.Add(time.Duration(float64(bytes) / p.bytesPerS * float64(time.Second)))
+	return sleep(ctx, time.Until(p.ready))
+}
+
+type catchUp struct {
+	registration *registration
+	pace         pace
+	rows         []byte
+	readBytes    int // of the keys and values in rows
+}
+
+// run sends, for each key, its lock and then its versions above the checkpoint, newest first.
+func (c *catchUp) run(ctx context.Context, snap *snapshot, keys keyRange) {
+	for h := range snap.histories(keys) {
+		lock, locked, latest := h.state()
+		from := h.at(c.registration.checkpoint) + 1
+		if from == 1 && c.registration.checkpoint < snap.workload.BaseTS() {
+			from = 0
+		}
+		if lock == nil && from > latest {
+			continue
+		}
+		oldest := snap.oldest(h)
+		add := func(kind cdcpb.Event_LogType, v change, previous int64) bool {
+			r := row{kind: kind, key: h.key(), change: v}
+			if previous >= oldest {
+				r.old = h.value(previous).value
+			}
+			return c.add(ctx, &r)
+		}
+		if lock != nil && lock.Op != kvrpcpb.Op_Lock && !add(cdcpb.Event_PREWRITE, locked, latest) {
+			return
+		}
+		for n := latest; n >= max(from, oldest); n-- {
+			if !add(cdcpb.Event_COMMITTED, h.version(n), n-1) {
+				return
+			}
+		}
+	}
+	c.rows, _ = appendRow(c.rows, &row{kind: cdcpb.Event_INITIALIZED})
+	c.flush(ctx, true)
+}
+
+func (c *catchUp) add(ctx context.Context, r *row) bool {
+	c.rows, _ = appendRow(c.rows, r)
+	c.readBytes += len(r.key) + r.value.size()
+	return len(c.rows) < chunkBytes || c.flush(ctx, false)
+}
+
+// flush keeps the slot for as long as the stream's queue is full.
+func (c *catchUp) flush(ctx context.Context, last bool) bool {
+	if !c.pace.read(ctx, c.readBytes) {
+		return false
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case c.registration.stream.chunks <- chunk{c.registration, c.rows, last}:
+		c.rows, c.readBytes = nil, 0
+		return true
+	}
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+)
+
+// batch holds one shard's live rows, encoded once for all its registrations.
+type batch struct {
+	rows     []byte
+	marks    []mark
+	filtered []byte // scratch
+}
+
+// mark locates a row in a batch.
+type mark struct{ keyAt, keyEnd, end int }
+
+const maxBatchBytes = 256 << 10
+
+// emitLocked adds a live row. Call deliverLocked before turning to another shard.
+func (n *node) emitLocked(s *shard, r *row) {
+	b := &n.batch
+	var keyAt int
+	b.rows, keyAt = appendRow(b.rows, r)
+	b.marks = append(b.marks, mark{keyAt, keyAt + len(r.key), len(b.rows)})
+	if len(b.rows) >= maxBatchBytes {
+		n.deliverLocked(s)
+	}
+}
+
+// within returns the encoded rows that a registration covers.
+func (b *batch) within(keys *keyRange) []byte {
+	if keys == nil {
+		return b.rows
+	}
+	b.filtered = b.filtered[:0]
+	start := 0
+	for _, m := range b.marks {
+		if keys.contains(b.rows[m.keyAt:m.keyEnd]) {
+			b.filtered = append(b.filtered, b.rows[start:m.end]...)
+		}
+		start = m.end
+	}
+	return b.filtered
+}
+
+func (n *node) quota() int64 { return int64(n.config.SendQuotaMiB * (1 << 20)) }
+
+// deliverLocked queues the batch. If the quota runs out, the shard fails for everyone.
+func (n *node) deliverLocked(s *shard) {
+	b := &n.batch
+	if len(b.rows) == 0 {
+		return
+	}
+	for _, reg := range s.registrations {
+		if reg.phase == waiting || reg.silent.Load() {
+			continue
+		}
+		rows := b.within(reg.keys)
+		if len(rows) == 0 {
+			continue
+		}
+		if n.unsent.Load()+int64(len(rows)) > n.quota() {
+			n.recorder.Congested++
+			n.noteLocked(link.Failed, s, 0)
+			n.failAllLocked(s, &cdcpb.Error{Congested: &cdcpb.Congested{RegionId: s.ID}})
+			break
+		}
+		reg.stream.add(reg.identity, tagEntries, rows)
+	}
+	b.rows, b.marks = b.rows[:0], b.marks[:0]
+}

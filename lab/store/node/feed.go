@@ -1,0 +1,236 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/tikv/client-go/v2/util/codec"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
+)
+
+// feeds is the ChangeData service.
+type feeds struct{ *node }
+
+// identity names a registration within its stream.
+type identity struct{ request, region uint64 }
+
+type phase uint8
+
+const (
+	waiting  phase = iota // for a slot
+	scanning              // live rows flow
+	live                  // resolved timestamps too
+)
+
+type registration struct {
+	identity
+	stream     *stream
+	shard      *shard
+	group      *request
+	keys       *keyRange // nil for the whole shard
+	checkpoint uint64
+	phase      phase
+	ticket     ticket
+	cancelScan context.CancelFunc
+	// The stream's sender reads these without the node's lock.
+	ended, silent atomic.Bool
+}
+
+// keyRange is half-open. An empty end is unbounded.
+type keyRange struct{ start, end []byte }
+
+func (r keyRange) contains(key []byte) bool {
+	return bytes.Compare(r.start, key) <= 0 && (len(r.end) == 0 || bytes.Compare(key, r.end) < 0)
+}
+
+// keysOf returns the part of a shard that is in [start, end).
+func (n *node) keysOf(s *shard, start, end []byte) (keys keyRange, whole bool) {
+	keys.start, keys.end = n.layout.Bounds(s.Span)
+	whole = true
+	if bytes.Compare(start, keys.start) > 0 {
+		keys.start, whole = start, false
+	}
+	if len(end) > 0 && (len(keys.end) == 0 || bytes.Compare(end, keys.end) < 0) {
+		keys.end, whole = end, false
+	}
+	return keys, whole
+}
+
+// clientVersion is major, minor and patch. Anything but bare semver counts as 0.0.0.
+type clientVersion [3]uint
+
+func parseVersion(text string) (v clientVersion) {
+	release, _, _ := strings.Cut(strings.ReplaceAll(text, "+", "-"), "-")
+	if _, err := fmt.Sscanf(release, "%d.%d.%d", &v[0], &v[1], &v[2]); err != nil || release != fmt.Sprintf("%d.%d.%d", v[0], v[1], v[2]) {
+		return clientVersion{}
+	}
+	return v
+}
+
+func (v clientVersion) atLeast(other ...uint) bool { return slices.Compare(v[:], other) >= 0 }
+
+func (f feeds) EventFeed(call cdcpb.ChangeData_EventFeedServer) error { return f.serve(call, false) }
+
+func (f feeds) EventFeedV2(call cdcpb.ChangeData_EventFeedV2Server) error {
+	multiplexed := false
+	for _, list := range metadata.ValueFromIncomingContext(call.Context(), "features") {
+		for feature := range strings.SplitSeq(list, ",") {
+			if multiplexed = strings.TrimSpace(feature) == "stream-multiplexing"; !multiplexed {
+				return status.Errorf(codes.Unimplemented, "unknown feature %q", feature)
+			}
+		}
+	}
+	return f.serve(call, multiplexed)
+}
+
+func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
+	ctx, abort := context.WithCancelCause(call.Context())
+	st := &stream{
+		node: n, endpoint: listen.Index(ctx), multiplexed: multiplexed, ctx: ctx, abort: abort,
+		chunks: make(chan chunk, maxQueuedChunks), wake: make(chan struct{}, 1),
+		registrations: map[identity]*registration{}, requests: map[uint64]*request{},
+	}
+	n.mu.Lock()
+	n.streams[st] = struct{}{}
+	n.unlock()
+	// Only returning from the handler unblocks these two, so it cannot wait for them.
+	go func() { abort(st.pump(call)) }()
+	go func() { abort(n.receive(st, call)) }()
+	<-ctx.Done()
+
+	n.mu.Lock()
+	st.closed = true
+	delete(n.streams, st)
+	for _, reg := range st.registrations {
+		n.withdrawLocked(reg)
+	}
+	n.unlock()
+	for message := st.takeLive(); message != nil; message = st.takeLive() {
+		message.Free()
+	}
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) receive(st *stream, call grpc.ServerStream) error {
+	for first := true; ; first = false {
+		var r cdcpb.ChangeDataRequest
+		if err := call.RecvMsg(&r); err != nil {
+			return err
+		}
+		if r.GetNotifyTxnStatus() != nil {
+			return status.Error(codes.Internal, "NotifyTxnStatus makes TiKV panic")
+		}
+		n.mu.Lock()
+		if first {
+			st.version = parseVersion(r.Header.GetTicdcVersion())
+		}
+		switch id := (identity{r.RequestId, r.RegionId}); {
+		case st.closed:
+		case r.GetDeregister() != nil:
+			n.deregisterLocked(st, id)
+		default:
+			if err := n.registerLocked(st, id, &r); err != nil {
+				n.rejectedLocked(id.region, st.endpoint)
+				st.addError(id, err)
+			}
+		}
+		n.unlock()
+	}
+}
+
+func (n *node) registerLocked(st *stream, id identity, r *cdcpb.ChangeDataRequest) *cdcpb.Error {
+	if n.workload != nil && st.version.atLeast(5, 3, 0) {
+		if current := link.ClusterID(n.workload.Origin()); r.Header.GetClusterId() != current {
+			return &cdcpb.Error{ClusterIdMismatch: &cdcpb.ClusterIDMismatch{Current: current, Request: r.Header.GetClusterId()}}
+		}
+	}
+	switch {
+	case r.KvApi != cdcpb.ChangeDataRequest_TiDB:
+		return &cdcpb.Error{Compatibility: &cdcpb.Compatibility{RequiredVersion: "6.2.0"}}
+	case n.slots.full():
+		return feedError(serverIsBusy())
+	case st.registrations[id] != nil:
+		return &cdcpb.Error{DuplicateRequest: &cdcpb.DuplicateRequest{RegionId: id.region}}
+	}
+	s, err := n.leadLocked(id.region, r.RegionEpoch.GetVersion())
+	if err != nil {
+		return feedError(err)
+	}
+	reg := &registration{identity: id, stream: st, shard: s, checkpoint: r.CheckpointTs}
+	// One bound that is empty or not encoded discards both.
+	_, start, startErr := codec.DecodeBytes(r.StartKey, nil)
+	_, end, endErr := codec.DecodeBytes(r.EndKey, nil)
+	if startErr == nil && endErr == nil {
+		if keys, whole := n.keysOf(s, start, end); !whole {
+			reg.keys = &keys
+		}
+	}
+	n.noteRetryLocked(reg)
+	st.registrations[id], s.registrations = reg, append(s.registrations, reg)
+	st.join(reg)
+	n.recorder.count(0, 0, 1)
+	reg.ticket.start = func() { n.startCatchUpLocked(reg) }
+	n.slots.request(&reg.ticket)
+	return nil
+}
+
+// deregisterLocked removes one registration or, for region 0, all of a request's.
+func (n *node) deregisterLocked(st *stream, id identity) {
+	remove := func(reg *registration) {
+		n.withdrawLocked(reg)
+		st.addError(reg.identity, feedError(regionNotFound(reg.region)))
+	}
+	if reg := st.registrations[id]; reg != nil {
+		remove(reg)
+	} else if id.region == 0 {
+		for _, reg := range st.registrations {
+			if reg.request == id.request {
+				remove(reg)
+			}
+		}
+	}
+}
+
+// withdrawLocked ends a registration at its client's wish.
+func (n *node) withdrawLocked(reg *registration) {
+	s := reg.shard
+	n.endLocked(reg)
+	if s.registrations = slices.DeleteFunc(s.registrations, func(r *registration) bool { return r == reg }); len(s.registrations) == 0 {
+		n.noteLocked(link.Unwatched, s, reg.stream.endpoint)
+	}
+}
+
+func (n *node) failAllLocked(s *shard, err *cdcpb.Error) {
+	for _, reg := range s.registrations {
+		n.endLocked(reg)
+		reg.stream.addError(reg.identity, err)
+	}
+	s.registrations, s.blocked = nil, nil
+}
+
+func (n *node) endLocked(reg *registration) {
+	reg.ended.Store(true)
+	if reg.cancelScan != nil {
+		reg.cancelScan()
+	}
+	n.slots.release(&reg.ticket)
+	delete(reg.stream.registrations, reg.identity)
+	reg.stream.leave(reg)
+	n.recorder.count(0, 0, -1)
+}

@@ -1,0 +1,212 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
+	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
+)
+
+// reader reads one shard at one timestamp.
+type reader struct {
+	*snapshot
+	shard   *shard
+	ts      uint64
+	request *kvrpcpb.Context
+}
+
+// open waits until the node knows every write at or below ts, which also
+// confirms that it still leads the shard, and takes a snapshot.
+func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...[]byte) (*reader, *errorpb.Error) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	// The second tick from now was asked for after the request came, so it will do for any ts.
+	for ticks := 0; ; ticks++ {
+		n.mu.Lock()
+		s, err := n.leadForLocked(c, keys...)
+		var r *reader
+		if err == nil && (n.tick.TS >= ts || ticks == 2) {
+			r = &reader{n.snapshotLocked(), s, ts, c}
+		}
+		ticked := n.ticked
+		n.unlock()
+		if r != nil || err != nil {
+			return r, err
+		}
+		select {
+		case n.wantTick <- struct{}{}:
+		default:
+		}
+		select {
+		case <-ticked:
+		case <-ctx.Done():
+			return nil, notLeader(c.RegionId, topology.NoNode)
+		}
+	}
+}
+
+// read returns a key's value, or the lock in the way. What garbage collection took is simply missing.
+func (r *reader) read(h history) (change, *kvrpcpb.KeyError) {
+	lock, locked, latest := h.state()
+	switch {
+	case lock == nil || lock.Op == kvrpcpb.Op_Lock || lock.StartTS > r.ts || lock.MinCommitTS > r.ts:
+	case slices.Contains(r.request.ResolvedLocks, lock.StartTS):
+	case slices.Contains(r.request.CommittedLocks, lock.StartTS):
+		return locked, nil
+	default:
+		return change{}, &kvrpcpb.KeyError{Locked: lock.Info(h.key())}
+	}
+	n := min(h.at(r.ts), latest)
+	if r.ts < r.safePoint && (n < r.oldest(h) || r.ts < r.workload.BaseTS()) {
+		return change{deletes: true}, nil
+	}
+	return h.value(n), nil
+}
+
+// pairs returns up to limit of a range's values and locks, and the bytes read.
+func (r *reader) pairs(keys keyRange, limit int, keyOnly bool) (pairs []*kvrpcpb.KvPair, size int) {
+	const arenaBytes, maxReplyBytes = 16 << 10, 1 << 31
+	var found []kvrpcpb.KvPair
+	var arena []byte
+	for h := range r.histories(keys) {
+		if len(found) == limit || size > maxReplyBytes {
+			break
+		}
+		v, err := r.read(h)
+		if err != nil {
+			found = append(found, kvrpcpb.KvPair{Error: err})
+		} else if !v.deletes {
+			if keyOnly {
+				v.value = value{}
+			}
+			key := h.key()
+			need := len(key) + v.value.size()
+			if cap(arena) < need {
+				arena = make([]byte, 0, max(need, arenaBytes))
+			}
+			arena = v.value.appendTo(append(arena, key...))
+			found = append(found, kvrpcpb.KvPair{Key: arena[:len(key)], Value: arena[len(key):]})
+			arena, size = arena[need:], size+need
+		}
+	}
+	pairs = make([]*kvrpcpb.KvPair, len(found))
+	for i := range found {
+		pairs[i] = &found[i]
+	}
+	return pairs, size
+}
+
+func (k *kv) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
+	r, err := k.open(ctx, request.Context, request.Version, request.Key)
+	if err != nil {
+		return &kvrpcpb.GetResponse{RegionError: err}, nil
+	}
+	for _, pair := range r.get(request.Key, request.NeedCommitTs) {
+		return &kvrpcpb.GetResponse{Error: pair.Error, Value: pair.Value, CommitTs: pair.CommitTs}, nil
+	}
+	return &kvrpcpb.GetResponse{NotFound: true}, nil
+}
+
+func (k *kv) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
+	r, err := k.open(ctx, request.Context, request.Version, request.Keys...)
+	reply := &kvrpcpb.BatchGetResponse{RegionError: err}
+	if err == nil {
+		for _, key := range request.Keys {
+			reply.Pairs = append(reply.Pairs, r.get(key, request.NeedCommitTs)...)
+		}
+	}
+	return reply, nil
+}
+
+// get returns one pair or none.
+func (r *reader) get(key []byte, needCommitTS bool) []*kvrpcpb.KvPair {
+	pairs, _ := r.pairs(only(key), 1, false)
+	if needCommitTS && len(pairs) == 1 && pairs[0].Error == nil {
+		for h := range r.histories(only(key)) {
+			pairs[0].CommitTs = h.version(h.at(min(r.ts, r.frontier))).commitTS
+		}
+	}
+	return pairs
+}
+
+func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+	r, err := k.open(ctx, request.Context, request.MaxVersion)
+	reply := &kvrpcpb.ScanLockResponse{RegionError: err}
+	if err != nil {
+		return reply, nil
+	}
+	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
+	for h := range r.histories(keys) {
+		if lock, _, _ := h.state(); lock != nil && lock.StartTS <= request.MaxVersion {
+			if reply.Locks = append(reply.Locks, lock.Info(h.key())); len(reply.Locks) == int(request.Limit) {
+				break
+			}
+		}
+	}
+	return reply, nil
+}
+
+// KvScan serves a snapshot page, which takes a slot.
+func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
+	if request.Reverse {
+		return nil, status.Error(codes.Unimplemented, "the lab's store scans forward only")
+	}
+	started := make(chan pace, 1)
+	slot := &ticket{page: true, start: func() { started <- k.pace(k.config.InitialSetup.Duration()) }}
+	if err := k.queuePage(ctx, request, slot); err != nil {
+		return &kvrpcpb.ScanResponse{RegionError: err}, nil
+	}
+	served := 0
+	defer func() {
+		k.mu.Lock()
+		defer k.unlock()
+		k.slots.release(slot)
+		k.recorder.load.PagesServed += served
+	}()
+	var pace pace
+	select {
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	case pace = <-started:
+	}
+	r, err := k.open(ctx, request.Context, request.Version)
+	if err != nil {
+		return &kvrpcpb.ScanResponse{RegionError: err}, nil
+	}
+	k.mu.Lock()
+	if r.shard.firstPage(r.ts) {
+		k.recorder.firstPage(r.ts, control.Page{Span: r.shard.Span, At: k.clock.now()})
+	}
+	k.unlock()
+	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
+	pairs, size := r.pairs(keys, int(request.Limit), request.KeyOnly)
+	if !pace.read(ctx, size) {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	served = 1
+	return &kvrpcpb.ScanResponse{Pairs: pairs}, nil
+}
+
+func (n *node) queuePage(ctx context.Context, request *kvrpcpb.ScanRequest, slot *ticket) *errorpb.Error {
+	n.mu.Lock()
+	defer n.unlock()
+	_, err := n.leadForLocked(request.Context, request.StartKey)
+	if err == nil && n.slots.full() {
+		err = serverIsBusy()
+	}
+	if err != nil {
+		n.rejectedLocked(request.Context.GetRegionId(), listen.Index(ctx))
+		return err
+	}
+	n.slots.request(slot)
+	return nil
+}

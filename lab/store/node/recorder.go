@@ -1,0 +1,66 @@
+package node
+
+import (
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+)
+
+// recorder gathers the node's part of the store's record.
+type recorder struct {
+	link.Report
+	// load holds the peaks of the open bucket.
+	load            control.Load
+	pages, catchups int // running or waiting now
+
+	sent   *link.Report // kept until placement has it
+	number uint64
+}
+
+// count changes the numbers of pages, catch-ups and registrations.
+func (r *recorder) count(pages, catchups, registrations int) {
+	r.pages += pages
+	r.catchups += catchups
+	r.Registrations += registrations
+	l := &r.load
+	l.Pages, l.Catchups, l.Registrations = max(l.Pages, r.pages), max(l.Catchups, r.catchups), max(l.Registrations, r.Registrations)
+	l.NodePages, l.NodeTasks = l.Pages, max(l.NodeTasks, r.pages+r.catchups)
+}
+
+func (r *recorder) advance(now uint64) {
+	if at := now - now%control.Bucket; at > r.load.At {
+		if r.load.At != 0 {
+			r.Loads = append(r.Loads, r.load)
+		}
+		r.load = control.Load{At: at}
+		r.count(0, 0, 0)
+	}
+}
+
+func (r *recorder) firstPage(ts uint64, page control.Page) {
+	if r.Pages == nil {
+		r.Pages = map[uint64][]control.Page{}
+	}
+	r.Pages[ts] = append(r.Pages[ts], page)
+}
+
+func (r *recorder) beat() *link.Beat {
+	if r.sent == nil {
+		report := r.Report
+		r.sent, r.Report = &report, link.Report{Registrations: r.Registrations}
+		r.number++
+	}
+	return &link.Beat{Number: r.number, Report: r.sent}
+}
+
+func (r *recorder) delivered() { r.sent = nil }
+
+func (n *node) noteLocked(kind link.EventKind, s *shard, endpoint int) {
+	n.recorder.Events = append(n.recorder.Events, link.Event{Kind: kind, Shard: s.ID, Term: s.Term, Puller: endpoint - 1, At: n.clock.now()})
+}
+
+// rejectedLocked leaves out the first endpoint, where the lab's own writers are.
+func (n *node) rejectedLocked(id uint64, endpoint int) {
+	if n.workload != nil && endpoint > 0 {
+		n.recorder.Events = append(n.recorder.Events, link.Event{Kind: link.Rejected, Shard: id, Puller: endpoint - 1, At: n.clock.now()})
+	}
+}

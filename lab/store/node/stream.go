@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+)
+
+// TiKV's limits on a response, and on the scan rows queued for one stream.
+const (
+	maxMessageEvents = 64
+	maxMessageBytes  = 6 << 20
+	maxQueuedChunks  = 128
+	chunkBytes       = 32 << 10
+)
+
+var buffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20, 4<<20, 8<<20)
+
+// stream is one EventFeed call. Live rows, errors and resolved timestamps share
+// a queue that only the node's quota bounds. Catch-ups have a short queue of their own.
+type stream struct {
+	node        *node
+	endpoint    int
+	multiplexed bool
+	ctx         context.Context
+	abort       context.CancelCauseFunc
+	chunks      chan chunk
+	wake        chan struct{}
+	// blockedSince is the node's local time when the send in progress began, or 0.
+	blockedSince atomic.Uint64
+
+	// The node's lock guards these.
+	version       clientVersion
+	registrations map[identity]*registration
+	requests      map[uint64]*request
+	open          []byte // the message being built
+	openEvents    int
+	listed        bool // in node.unsealed
+	closed        bool
+
+	mu   sync.Mutex
+	live []mem.Buffer
+}
+
+// chunk is some of a catch-up's rows. The last ends with INITIALIZED.
+type chunk struct {
+	registration *registration
+	rows         []byte
+	last         bool
+}
+
+// add appends an event to the open message, under the node's lock.
+func (st *stream) add(id identity, tag byte, body []byte) {
+	st.extend(appendEvent(st.open, id, tag, body))
+}
+
+func (st *stream) extend(longer []byte) {
+	st.node.unsent.Add(int64(len(longer) - len(st.open)))
+	st.open = longer
+	if st.openEvents++; st.openEvents == maxMessageEvents || len(st.open) >= maxMessageBytes {
+		st.seal()
+	} else if !st.listed {
+		st.listed, st.node.unsealed = true, append(st.node.unsealed, st)
+	}
+}
+
+func (st *stream) addError(id identity, err *cdcpb.Error) {
+	body, _ := err.Marshal() // it cannot fail
+	st.add(id, tagError, body)
+}
+
+// addResolved queues a message of its own, behind every row so far.
+func (st *stream) addResolved(request, ts uint64, regions []uint64) {
+	st.seal()
+	st.extend(appendResolved(st.open, request, ts, regions))
+	st.seal()
+}
+
+// seal queues the open message.
+func (st *stream) seal() {
+	if len(st.open) == 0 {
+		return
+	}
+	message := mem.Copy(st.open, buffers)
+	st.open, st.openEvents = st.open[:0], 0
+	st.mu.Lock()
+	st.live = append(st.live, message)
+	st.mu.Unlock()
+	st.signal()
+}
+
+func (st *stream) signal() {
+	select {
+	case st.wake <- struct{}{}:
+	default:
+	}
+}
+
+// takeLive returns the oldest live message, or nil.
+func (st *stream) takeLive() mem.Buffer {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if len(st.live) == 0 {
+		return nil
+	}
+	message := st.live[0]
+	if st.live[0], st.live = nil, st.live[1:]; len(st.live) > 0 {
+		st.signal()
+	}
+	st.node.unsent.Add(-int64(message.Len()))
+	return message
+}
+
+// pump sends until the stream ends, merging the two queues at random.
+func (st *stream) pump(out grpc.ServerStream) error {
+	var scratch []byte
+	for {
+		var message mem.Buffer
+		select {
+		case <-st.ctx.Done():
+			return context.Cause(st.ctx)
+		case <-st.wake:
+			message = st.takeLive()
+		case c := <-st.chunks:
+			scratch = st.appendChunk(scratch[:0], c)
+			for i := 1; i < maxMessageEvents && len(scratch) < maxMessageBytes && len(st.chunks) > 0; i++ {
+				scratch = st.appendChunk(scratch, <-st.chunks)
+			}
+			if len(scratch) > 0 {
+				message = mem.Copy(scratch, buffers)
+			}
+		}
+		if message == nil {
+			continue
+		}
+		st.blockedSince.Store(st.node.clock.local())
+		if err := out.SendMsg(message); err != nil {
+			return err
+		}
+		st.blockedSince.Store(0)
+	}
+}
+
+// appendChunk runs just before the send. An error queued later is sent later,
+// so nothing follows it; and so is any resolved timestamp that the last chunk allows.
+func (st *stream) appendChunk(message []byte, c chunk) []byte {
+	reg := c.registration
+	if reg.ended.Load() {
+		return message
+	}
+	if c.last {
+		st.node.initialized(reg)
+	}
+	if reg.silent.Load() {
+		return message
+	}
+	return appendEvent(message, reg.identity, tagEntries, c.rows)
+}

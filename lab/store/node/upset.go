@@ -1,0 +1,81 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// inversion is a version that is to be sent after its successor. Until then it
+// holds the shard's resolved timestamp, as an in-memory lock would.
+type inversion struct {
+	row     workload.Row
+	version workload.Version
+}
+
+// upsetLocked makes a shard's live feed misbehave. The truth is unchanged.
+func (n *node) upsetLocked(upset link.Upset) {
+	s := n.shardAtLocked(upset.Row)
+	if s == nil {
+		return
+	}
+	h := n.workload.History(upset.Row)
+	latest := h.At(n.frontier)
+	switch upset.Do {
+	case scenario.SilenceShards:
+		n.silenceLocked(s, upset.For)
+	case scenario.RepeatCommit:
+		// The latest may have committed without being applied yet.
+		n.emitTransactionLocked(s, &h, h.Version(max(latest-2, 1)))
+		n.deliverLocked(s)
+	case scenario.InvertCommits:
+		// The next version may be locked already, but not the one after it.
+		if s.inversion == nil && h.CommitTS(latest+3) != workload.Never {
+			s.inversion = &inversion{upset.Row, h.Version(latest + 2)}
+		}
+	}
+}
+
+// silenceLocked ends, if it ends at all, in an error: what was missed cannot be sent afterwards.
+func (n *node) silenceLocked(s *shard, d time.Duration) {
+	silenced := slices.Clone(s.registrations)
+	for _, reg := range silenced {
+		reg.silent.Store(true)
+	}
+	if d == 0 {
+		return
+	}
+	time.AfterFunc(d, func() {
+		n.mu.Lock()
+		defer n.unlock()
+		for _, reg := range silenced {
+			if !reg.ended.Load() {
+				n.deregisterLocked(reg.stream, reg.identity)
+			}
+		}
+	})
+}
+
+func (n *node) emitTransactionLocked(s *shard, h *workload.History, v workload.Version) {
+	n.emitStepLocked(s, h, workload.Prewrite, v)
+	n.emitStepLocked(s, h, workload.Commit, v)
+}
+
+// invertLocked reports whether it has dealt with the step.
+func (n *node) invertLocked(s *shard, h *workload.History, step workload.Step) bool {
+	kept := s.inversion.version
+	if h.Row != s.inversion.row || step.Version.CommitTS == workload.Never || step.Version.N < kept.N {
+		return false
+	}
+	if step.Version.N > kept.N {
+		n.emitStepLocked(s, h, step.Kind, step.Version)
+		if step.Kind != workload.Prewrite {
+			n.emitTransactionLocked(s, h, kept)
+			s.inversion = nil
+		}
+	}
+	return true
+}

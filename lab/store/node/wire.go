@@ -1,0 +1,155 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// The change feed is encoded by hand, so that a computed value is generated
+// straight into its message. These are the tags of cdcpb.proto's fields.
+const (
+	varintField, bytesField = 0, 2
+
+	tagEvents, tagResolved = 1<<3 | bytesField, 2<<3 | bytesField // ChangeDataEvent
+
+	tagRegionID, tagRequestID = 1<<3 | varintField, 7<<3 | varintField // Event
+	tagEntries, tagError      = 3<<3 | bytesField, 5<<3 | bytesField
+	tagOldStyleResolved       = 6<<3 | varintField
+
+	tagRow = 1<<3 | bytesField // Event.Entries
+
+	tagStartTS, tagCommitTS       = 1<<3 | varintField, 2<<3 | varintField // Event.Row
+	tagType, tagOp                = 3<<3 | varintField, 4<<3 | varintField
+	tagKey, tagValue, tagOldValue = 5<<3 | bytesField, 6<<3 | bytesField, 7<<3 | bytesField
+
+	tagRegions                        = 1<<3 | bytesField // ResolvedTs
+	tagResolvedTS, tagResolvedRequest = 2<<3 | varintField, 3<<3 | varintField
+)
+
+// maxShortValue is the longest value that TiKV keeps in a lock or a commit record.
+const maxShortValue = 255
+
+// value is either computed or stored.
+type value struct {
+	computed workload.Version
+	stored   []byte
+}
+
+func (v *value) size() int { return v.computed.Size + len(v.stored) }
+
+func (v *value) appendTo(b []byte) []byte { return append(v.computed.AppendValue(b), v.stored...) }
+
+// change is a version of a key, or what a lock would make one.
+type change struct {
+	startTS, commitTS uint64
+	deletes           bool
+	value             value
+}
+
+func computedChange(v workload.Version) change {
+	return change{v.StartTS, v.CommitTS, v.Delete, value{computed: v}}
+}
+
+func storedChange(v mvcc.Version) change {
+	return change{v.StartTS, v.CommitTS, v.Op == kvrpcpb.Op_Del, value{stored: v.Value}}
+}
+
+// row is a row of the feed before it is trimmed to what its kind carries.
+type row struct {
+	kind cdcpb.Event_LogType
+	key  []byte
+	change
+	old value
+}
+
+func (r *row) hasOldValue() bool {
+	return r.kind == cdcpb.Event_PREWRITE || r.kind == cdcpb.Event_COMMITTED
+}
+
+// trim returns the row's op after removing what TiKV would not send.
+func (r *row) trim() (op cdcpb.Event_Row_OpType) {
+	if !r.hasOldValue() {
+		r.old = value{}
+	}
+	if r.kind == cdcpb.Event_PREWRITE || r.kind == cdcpb.Event_ROLLBACK {
+		r.commitTS = 0
+	}
+	if r.kind == cdcpb.Event_ROLLBACK || r.kind == cdcpb.Event_COMMIT && r.value.size() > maxShortValue {
+		r.value = value{}
+	}
+	switch {
+	case r.kind == cdcpb.Event_ROLLBACK || r.kind == cdcpb.Event_INITIALIZED:
+		return cdcpb.Event_Row_UNKNOWN
+	case r.deletes:
+		return cdcpb.Event_Row_DELETE
+	}
+	return cdcpb.Event_Row_PUT
+}
+
+func numberSize(v uint64) int {
+	if v == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeVarint(v)
+}
+
+func bytesSize(length int) int { return numberSize(uint64(length)) + length }
+
+// appendNumber appends a number, or the length that precedes some bytes, unless it is 0.
+func appendNumber(b []byte, tag byte, v uint64) []byte {
+	if v == 0 {
+		return b
+	}
+	return binary.AppendUvarint(append(b, tag), v)
+}
+
+// appendRow appends one of Event.Entries, and returns where its key is.
+func appendRow(b []byte, r *row) (_ []byte, keyAt int) {
+	op := r.trim()
+	size := numberSize(r.startTS) + numberSize(r.commitTS) + numberSize(uint64(r.kind)) + numberSize(uint64(op)) +
+		bytesSize(len(r.key)) + bytesSize(r.value.size()) + bytesSize(r.old.size())
+	b = appendNumber(b, tagRow, uint64(size))
+	b = appendNumber(b, tagStartTS, r.startTS)
+	b = appendNumber(b, tagCommitTS, r.commitTS)
+	b = appendNumber(b, tagType, uint64(r.kind))
+	b = appendNumber(b, tagOp, uint64(op))
+	b = appendNumber(b, tagKey, uint64(len(r.key)))
+	keyAt, b = len(b), append(b, r.key...)
+	b = r.value.appendTo(appendNumber(b, tagValue, uint64(r.value.size())))
+	return r.old.appendTo(appendNumber(b, tagOldValue, uint64(r.old.size()))), keyAt
+}
+
+// appendEvent appends one of ChangeDataEvent.Events, holding encoded entries or an encoded error.
+func appendEvent(b []byte, id identity, tag byte, body []byte) []byte {
+	return append(appendNumber(appendEventHead(b, id, bytesSize(len(body))), tag, uint64(len(body))), body...)
+}
+
+func appendEventHead(b []byte, id identity, restSize int) []byte {
+	b = appendNumber(b, tagEvents, uint64(numberSize(id.region)+numberSize(id.request)+restSize))
+	return appendNumber(appendNumber(b, tagRegionID, id.region), tagRequestID, id.request)
+}
+
+// appendOldStyleResolved appends the deprecated event that clients before 4.0.8 get.
+func appendOldStyleResolved(b []byte, id identity, ts uint64) []byte {
+	return appendNumber(appendEventHead(b, id, numberSize(ts)), tagOldStyleResolved, ts)
+}
+
+// appendResolved appends a whole ChangeDataEvent.
+func appendResolved(b []byte, request, ts uint64, regions []uint64) []byte {
+	packed := 0
+	for _, id := range regions {
+		packed += protowire.SizeVarint(id)
+	}
+	b = appendNumber(b, tagResolved, uint64(bytesSize(packed)+numberSize(ts)+numberSize(request)))
+	b = appendNumber(b, tagRegions, uint64(packed))
+	for _, id := range regions {
+		b = binary.AppendUvarint(b, id)
+	}
+	return appendNumber(appendNumber(b, tagResolvedTS, ts), tagResolvedRequest, request)
+}

@@ -1,0 +1,194 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+func (s *server) controlService() *grpc.ServiceDesc {
+	stream := link.Stream
+	stream.Handler = s.serveLink
+	return &grpc.ServiceDesc{
+		ServiceName: rpc.Service,
+		Streams:     []grpc.StreamDesc{stream},
+		Methods: []grpc.MethodDesc{
+			control.StatusMethod.Serve(s.status),
+			control.StartMethod.Serve(s.start),
+			control.ChangeMethod.Serve(s.change),
+			control.HandoverMethod.Serve(s.handover),
+			control.IsolateMethod.Serve(s.isolate),
+			control.RecordMethod.Serve(s.summary),
+			control.OfferedMethod.Serve(s.offered),
+			control.FirstPagesMethod.Serve(s.firstPages),
+			control.ScanFloorMethod.Serve(s.scanFloor),
+			control.CommitsMethod.Serve(s.commitsAfter),
+		},
+	}
+}
+
+func (s *server) status(rpc.None) (control.Status, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := control.Status{
+		ClusterID: s.clusterID(), Origin: s.workload.Origin(), Zero: s.workload.Zero(), Now: s.oracle.now(),
+		SafePoint: s.gc.safePoint.Load(), Shards: s.shards.Len(), Nodes: make([]string, len(s.members)), Ready: true,
+	}
+	for i, m := range s.members {
+		if m.session != nil && m.session.synced {
+			status.Nodes[i] = m.Addresses[0]
+			status.Registrations += m.registrations
+		} else {
+			status.Ready = false
+		}
+	}
+	return status, nil
+}
+
+func (s *server) start(rpc.None) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.workload.Zero() == 0 {
+		s.commitLocked(&entry{Zero: s.oracle.next(1) + s.workload.Lead()})
+	}
+	return s.workload.Zero(), nil
+}
+
+func (s *server) change(c control.Change) (int, error) {
+	span := s.workload.Span(c.Range)
+	if c.Range[0] < 0 || c.Range[0] >= c.Range[1] || c.Shards < 0 {
+		return 0, fmt.Errorf("%s: no %d shards in range %v", c.Do, c.Shards, c.Range)
+	}
+	if c.Do == scenario.RepeatCommit || c.Do == scenario.InvertCommits {
+		rows := s.busiestRows(span)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.upsetLocked(c, rows, c.Shards), nil
+	}
+	if (c.Do == scenario.Split || c.Do == scenario.Merge) && c.Parts < 2 {
+		return 0, fmt.Errorf("%s needs at least 2 parts", c.Do)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.Do == scenario.Merge {
+		return s.mergeLocked(s.pickLocked(span, c.Shards/c.Parts, c.Parts)), nil
+	}
+	shards := slices.Concat(s.pickLocked(span, c.Shards, 1)...)
+	switch c.Do {
+	case scenario.ChangeLeaders, scenario.Move:
+		return len(s.reassignLocked(c.Do, shards, s.afterHandoff())), nil
+	case scenario.Split:
+		return s.splitLocked(shards, c.Parts), nil
+	case scenario.SilenceShards:
+		rows := make([]workload.Row, len(shards))
+		for i, shard := range shards {
+			rows[i] = shard.Span.Lo
+		}
+		return s.upsetLocked(c, rows, len(rows)), nil
+	}
+	return 0, fmt.Errorf("the store has no event %q", c.Do)
+}
+
+// busiestRows returns the rows that have committed three times and soon will three more, soonest first.
+func (s *server) busiestRows(span workload.Span) []workload.Row {
+	const maxSearched, soon = 1 << 20, 10 * workload.Second
+	now, third := s.oracle.now(), map[workload.Row]uint64{}
+	var rows []workload.Row
+	for row := span.Lo; row < min(span.Hi, span.Lo+maxSearched); row++ {
+		h := s.workload.History(row)
+		if n := h.At(now); n > 2 && h.CommitTS(n+3) < now+soon {
+			rows, third[row] = append(rows, row), h.CommitTS(n+3)
+		}
+	}
+	slices.SortFunc(rows, func(a, b workload.Row) int { return cmp.Compare(third[a], third[b]) })
+	return rows
+}
+
+// upsetLocked applies an upset to the first of the rows in each of up to limit shards.
+func (s *server) upsetLocked(c control.Change, rows []workload.Row, limit int) int {
+	upsets, hit := map[*member][]link.Upset{}, map[uint64]bool{}
+	for _, row := range rows {
+		if len(hit) == limit {
+			break
+		}
+		shard, _ := s.shards.At(row)
+		if m := s.members[shard.Leader]; !hit[shard.ID] && m.session != nil {
+			upsets[m], hit[shard.ID] = append(upsets[m], link.Upset{Do: c.Do, Row: row, For: c.For}), true
+		}
+	}
+	for m, list := range upsets {
+		m.send(&link.Update{Upsets: list})
+	}
+	return len(hit)
+}
+
+// withMember runs do under the lock.
+func (s *server) withMember(node int, do func(*member)) (rpc.None, error) {
+	if node < 0 || node >= len(s.members) {
+		return false, fmt.Errorf("the store has no node %d", node)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do(s.members[node])
+	return false, nil
+}
+
+func (s *server) handover(h control.Handover) (rpc.None, error) {
+	h.Steps = max(h.Steps, 1)
+	return s.withMember(h.Node, func(m *member) {
+		if h.Back {
+			s.takeBackLocked(m, h)
+		} else {
+			s.handOffLocked(m, h)
+		}
+	})
+}
+
+func (s *server) isolate(i control.Isolation) (rpc.None, error) {
+	return s.withMember(i.Node, func(m *member) {
+		m.hangUp()
+		s.amendLocked(m, func(m *membership) { m.IsolatedUntil = max(m.IsolatedUntil, s.oracle.now()+workload.Ticks(i.For)) })
+	})
+}
+
+func (s *server) scanFloor(ranges []scenario.Range) (time.Duration, error) {
+	s.mu.Lock()
+	shards := s.shards.Clone()
+	s.mu.Unlock()
+	busy := make([]float64, len(s.members)) // seconds
+	var last uint64
+	for _, r := range ranges {
+		span := s.workload.Span(r)
+		for shard := range shards.Over(span) {
+			if shard.ID != last {
+				busy[shard.Leader] += s.config.InitialSetup.Duration().Seconds()
+			}
+			busy[shard.Leader] += s.workload.Bytes(shard.Span.Intersect(span)) / (s.config.ScanMiBPerSlot * (1 << 20))
+			last = shard.ID
+		}
+	}
+	return scenario.Seconds(slices.Max(busy) / float64(s.config.ScanSlotsPerNode)).Duration(), nil
+}
+
+func (s *server) commitsAfter(skip int) ([]control.Commit, error) {
+	const maxReplyBytes = 32 << 20
+	s.mu.Lock()
+	commits := s.commits[min(max(skip, 0), len(s.commits)):]
+	s.mu.Unlock()
+	size := 0
+	for i, c := range commits {
+		if size += len(c.Key) + len(c.Value); size > maxReplyBytes {
+			return commits[:i+1], nil
+		}
+	}
+	return commits, nil
+}

@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// collector keeps the GC safepoint, which never falls, and the holds on it.
+type collector struct {
+	safePoint atomic.Uint64
+	holds     map[string]*hold
+}
+
+type hold struct {
+	Service     string
+	TS, Expires uint64
+}
+
+func (c *collector) set(h *hold) {
+	if h.Expires == 0 {
+		delete(c.holds, h.Service)
+	} else {
+		c.holds[h.Service] = h
+	}
+}
+
+func (s *server) collectLocked() {
+	now := s.oracle.now()
+	target := now - min(workload.Ticks(s.config.HistoryRetention.Duration()), now)
+	floor := target - min(workload.Ticks(s.config.HistoryHold.Duration()), target)
+	for service, h := range s.gc.holds {
+		if h.Expires < now {
+			delete(s.gc.holds, service)
+		} else {
+			target = min(target, max(h.TS, floor))
+		}
+	}
+	if target > s.gc.safePoint.Load() {
+		s.commitLocked(&entry{SafePoint: target})
+	}
+}
+
+// UpdateServiceGCSafePoint ignores a hold that comes too late, with no error.
+// The lowest hold that it reports is always the collector's own.
+func (p *pd) UpdateServiceGCSafePoint(_ context.Context, r *pdpb.UpdateServiceGCSafePointRequest) (*pdpb.UpdateServiceGCSafePointResponse, error) {
+	if err := p.checkCluster(r.Header); err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	const forEverS = 1 << 32
+	h, safePoint := &hold{Service: string(r.ServiceId), TS: r.SafePoint}, p.gc.safePoint.Load()
+	if r.TTL > 0 {
+		h.Expires = p.oracle.now() + uint64(min(r.TTL, forEverS))*workload.Second
+	}
+	if r.TTL <= 0 || r.SafePoint >= safePoint {
+		p.commitLocked(&entry{Hold: h})
+	}
+	return &pdpb.UpdateServiceGCSafePointResponse{Header: p.header(), ServiceId: []byte("gc_worker"), TTL: math.MaxInt64, MinSafePoint: safePoint}, nil
+}
+
+// UpdateGCSafePoint takes no notice of holds, as in PD. With 0 it is a read.
+func (p *pd) UpdateGCSafePoint(_ context.Context, r *pdpb.UpdateGCSafePointRequest) (*pdpb.UpdateGCSafePointResponse, error) {
+	if err := p.checkCluster(r.Header); err != nil {
+		return nil, err
+	}
+	if r.SafePoint > p.gc.safePoint.Load() {
+		p.mu.Lock()
+		p.commitLocked(&entry{SafePoint: max(r.SafePoint, p.gc.safePoint.Load())})
+		p.mu.Unlock()
+	}
+	return &pdpb.UpdateGCSafePointResponse{Header: p.header(), NewSafePoint: p.gc.safePoint.Load()}, nil
+}
+
+func (p *pd) GetGCSafePoint(_ context.Context, r *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
+	return &pdpb.GetGCSafePointResponse{Header: p.header(), SafePoint: p.gc.safePoint.Load()}, p.checkCluster(r.Header)
+}

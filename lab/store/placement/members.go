@@ -1,0 +1,231 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
+	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// membership is the part of a member that is journaled.
+type membership struct {
+	link.Hello // Incarnation is 0 until the node first joins
+	// Down is set from the node's failover until it joins again.
+	Down bool
+	// Draining keeps new leaders away.
+	Draining bool
+	// Lent holds the first rows of the shards that it has handed off and will take back.
+	Lent          []workload.Row
+	IsolatedUntil uint64
+	LastReport    uint64
+}
+
+// member is a node, as placement sees it.
+type member struct {
+	membership
+	// starts holds the first row of every shard that it leads, and of some that it once led.
+	starts        []workload.Row
+	registrations int
+	lastSeen      uint64
+	session       *session // nil while it has no link
+}
+
+// session is one link to a node.
+type session struct {
+	updates chan *link.Update
+	end     context.CancelFunc
+	// synced is set by the first beat, which a node sends once it has its shards.
+	synced bool
+}
+
+// maxUnsentUpdates is how far a node may fall behind before its link is reset.
+const maxUnsentUpdates = 4096
+
+// send does nothing for a node with no link, since its next link begins with all it needs.
+func (m *member) send(u *link.Update) {
+	if m.session == nil {
+		return
+	}
+	select {
+	case m.session.updates <- u:
+	default:
+		m.hangUp()
+	}
+}
+
+func (m *member) hangUp() {
+	if m.session != nil {
+		m.session.end()
+		m.session = nil
+	}
+}
+
+func (m *member) noteReport(r *report) { m.LastReport, m.registrations = r.Number, r.Registrations }
+
+// available reports whether the node may be given leaders.
+func (m *member) available() bool { return m.session != nil && !m.Draining }
+
+// amendLocked journals a change to a node's membership.
+func (s *server) amendLocked(m *member, change func(*membership)) {
+	changed := m.membership
+	change(&changed)
+	s.commitLocked(&entry{Member: &changed})
+}
+
+// ledByLocked returns a node's shards in key order.
+func (s *server) ledByLocked(m *member) (shards []topology.Shard) {
+	slices.Sort(m.starts)
+	m.starts = slices.DeleteFunc(slices.Compact(m.starts), func(start workload.Row) bool {
+		shard, _ := s.shards.At(start)
+		led := shard.Leader == m.Node && shard.Span.Lo == start
+		if led {
+			shards = append(shards, shard)
+		}
+		return !led
+	})
+	return shards
+}
+
+// grantLocked adds a shard and its client data to an update.
+func (s *server) grantLocked(u *link.Update, shard topology.Shard) {
+	u.Grants = append(u.Grants, shard)
+	u.Entries = slices.AppendSeq(u.Entries, s.data.Entries(s.workload.Bounds(shard.Span)))
+	for _, run := range s.workload.Runs() {
+		if run.Abandoned() {
+			lo, hi := run.Over(shard.Span)
+			cleared, _ := s.data.Cleared.Split(mvcc.Stretch{Run: run.Number, Lo: lo, Hi: hi})
+			u.Cleared = append(u.Cleared, cleared...)
+		}
+	}
+}
+
+func (s *server) serveLink(_ any, stream grpc.ServerStream) error {
+	conn := link.NewConn[link.Update, link.Request](stream)
+	first, err := conn.Receive()
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancel(stream.Context())
+	defer end()
+	current := &session{updates: make(chan *link.Update, maxUnsentUpdates), end: end}
+	m, err := s.join(first.Hello, current)
+	if err != nil {
+		return err
+	}
+	// Only returning from the handler unblocks these two, so it cannot wait for them.
+	go func() {
+		defer end()
+		for {
+			request, err := conn.Receive()
+			if err != nil {
+				return
+			}
+			s.handle(m, current, request)
+		}
+	}()
+	go func() {
+		defer end()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case u := <-current.updates:
+				if conn.Send(u) != nil {
+					return
+				}
+			}
+		}
+	}()
+	<-ctx.Done()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.session == current {
+		m.hangUp()
+	}
+	return nil
+}
+
+func (s *server) join(hello *link.Hello, current *session) (*member, error) {
+	if hello == nil || hello.Node < 0 || int(hello.Node) >= len(s.members) || len(hello.Addresses) != len(s.endpoints.Addresses) {
+		return nil, status.Errorf(codes.InvalidArgument, "a node needs a number below %d, and %d endpoints", len(s.members), len(s.endpoints.Addresses))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, now := s.members[hello.Node], s.oracle.now()
+	if now < m.IsolatedUntil {
+		return nil, status.Error(codes.Unavailable, "the node is isolated")
+	}
+	m.hangUp()
+	restarted := m.Incarnation != hello.Incarnation
+	if restarted && m.Incarnation != 0 && !m.Down {
+		// It is back before it was missed, but leads nothing all the same.
+		s.deposeLocked(m, max(now, s.failoverAt(m)))
+	}
+	s.amendLocked(m, func(m *membership) {
+		m.Hello, m.Down = *hello, false
+		if restarted {
+			m.LastReport = 0
+		}
+	})
+	m.session, m.lastSeen = current, now
+	u := &link.Update{Origin: s.workload.Origin(), Zero: s.workload.Zero()}
+	for _, shard := range s.ledByLocked(m) {
+		s.grantLocked(u, shard)
+	}
+	u.Tick = s.tickLocked()
+	m.send(u)
+	s.adoptStrandedLocked(now)
+	return m, nil
+}
+
+func (s *server) tickLocked() *link.Tick {
+	return &link.Tick{TS: s.oracle.next(1), SafePoint: s.gc.safePoint.Load()}
+}
+
+func (s *server) handle(m *member, from *session, r *link.Request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case m.session != from:
+	case r.Command != nil:
+		s.executeLocked(m, r.Command)
+	case r.Beat != nil:
+		tick := s.tickLocked()
+		m.lastSeen, from.synced = tick.TS, true
+		m.send(&link.Update{Zero: s.workload.Zero(), Tick: tick})
+		if r.Beat.Report != nil && r.Beat.Number > m.LastReport {
+			s.commitLocked(&entry{Report: &report{Node: m.Node, Number: r.Beat.Number, Report: *r.Beat.Report}})
+		}
+	}
+}
+
+// failoverAt assumes that a quiet node died halfway to its next beat.
+func (s *server) failoverAt(m *member) uint64 {
+	return m.lastSeen + workload.Ticks(max(s.config.Failover.Duration()+link.MaxBeatGap/2, 4*link.MaxBeatGap))
+}
+
+func (s *server) failOverLocked(now uint64) {
+	for _, m := range s.members {
+		if m.Incarnation != 0 && !m.Down && now > s.failoverAt(m) {
+			m.hangUp()
+			s.amendLocked(m, func(m *membership) { m.Down = true })
+			s.deposeLocked(m, now)
+		}
+	}
+}
+
+// adoptStrandedLocked finds leaders for shards whose whole group was down.
+func (s *server) adoptStrandedLocked(now uint64) {
+	for _, m := range s.members {
+		if m.Down && len(m.starts) > 0 {
+			s.deposeLocked(m, now)
+		}
+	}
+}

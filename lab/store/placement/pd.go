@@ -1,0 +1,119 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/pingcap/kvproto/pkg/meta_storagepb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// version is the TiKV and PD release that the store claims to be.
+const version = "8.5.0"
+
+// pd is the PD service. Its routing calls are in routes.go and its GC calls in gc.go.
+type pd struct {
+	pdpb.UnimplementedPDServer
+	*server
+}
+
+func (s *server) clusterID() uint64 { return link.ClusterID(s.workload.Origin()) }
+
+func (p *pd) header() *pdpb.ResponseHeader { return &pdpb.ResponseHeader{ClusterId: p.clusterID()} }
+
+func (p *pd) failure(kind pdpb.ErrorType, format string, args ...any) *pdpb.ResponseHeader {
+	return &pdpb.ResponseHeader{ClusterId: p.clusterID(), Error: &pdpb.Error{Type: kind, Message: fmt.Sprintf(format, args...)}}
+}
+
+func (p *pd) checkCluster(h *pdpb.RequestHeader) error {
+	if h.GetClusterId() != p.clusterID() {
+		return status.Errorf(codes.FailedPrecondition, "mismatch cluster id, need %d but got %d", p.clusterID(), h.GetClusterId())
+	}
+	return nil
+}
+
+func (p *pd) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+	m := &pdpb.Member{Name: "placement", MemberId: 1, ClientUrls: clientURLs(ctx, p.endpoints), BinaryVersion: "v" + version}
+	return &pdpb.GetMembersResponse{Header: p.header(), Members: []*pdpb.Member{m}, Leader: m, EtcdLeader: m}, nil
+}
+
+func (p *pd) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
+	return &pdpb.GetClusterInfoResponse{Header: p.header(), ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_PD_SVC_MODE}}, nil
+}
+
+// answerEach serves a stream on which every request has one reply.
+func answerEach[Request, Reply any](receive func() (Request, error), send func(Reply) error, answer func(Request) (Reply, error)) error {
+	for {
+		request, err := receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		reply, err := answer(request)
+		if err != nil {
+			return err
+		}
+		if err := send(reply); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *pd) Tso(stream pdpb.PD_TsoServer) error {
+	return answerEach(stream.Recv, stream.Send, func(r *pdpb.TsoRequest) (*pdpb.TsoResponse, error) {
+		if r.Count == 0 || r.Count >= workload.Millisecond {
+			return nil, status.Errorf(codes.InvalidArgument, "cannot issue %d timestamps at once", r.Count)
+		}
+		ts := p.oracle.next(uint64(r.Count))
+		last := &pdpb.Timestamp{Physical: int64(ts / workload.Millisecond), Logical: int64(ts % workload.Millisecond)}
+		return &pdpb.TsoResponse{Header: p.header(), Count: r.Count, Timestamp: last}, p.checkCluster(r.Header)
+	})
+}
+
+// stores describes the members that have ever joined. As in PD, a dead node is still listed as up.
+func (p *pd) stores(ctx context.Context, members []*member) (stores []*metapb.Store) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range members {
+		if m.Incarnation != 0 {
+			stores = append(stores, &metapb.Store{
+				Id: m.Node.StoreID(), Address: m.Addresses[listen.Index(ctx)], Version: version,
+				NodeState: metapb.NodeState_Serving, LastHeartbeat: workload.Time(m.lastSeen).UnixNano(),
+			})
+		}
+	}
+	return stores
+}
+
+func (p *pd) GetStore(ctx context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
+	if r.StoreId >= 1 && r.StoreId <= uint64(len(p.members)) {
+		if found := p.stores(ctx, p.members[r.StoreId-1:r.StoreId]); len(found) == 1 {
+			return &pdpb.GetStoreResponse{Header: p.header(), Store: found[0]}, p.checkCluster(r.Header)
+		}
+	}
+	return &pdpb.GetStoreResponse{Header: p.failure(pdpb.ErrorType_UNKNOWN, "invalid store ID %d, not found", r.StoreId)}, p.checkCluster(r.Header)
+}
+
+func (p *pd) GetAllStores(ctx context.Context, r *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+	return &pdpb.GetAllStoresResponse{Header: p.header(), Stores: p.stores(ctx, p.members)}, p.checkCluster(r.Header)
+}
+
+// metaStorage holds no settings, but clients wait 5 s at start-up for a server that lacks it.
+type metaStorage struct {
+	meta_storagepb.UnimplementedMetaStorageServer
+	*server
+}
+
+func (m *metaStorage) Get(context.Context, *meta_storagepb.GetRequest) (*meta_storagepb.GetResponse, error) {
+	return &meta_storagepb.GetResponse{Header: &meta_storagepb.ResponseHeader{ClusterId: m.clusterID()}}, nil
+}
