@@ -56,3 +56,24 @@ const (
 // Changes yields the changes of a Rows event, each key's in commit order. Their
 // bytes belong to the event and stay valid; keeping one keeps the whole event.
 func (e Event) Changes() iter.Seq[Change] { return change.All(e.encoded) }
+
+func newEvent(response *fairfeedv1.SubscribeResponse) Event {
+	switch e := response.Event.(type) {
+	case *fairfeedv1.SubscribeResponse_Opened:
+		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot}
+	case *fairfeedv1.SubscribeResponse_Changes:
+		event := Event{Kind: Rows}
+		for _, c := range e.Changes.Changes {
+			event.encoded = change.Append(event.encoded, &Change{Key: c.Key, Value: c.Value, PreviousValue: c.PreviousValue, CommitTS: c.CommitTs, Op: c.Op})
+		}
+		return event
+	case *fairfeedv1.SubscribeResponse_Checkpoint:
+		return Event{Kind: Checkpoint, TS: e.Checkpoint.ResumeTs, Position: e.Checkpoint.Position, Watermark: e.Checkpoint.Watermark}
+	case *fairfeedv1.SubscribeResponse_SnapshotFinished:
+		return Event{Kind: SnapshotFinished, TS: e.SnapshotFinished.SnapshotTs}
+	case *fairfeedv1.SubscribeResponse_Rewind:
+		return Event{Kind: Rewind, TS: e.Rewind.Ts, Ranges: e.Rewind.Ranges}
+	default:
+		return Event{Kind: Heartbeat, WaitingFor: response.GetHeartbeat().GetWaitingFor()}
+	}
+}

@@ -62,6 +62,28 @@ func Next(encoded []byte, c *Change) int {
 	return len(encoded) - len(after)
 }
 
+// Key returns the key of the first change of encoded.
+func Key(encoded []byte) []byte {
+	body, _ := cutField(encoded, tagChange)
+	key, _ := cutField(body, tagKey)
+	return key
+}
+
+// Cut splits encoded after at most maxChanges changes and maxBytes bytes, but
+// no earlier than after the first change. It also returns the number in head.
+func Cut(encoded []byte, maxChanges, maxBytes int) (head, rest []byte, changes int) {
+	rest = encoded
+	for ; changes < maxChanges; changes++ {
+		body, after := cutField(rest, tagChange)
+		if body == nil || changes > 0 && len(encoded)-len(after) > maxBytes {
+			break
+		}
+		rest = after
+	}
+	size := len(encoded) - len(rest)
+	return encoded[:size:size], rest, changes
+}
+
 // All yields the changes in encoded.
 func All(encoded []byte) iter.Seq[Change] {
 	return func(yield func(Change) bool) {

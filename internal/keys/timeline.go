@@ -36,6 +36,20 @@ func (t Timeline) Max() (ts uint64) {
 	return ts
 }
 
+// Min returns the lowest timestamp in set, which must not be empty.
+func (t Timeline) Min(set Set) uint64 {
+	if len(set.Subtract(t.Reached(1))) > 0 {
+		return 0
+	}
+	lowest := t.Max()
+	for _, step := range t {
+		if set.Overlaps(step.Range) {
+			lowest = min(lowest, step.TS)
+		}
+	}
+	return lowest
+}
+
 // Reached returns the keys whose timestamp is ts or later. ts must not be 0.
 func (t Timeline) Reached(ts uint64) Set {
 	var ranges []Range

@@ -1,51 +1,219 @@
-// Package puller assembles one puller.
+// Package puller assembles one puller from the packages beside it.
 package puller
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/admin"
+	"github.com/fairfeed/fairfeed/internal/backfill"
+	"github.com/fairfeed/fairfeed/internal/budget"
+	"github.com/fairfeed/fairfeed/internal/catalog"
+	"github.com/fairfeed/fairfeed/internal/changelog"
+	"github.com/fairfeed/fairfeed/internal/cluster"
+	"github.com/fairfeed/fairfeed/internal/feed"
+	"github.com/fairfeed/fairfeed/internal/leg"
+	"github.com/fairfeed/fairfeed/internal/peers"
+	"github.com/fairfeed/fairfeed/internal/scratch"
+	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+// The memory limit is shared out in sixteenths. What is left is for the shard
+// table, connections and the garbage collector's slack.
+const (
+	logShare      = 3
+	feedShare     = 2
+	backfillShare = 2
+	gatewayShare  = 1
+	heapShare     = 13
+	// A longer memory tail would only save reading the disk.
+	maxLogMemoryBytes = 512 << 20
 )
 
 // Config describes one puller.
 type Config struct {
+	// Etcd, if empty, is the one inside the placement server.
 	PD, Etcd                    []string
 	StoreTLS                    source.TLSFiles
 	Advertise, DataDir, Version string
-	ScanCap                     int
-	MemoryLimit, DiskLimit      int64
-	HoldTTL                     time.Duration
-	PeerOptions                 []grpc.DialOption
-	Logger                      *slog.Logger
-	Metrics                     prometheus.Registerer
+	// ScanCap applies until the cluster's is set.
+	ScanCap                int
+	MemoryLimit, DiskLimit int64
+	HoldTTL                time.Duration
+	// PeerOptions secure the calls to other pullers.
+	PeerOptions []grpc.DialOption
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Puller is one member of a cluster.
-type Puller struct{}
+type Puller struct {
+	config   Config
+	store    *source.Store
+	etcd     *clientv3.Client
+	peers    *peers.Pool
+	catalog  *catalog.Catalog
+	member   *cluster.Member
+	slots    *slots.Broker
+	log      *changelog.Log
+	feed     *feed.Feed
+	backfill *backfill.Pool
+	legs     *leg.Service
+	gateway  *gateway
+	draining atomic.Bool
+	// followCost is how long followAssigned last took.
+	followCost time.Duration
+}
 
-var errNotBuilt = errors.New("the puller is not built yet")
+// Start connects to the store and joins the cluster. The caller then serves the
+// services of Register and calls Run.
+func Start(ctx context.Context, config Config) (*Puller, error) {
+	p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
+	now, err := p.connect(ctx)
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	debug.SetMemoryLimit(p.memoryShare(heapShare))
+	p.assemble(now)
+	// Before any leg can, start the shared feeds from where most consumers will resume.
+	p.followAssigned()
+	return p, nil
+}
 
-// Start connects to the store and joins the cluster.
-func Start(context.Context, Config) (*Puller, error) { return nil, errNotBuilt }
+func (p *Puller) memoryShare(sixteenths int64) int64 { return p.config.MemoryLimit / 16 * sixteenths }
+
+func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
+	config := &p.config
+	if p.store, err = source.Connect(ctx, source.Config{PD: config.PD, TLS: config.StoreTLS}); err != nil {
+		return 0, err
+	}
+	etcd := clientv3.Config{
+		Endpoints: config.Etcd, Logger: zap.L(), DialOptions: []grpc.DialOption{source.Reconnect},
+		DialKeepAliveTime: peers.KeepaliveInterval, DialKeepAliveTimeout: peers.KeepaliveInterval / 2,
+	}
+	if len(etcd.Endpoints) == 0 {
+		etcd.Endpoints = config.PD
+	}
+	if etcd.TLS, err = config.StoreTLS.Load(); err != nil {
+		return 0, err
+	}
+	if p.etcd, err = clientv3.New(etcd); err != nil {
+		return 0, fmt.Errorf("connecting to etcd: %w", err)
+	}
+	if p.catalog, err = catalog.Open(ctx, catalog.Config{Etcd: p.etcd, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger}); err != nil {
+		return 0, err
+	}
+	if now, err = p.store.Now(ctx); err != nil {
+		return 0, err
+	}
+	p.member, err = cluster.Join(ctx, cluster.Config{
+		Etcd: p.etcd, Self: config.Advertise, Version: config.Version, Store: p.store, Peers: p.peers, Logger: config.Logger,
+	})
+	return now, err
+}
+
+func (p *Puller) assemble(now uint64) {
+	config := &p.config
+	disk := scratch.Open(config.DataDir, config.DiskLimit)
+	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Logger: config.Logger, Metrics: config.Metrics})
+	p.log = changelog.New(changelog.Config{
+		Disk: disk, DiskBytes: config.DiskLimit / 8 * 7, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger,
+	})
+	p.feed = feed.New(feed.Config{
+		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	p.backfill = &backfill.Pool{Store: p.store, Slots: p.slots, Disk: disk, Memory: budget.New(p.memoryShare(backfillShare))}
+	p.legs = leg.NewService(leg.Config{
+		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Metrics: config.Metrics,
+		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
+	})
+	p.gateway = newGateway(p, admin.New(admin.Config{
+		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: p.slots.Cap, Logger: config.Logger, Metrics: config.Metrics,
+	}))
+
+	logSize := func(medium string, size func(memory, disk int64) int64) {
+		promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "fairfeed_log_size_bytes", Help: "The size of the change log.", ConstLabels: prometheus.Labels{"medium": medium},
+		}, func() float64 { return float64(size(p.log.Size())) })
+	}
+	logSize("memory", func(memory, _ int64) int64 { return memory })
+	logSize("disk", func(_, disk int64) int64 { return disk })
+}
 
 // Register adds the puller's services.
-func (*Puller) Register(grpc.ServiceRegistrar) {}
-
-// Run works until ctx ends.
-func (*Puller) Run(context.Context) error { return errNotBuilt }
-
-// Drain hands the puller's slices over.
-func (*Puller) Drain(context.Context) error { return errNotBuilt }
-
-// Ready says why the puller should get no new consumers, or nil.
-func (*Puller) Ready() error { return errNotBuilt }
+func (p *Puller) Register(server grpc.ServiceRegistrar) {
+	fairfeedv1.RegisterFairfeedServer(server, p.gateway)
+	pullerv1.RegisterPullerServer(server, p.legs)
+	peerv1.RegisterPeerServer(server, inspector{puller: p})
+	p.slots.Register(server)
+}
 
 // API returns the public service.
-func (*Puller) API() fairfeedv1.FairfeedServer { return nil }
+func (p *Puller) API() fairfeedv1.FairfeedServer { return p.gateway }
+
+// Run works until ctx ends, and then closes the puller's connections.
+func (p *Puller) Run(ctx context.Context) error {
+	defer p.close()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.keepHolds} {
+		group.Go(func() error { return run(ctx) })
+	}
+	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster} {
+		group.Go(func() error { run(ctx); return nil })
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (p *Puller) keepHolds(ctx context.Context) error {
+	return p.catalog.RunHolds(ctx, func() bool {
+		serving := p.member.View().Serving()
+		return len(serving) > 0 && serving[0] == p.config.Advertise
+	})
+}
+
+// Drain hands the puller's slices over, and gives their streams time to follow. Run must be running.
+func (p *Puller) Drain(ctx context.Context) error {
+	p.draining.Store(true)
+	return p.member.Drain(ctx)
+}
+
+// Ready says why the puller should get no new consumers, or nil.
+func (p *Puller) Ready() error {
+	switch {
+	case p.draining.Load():
+		return errors.New("the puller is leaving the cluster")
+	case p.member.View().Provisional:
+		return errors.New("the key space is not cut into slices yet")
+	}
+	return nil
+}
+
+func (p *Puller) close() {
+	p.peers.Close()
+	if p.etcd != nil {
+		_ = p.etcd.Close()
+	}
+	if p.store != nil {
+		p.store.Close()
+	}
+}

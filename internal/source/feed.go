@@ -85,7 +85,8 @@ func (s *Stream) Recv() (*Batch, error) {
 // History calls visit with each change committed in span above from and at or
 // below to, until visit returns false. Keys ascend, and each key's changes come
 // newest first. The store must already have resolved the span up to to.
-func (s *Store) History(ctx context.Context, route Route, span keys.Range, from, to uint64, visit func(*Row) bool) error {
+// heard is called for each message, as a sign of life.
+func (s *Store) History(ctx context.Context, route Route, span keys.Range, from, to uint64, heard func(), visit func(*Row) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := s.readConn(ctx, route.Node)
@@ -105,6 +106,7 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 		if err != nil {
 			return err
 		}
+		heard()
 		for _, event := range batch.Events {
 			if event.Err != nil {
 				return event.Err

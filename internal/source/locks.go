@@ -76,7 +76,7 @@ func (s *Store) lockResolver() (*txnlock.LockResolver, error) {
 	defer s.locks.Unlock()
 	if s.locks.resolver == nil {
 		resolver, err := tikv.NewLockResolver(s.config.PD, s.config.TLS.security(),
-			opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(1), opt.WithGRPCDialOptions(reconnect))
+			opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(1), opt.WithGRPCDialOptions(Reconnect))
 		if err != nil {
 			return nil, fmt.Errorf("starting the lock resolver: %w", err)
 		}

@@ -108,7 +108,7 @@ func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, er
 }
 
 func (s *Store) dial(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, reconnect,
+	return grpc.NewClient("passthrough:///"+address, Reconnect,
 		grpc.WithTransportCredentials(s.credentials),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(16*windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))

@@ -26,8 +26,8 @@ const (
 	connectAttempts  = 10
 )
 
-// reconnect replaces gRPC's default, which backs off for up to two minutes.
-var reconnect = grpc.WithConnectParams(grpc.ConnectParams{
+// Reconnect replaces gRPC's default, which backs off for up to two minutes.
+var Reconnect = grpc.WithConnectParams(grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 	MinConnectTimeout: 2 * time.Second,
 })
@@ -87,7 +87,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	s.pd, err = pd.NewClientWithContext(life, cfg.PD,
 		pd.SecurityOption{CAPath: cfg.TLS.CA, CertPath: cfg.TLS.Cert, KeyPath: cfg.TLS.Key},
 		opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(connectAttempts), opt.WithCustomTimeoutOption(placementTimeout),
-		opt.WithGRPCDialOptions(reconnect, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes))))
+		opt.WithGRPCDialOptions(Reconnect, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes))))
 	if err != nil {
 		stop()
 		return nil, fmt.Errorf("cannot reach the store's placement server at %s: %w", strings.Join(cfg.PD, ","), err)

@@ -398,8 +398,10 @@ type ReadRequest struct {
 	// Ranges that are further than resume_ts.
 	Ahead []*Progress `protobuf:"bytes,3,rep,name=ahead,proto3" json:"ahead,omitempty"`
 	// Ranges to read as of resume_ts first.
-	Unscanned     []*v1.KeyRange `protobuf:"bytes,4,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
-	ScanWindowMs  uint64         `protobuf:"varint,5,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
+	Unscanned    []*v1.KeyRange `protobuf:"bytes,4,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
+	ScanWindowMs uint64         `protobuf:"varint,5,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
+	// How many legs of this stream scan at once, and so share its rate limit.
+	ScanLanes     uint32 `protobuf:"varint,6,opt,name=scan_lanes,json=scanLanes,proto3" json:"scan_lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *ReadRequest) GetUnscanned() []*v1.KeyRange {
 func (x *ReadRequest) GetScanWindowMs() uint64 {
 	if x != nil {
 		return x.ScanWindowMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetScanLanes() uint32 {
+	if x != nil {
+		return x.ScanLanes
 	}
 	return 0
 }
@@ -650,13 +659,15 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xe4\x01\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x83\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x12\x1b\n" +
 	"\tresume_ts\x18\x02 \x01(\x04R\bresumeTs\x122\n" +
 	"\x05ahead\x18\x03 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05ahead\x123\n" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12$\n" +
-	"\x0escan_window_ms\x18\x05 \x01(\x04R\fscanWindowMs\"\xdf\x01\n" +
+	"\x0escan_window_ms\x18\x05 \x01(\x04R\fscanWindowMs\x12\x1d\n" +
+	"\n" +
+	"scan_lanes\x18\x06 \x01(\rR\tscanLanes\"\xdf\x01\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x120\n" +
 	"\x04page\x18\x02 \x01(\v2\x1c.fairfeed.puller.v1.ProgressR\x04page\x12\x1a\n" +

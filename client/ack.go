@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/merge"
+)
+
+// ackInterval bounds a stream's writes to etcd.
+const ackInterval = time.Second
+
+// acker sends the latest position, skipping those before it.
+type acker struct {
+	client *Client
+	name   string
+	latest atomic.Pointer[[]byte]
+
+	mu      sync.Mutex
+	durable *[]byte
+}
+
+func newAcker(c *Client, name string) *acker { return &acker{client: c, name: name} }
+
+func (a *acker) set(position []byte) { a.latest.Store(&position) }
+
+// run returns nil when ctx ends, or a refusal.
+func (a *acker) run(ctx context.Context) error {
+	for sleep(ctx, ackInterval) {
+		if err := a.send(ctx); merge.Final(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *acker) flush(ctx context.Context) error {
+	for {
+		if err := a.send(ctx); err == nil || merge.Final(err) || !sleep(ctx, retryDelay) {
+			return err
+		}
+	}
+}
+
+func (a *acker) send(ctx context.Context) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	position := a.latest.Load()
+	if position == a.durable {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := a.client.Ack(ctx, &fairfeedv1.AckRequest{Name: a.name, Position: *position})
+	if err == nil {
+		a.durable = position
+	}
+	return err
+}

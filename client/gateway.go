@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/merge"
+)
+
+// gatewaySilence is several missed heartbeats.
+const gatewaySilence = 4 * time.Second
+
+// readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
+func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, s *Stream) error {
+	for {
+		address, _ := c.any.pick()
+		err := c.readThrough(ctx, address, request, s)
+		if merge.Final(err) || !sleep(ctx, retryDelay) {
+			return err
+		}
+		c.any.failed(address)
+	}
+}
+
+func (c *Client) readThrough(ctx context.Context, address string, request *fairfeedv1.SubscribeRequest, s *Stream) error {
+	streamCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(gatewaySilence, cancel)
+	defer silence.Stop()
+	stream, err := fairfeedv1.NewFairfeedClient(c.any.pool.Conn(address)).Subscribe(streamCtx, request)
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		silence.Stop()
+		if err := s.push(ctx, newEvent(response)); err != nil {
+			return err
+		}
+		silence.Reset(gatewaySilence)
+		if checkpoint := response.GetCheckpoint(); checkpoint != nil {
+			request.Position, request.LastWatermark = checkpoint.Position, max(request.LastWatermark, checkpoint.Watermark)
+		}
+	}
+}

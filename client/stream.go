@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/budget"
+	"github.com/fairfeed/fairfeed/internal/merge"
+)
+
+const (
+	retryDelay = 200 * time.Millisecond
+	// callTimeout is how long one puller gets to answer before the next is asked.
+	callTimeout = 3 * time.Second
+	// bufferedEvents lets reading overlap with the consumer's work.
+	bufferedEvents = 16
+	// replayMemoryBytes bounds a stream's record of what it has delivered above its watermark.
+	replayMemoryBytes = 1 << 30
+)
+
+var errClosed = status.Error(codes.Canceled, "the stream is closed")
+
+// Options says where a stream starts and how it reads.
+type Options struct {
+	// Part picks a share of a subscription that has several.
+	Part uint32
+	// Position is where to resume. By default, the acknowledged position.
+	Position []byte
+	// LastWatermark is the highest that this consumer has ever received. Without
+	// it, watermarks are withheld until the stream reaches the present.
+	LastWatermark uint64
+	// Peek reads without taking over from the current consumer, and cannot acknowledge.
+	Peek bool
+	// Gateway reads through one of Config.Addrs, for when the other pullers are out of reach.
+	Gateway bool
+}
+
+// Stream is one consumer's view of a subscription. One goroutine calls Next; any may call the rest.
+type Stream struct {
+	events chan Event
+	// err is set before events is closed.
+	err     error
+	acks    *acker
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// Subscribe opens a stream, retrying while the cluster is unavailable and ctx
+// lasts. The stream outlives ctx, and reads in the background until it is closed.
+func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
+	request := &fairfeedv1.SubscribeRequest{
+		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
+	}
+	plan, err := c.open(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	s := &Stream{events: make(chan Event, bufferedEvents), acks: newAcker(c, name), cancel: cancel}
+	s.workers.Go(func() {
+		if err := s.acks.run(life); err != nil {
+			cancel(err)
+		}
+	})
+	s.workers.Go(func() {
+		defer close(s.events)
+		if options.Gateway {
+			request.Session = plan.Reader.Session
+			s.err = c.readGateway(life, request, s)
+		} else {
+			s.err = c.readDirect(life, plan, s)
+		}
+		if life.Err() != nil {
+			s.err = context.Cause(life)
+		}
+	})
+	return s, nil
+}
+
+func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+	for {
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		plan, err := c.puller.Open(limited, request)
+		cancel()
+		if err == nil || merge.Final(err) || !sleep(ctx, retryDelay) {
+			return plan, err
+		}
+	}
+}
+
+func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, s *Stream) error {
+	c.any.learn(plan.Layout)
+	return merge.Run(ctx, merge.Config{
+		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.any.pool}, c}, Memory: budget.New(replayMemoryBytes),
+		Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
+		Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
+	})
+}
+
+type directCluster struct {
+	merge.Remote
+	client *Client
+}
+
+func (d directCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
+	address, _ := d.client.any.pick()
+	layout, err := d.client.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
+	if err == nil && !d.client.any.learn(layout) {
+		// It may be the one that is out of date.
+		d.client.any.failed(address)
+	}
+	return layout, err
+}
+
+func (s *Stream) push(ctx context.Context, event Event) error {
+	select {
+	case s.events <- event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Next blocks for the next event. An error other than ctx's is final, and is a gRPC status.
+func (s *Stream) Next(ctx context.Context) (Event, error) {
+	if err := ctx.Err(); err != nil {
+		return Event{}, err
+	}
+	select {
+	case event, open := <-s.events:
+		if !open {
+			return Event{}, s.err
+		}
+		return event, nil
+	case <-ctx.Done():
+		return Event{}, ctx.Err()
+	}
+}
+
+// Ack records a position in the background, at most once a second, retrying as
+// needed. If the cluster refuses it, Next and Flush return the reason.
+func (s *Stream) Ack(position []byte) { s.acks.set(position) }
+
+// Flush waits until the last position given to Ack is durable.
+func (s *Stream) Flush(ctx context.Context) error { return s.acks.flush(ctx) }
+
+// Close ends the stream without flushing.
+func (s *Stream) Close() {
+	s.cancel(errClosed)
+	s.workers.Wait()
+}

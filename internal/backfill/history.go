@@ -1,0 +1,177 @@
+package backfill
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/scratch"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+// historyStart returns the timestamp above which t's span is still owed.
+func (j *Job) historyStart(t *task) uint64 {
+	h := j.request.History
+	return max(h.From, h.Ahead.Clip(t.span).Min(j.request.Ranges.Clip(t.span)))
+}
+
+// readHistory makes a page of a catch-up, which the store does not page: it stops
+// at the first key after maxBytes, and the next page registers again from there.
+func (j *Job) readHistory(ctx context.Context, t *task, from uint64, maxBytes int) (result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(t.patience(), cancel)
+	defer stalled.Stop()
+
+	h, wanted := j.request.History, j.request.Ranges.Clip(t.span)
+	p := historyPage{disk: j.pool.Disk, maxBytes: maxBytes / 2, end: t.span.End}
+	err := j.pool.Store.History(ctx, t.route, t.span, from, j.request.TS, func() { stalled.Reset(t.patience()) }, func(row *source.Row) bool {
+		delivered := row.CommitTS <= h.Ahead.At(row.Key) || row.CommitTS <= t.partial.TS && string(row.Key) == t.partial.Start
+		if delivered || !wanted.Contains(string(row.Key)) {
+			return true
+		}
+		c := change.Change{Key: row.Key, CommitTS: row.CommitTS, Op: fairfeedv1.Change_DELETE}
+		if !row.Delete {
+			c.Op, c.Value = fairfeedv1.Change_PUT, row.Value
+		}
+		if h.PreviousValues {
+			c.PreviousValue = row.OldValue
+		}
+		return p.add(&c)
+	})
+	if err != nil {
+		p.spill.remove()
+		return result{}, err
+	}
+	if t.minBytes = 0; p.end != t.span.End {
+		t.minBytes = min(maxBytes*growth, maxPageBytes)
+	}
+	return p.finish(t.span.Start, j.request.TS), nil
+}
+
+// historyPage turns each key's changes round, as the store sends them newest first.
+type historyPage struct {
+	disk     *scratch.Disk
+	maxBytes int
+	// ordered is the changes of the keys before key; newest is key's so far, which begin at starts.
+	ordered []byte
+	key     []byte
+	newest  []byte
+	starts  []int
+	// spill takes the later changes of a key that has too many for memory.
+	spill *spill
+	end   string
+}
+
+// add reports false if c belongs to the next page.
+func (p *historyPage) add(c *change.Change) bool {
+	if !bytes.Equal(c.Key, p.key) {
+		if p.spill != nil || len(p.ordered)+len(p.newest) >= p.maxBytes {
+			p.end = string(c.Key)
+			return false
+		}
+		p.ordered, p.key = p.turn(p.ordered), append(p.key[:0], c.Key...)
+	}
+	if len(p.newest) >= p.maxBytes {
+		if len(p.ordered) > 0 {
+			// Such a key gets a page to itself.
+			p.end, p.newest, p.starts = string(p.key), nil, nil
+			return false
+		}
+		if p.spill == nil {
+			p.spill = new(spill)
+		}
+		p.spill.push(p.disk, p.turn(nil))
+	}
+	p.starts = append(p.starts, len(p.newest))
+	p.newest = change.Append(p.newest, c)
+	return true
+}
+
+// turn moves the current key's changes to dst, oldest first.
+func (p *historyPage) turn(dst []byte) []byte {
+	end := len(p.newest)
+	for _, start := range slices.Backward(p.starts) {
+		dst, end = append(dst, p.newest[start:end]...), start
+	}
+	p.newest, p.starts = p.newest[:0], p.starts[:0]
+	return dst
+}
+
+func (p *historyPage) finish(start string, ts uint64) result {
+	whole := keys.Step{Range: keys.Range{Start: start, End: p.end}, TS: ts}
+	if p.spill == nil {
+		return result{page: Page{Step: whole, Changes: p.turn(p.ordered)}}
+	}
+	p.spill.whole = whole
+	return result{page: partialPage(p.turn(nil)), spill: p.spill}
+}
+
+// partialPage is some changes of one key.
+func partialPage(changes []byte) Page {
+	key := string(change.Key(changes))
+	page := Page{Step: keys.Step{Range: keys.Range{Start: key, End: keys.Next(key)}}, Changes: changes}
+	for c := range change.All(changes) {
+		page.TS = c.CommitTS
+	}
+	return page
+}
+
+// spill is a stack of pages of one key, with the oldest changes on top. If the
+// disk fails it keeps only what is older than the failure, and the rest is read again.
+type spill struct {
+	file    *scratch.File
+	extents []scratch.Extent
+	lossy   bool
+	// whole is the progress made once every page is out.
+	whole keys.Step
+}
+
+func (s *spill) push(disk *scratch.Disk, changes []byte) {
+	var err error
+	if s.file == nil {
+		s.file, err = disk.Create()
+	}
+	var extent scratch.Extent
+	if err == nil {
+		extent, err = s.file.Append(changes)
+	}
+	if s.extents = append(s.extents, extent); err != nil {
+		s.remove()
+		s.lossy = true
+	}
+}
+
+func (s *spill) remove() {
+	if s != nil && s.file != nil {
+		s.file.Remove()
+	}
+	if s != nil {
+		s.file, s.extents = nil, nil
+	}
+}
+
+// nextFromSpill replaces r's page by the next one, if there is one.
+func (r *result) nextFromSpill() bool {
+	s := r.spill
+	if s == nil {
+		return false
+	}
+	if last := len(s.extents) - 1; last >= 0 {
+		changes, err := s.file.Read(s.extents[last], nil)
+		if s.extents = s.extents[:last]; err == nil {
+			r.page = partialPage(changes)
+			return true
+		}
+		s.lossy = true
+	}
+	s.remove()
+	if r.spill = nil; !s.lossy {
+		r.page = Page{Step: s.whole}
+	}
+	return !s.lossy
+}

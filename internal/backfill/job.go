@@ -1,0 +1,252 @@
+// Package backfill reads from the store what the log cannot give: the rows as
+// of a snapshot, or old changes. Both go shard by shard, a page per scan slot,
+// and a page is asked for only when there is room for it. So a slow consumer
+// holds no slot, and every page is progress that is never lost.
+package backfill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/budget"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/scratch"
+	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+const (
+	// A job keeps about this many tasks per slot, within bounds: enough to keep
+	// every node busy, few enough that a position has few holes.
+	tasksPerSlot       = 8
+	minTasks, maxTasks = 64, 4096
+	// maxUnsentBytes is how far a job reads ahead of its consumer.
+	maxUnsentBytes = 4 << 20
+	retryPoll      = 50 * time.Millisecond
+)
+
+// Pool is what the jobs of one puller share.
+type Pool struct {
+	Store  *source.Store
+	Slots  *slots.Broker
+	Memory *budget.Bytes
+	Disk   *scratch.Disk
+	Costs  Costs
+}
+
+// Request says what to read.
+type Request struct {
+	Ranges keys.Set
+	// TS is the snapshot's timestamp, or the last one of the history.
+	TS uint64
+	// History, if not nil, asks for old changes instead of a snapshot.
+	History *History
+	// Owner takes turns with others at the scheduler.
+	Owner uint64
+	// The shards fall due evenly over Window. Shards estimates their number.
+	Window time.Duration
+	Shards func() int
+}
+
+// History is the changes above From, or above Ahead where that is later.
+type History struct {
+	From           uint64
+	Ahead          keys.Timeline
+	PreviousValues bool
+}
+
+// Page is encoded changes that bring the job's keys within Range up to TS.
+type Page struct {
+	keys.Step
+	Changes []byte
+}
+
+// GoneError means that the store has collected what a job needs.
+type GoneError struct{ Needed, Safepoint uint64 }
+
+func (e *GoneError) Error() string {
+	return fmt.Sprintf("history at %d is gone; the oldest usable timestamp is %d", e.Needed, e.Safepoint)
+}
+
+// Status is a job's progress.
+type Status struct {
+	ShardsDone, Queued, Reading int
+	// NextKey is where the shards that are not queued yet begin.
+	NextKey    string
+	WaitingFor string
+}
+
+// Job runs one request. Its own goroutine owns the tasks; each task that has a slot borrows one more.
+type Job struct {
+	pool    *Pool
+	request Request
+	class   sched.Class
+	began   time.Time
+	pages   chan Page
+	results chan result
+	workers sync.WaitGroup
+	err     error
+
+	fresh   keys.Set
+	retries []*task
+	tasks   map[*task]struct{}
+	nodes   map[uint64]struct{}
+	planned int
+	// waiting lists the tasks that were given a slot when there was no room.
+	waiting []*task
+	unsent  []*result
+
+	mu struct {
+		sync.Mutex
+		// heldBytes is the job's share of the pool's memory, and unsentBytes the part that is read.
+		heldBytes, unsentBytes int64
+		sizes                  sizer
+		status                 Status
+		trouble                string
+		stopped                bool
+	}
+}
+
+// Start begins a job, which runs until it is finished, fails or ctx ends.
+func (p *Pool) Start(ctx context.Context, request Request) *Job {
+	j := &Job{
+		pool: p, request: request, class: sched.Page, began: time.Now(),
+		pages: make(chan Page), results: make(chan result, maxTasks), fresh: request.Ranges,
+		tasks: make(map[*task]struct{}), nodes: make(map[uint64]struct{}),
+	}
+	if request.History != nil {
+		j.class = sched.History
+	}
+	j.mu.status.NextKey = request.Ranges.Span().Start
+	go func() {
+		defer close(j.pages)
+		ctx, cancel := context.WithCancel(ctx)
+		j.err = j.run(ctx)
+		cancel()
+		j.stop()
+	}()
+	return j
+}
+
+// Pages is closed once the job has ended and freed everything. Any one key's pages are in order.
+func (j *Job) Pages() <-chan Page { return j.pages }
+
+// Err says, after Pages is closed, why the job did not finish.
+func (j *Job) Err() error { return j.err }
+
+// Status may be called at any time.
+func (j *Job) Status() Status {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	status := j.mu.status
+	switch {
+	case j.mu.unsentBytes > maxUnsentBytes:
+		status.WaitingFor = "its consumer"
+	case j.mu.trouble != "":
+		status.WaitingFor = j.mu.trouble
+	case status.Reading > 0:
+		status.WaitingFor = fmt.Sprintf("the store to read %d shards", status.Reading)
+	default:
+		status.WaitingFor = "scan slots"
+	}
+	return status
+}
+
+func (j *Job) run(ctx context.Context) error {
+	poll := time.NewTicker(retryPoll)
+	defer poll.Stop()
+	for j.plan(ctx); len(j.tasks)+len(j.retries)+len(j.fresh) > 0; {
+		var out chan<- Page
+		var page Page
+		if len(j.unsent) > 0 {
+			out, page = j.pages, j.unsent[0].page
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case out <- page:
+			j.sent(ctx)
+		case r := <-j.results:
+			if err := j.collect(&r); err != nil {
+				return err
+			}
+		case <-poll.C:
+			j.plan(ctx)
+			j.resubmit(ctx)
+		}
+	}
+	return nil
+}
+
+func (j *Job) collect(r *result) error {
+	switch t := r.task; {
+	case r.fatal != nil:
+		r.spill.remove()
+		return r.fatal
+	case r.noRoom:
+		j.waiting = append(j.waiting, t)
+	case r.trouble != "":
+		j.retry(t, r.trouble)
+	default:
+		j.unsent = append(j.unsent, r)
+	}
+	return nil
+}
+
+// sent follows the delivery of a page. Only now is the rest of its shard asked for, which keeps pages in order.
+func (j *Job) sent(ctx context.Context) {
+	r := j.unsent[0]
+	if r.nextFromSpill() {
+		return
+	}
+	j.unsent = slices.Delete(j.unsent, 0, 1)
+	t := r.task
+	t.advance(r.page.Step, j.request.TS)
+	j.mu.Lock()
+	j.holdLocked(-r.bytes)
+	j.mu.unsentBytes -= r.bytes
+	j.mu.trouble = ""
+	if t.span.Empty() {
+		j.mu.status.ShardsDone++
+	}
+	j.mu.Unlock()
+
+	if t.span.Empty() {
+		delete(j.tasks, t)
+		j.pool.Costs.record(t, j.class)
+	} else {
+		j.submit(ctx, t)
+	}
+	j.resubmit(ctx)
+	if len(j.tasks) <= j.window()*3/4 {
+		j.plan(ctx)
+	}
+}
+
+func (j *Job) stop() {
+	j.mu.Lock()
+	j.mu.stopped = true
+	j.mu.Unlock()
+	for t := range j.tasks {
+		t.ticket.Release()
+	}
+	j.workers.Wait()
+	for len(j.results) > 0 {
+		(<-j.results).spill.remove()
+	}
+	for _, r := range j.unsent {
+		r.spill.remove()
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.holdLocked(-j.mu.heldBytes)
+}
+
+func (j *Job) holdLocked(bytes int64) {
+	j.mu.heldBytes += bytes
+	j.pool.Memory.Add(bytes)
+}

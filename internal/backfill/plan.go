@@ -1,0 +1,190 @@
+package backfill
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+const (
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = time.Second
+)
+
+// task is the unread part of one shard.
+type task struct {
+	span  keys.Range
+	route source.Route
+	// since and due survive retries and splits.
+	since, due time.Time
+	ticket     *slots.Ticket
+	failures   int
+	retryAt    time.Time
+	slotTime   time.Duration
+
+	// These adapt its next page to what the last one met.
+	minBytes, maxRows int
+	bypass            source.Bypass
+	// partial is how far the history of one of its keys is delivered, if that takes several pages.
+	partial keys.Step
+}
+
+// advance notes that done is delivered. The job's last timestamp is final.
+func (t *task) advance(done keys.Step, final uint64) {
+	t.failures, t.since = 0, time.Now()
+	if done.TS < final || done.Start > t.span.Start {
+		t.partial = done
+	} else {
+		t.span.Start = done.End
+	}
+}
+
+func (j *Job) window() int {
+	return min(max(tasksPerSlot*j.pool.Slots.Cap()*len(j.nodes), minTasks), maxTasks)
+}
+
+// plan finds routes for the retries that are due, and for new shards up to the window.
+func (j *Job) plan(ctx context.Context) {
+	now := time.Now()
+	var due []*task
+	var ranges keys.Set
+	j.retries = slices.DeleteFunc(j.retries, func(t *task) bool {
+		if t.retryAt.After(now) {
+			return false
+		}
+		due, ranges = append(due, t), append(ranges, j.request.Ranges.Clip(t.span)...)
+		return true
+	})
+	if len(due) > 0 {
+		routes, _, _ := j.pool.Store.Lookup(ctx, keys.NewSet(ranges...), source.MaxLookup)
+		for _, t := range due {
+			j.divide(ctx, t, routes)
+		}
+	}
+
+	room := j.window() - len(j.tasks) - len(j.retries)
+	if room <= 0 || len(j.fresh) == 0 {
+		return
+	}
+	routes, rest, err := j.pool.Store.Lookup(ctx, j.fresh, room)
+	if err != nil {
+		j.setTrouble("the placement server")
+		return
+	}
+	batch := &task{span: j.fresh.Span(), since: now}
+	if j.fresh = rest; len(rest) > 0 {
+		batch.span.End = rest[0].Start
+	}
+	j.divide(ctx, batch, routes)
+	j.mu.Lock()
+	j.mu.status.NextKey = batch.span.End
+	j.mu.Unlock()
+}
+
+// divide replaces parent by a task for each shard in its span, and retries the holes.
+func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
+	shards := 0
+	if parent.due.IsZero() {
+		shards = j.request.Shards()
+	}
+	child := func(span keys.Range) *task {
+		t := *parent
+		if t.span = j.request.Ranges.Clip(span.Intersect(parent.span)).Span(); t.span.Empty() {
+			return nil
+		}
+		if t.due.IsZero() {
+			j.planned++
+			t.due = j.began.Add(time.Duration(float64(j.request.Window) * float64(j.planned) / float64(max(shards, j.planned))))
+		}
+		return &t
+	}
+	hole := func(span keys.Range) {
+		if t := child(span); t != nil {
+			j.retry(t, "a route to "+t.span.String())
+		}
+	}
+
+	covered := parent.span.Start
+	for _, route := range routes[sort.Search(len(routes), func(i int) bool { return routes[i].Range.End > covered }):] {
+		if route.Range.Start >= parent.span.End {
+			break
+		}
+		if route.Node == 0 {
+			continue
+		}
+		hole(keys.Range{Start: covered, End: route.Range.Start})
+		covered = route.Range.End
+		if t := child(route.Range); t != nil {
+			t.route = route
+			j.tasks[t], j.nodes[route.Node] = struct{}{}, struct{}{}
+			j.submit(ctx, t)
+		}
+	}
+	hole(keys.Range{Start: covered, End: parent.span.End})
+}
+
+// retry looks t up again after a jittered back-off.
+func (j *Job) retry(t *task, waitingFor string) {
+	pause := min(firstBackoff<<min(t.failures, 8), maxBackoff)
+	t.failures++
+	t.retryAt = time.Now().Add(pause + rand.N(pause/4))
+	delete(j.tasks, t)
+	j.retries = append(j.retries, t)
+	j.setTrouble(waitingFor)
+}
+
+func (j *Job) setTrouble(waitingFor string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.mu.trouble = waitingFor
+}
+
+func (j *Job) submit(ctx context.Context, t *task) {
+	j.mu.Lock()
+	j.mu.status.Queued++
+	j.mu.Unlock()
+	t.ticket = j.pool.Slots.Submit(slots.Task{
+		Node: t.route.Node, Class: j.class, Owner: j.request.Owner, Since: t.since, Due: t.due,
+		Start: func(ticket *slots.Ticket) { j.start(ctx, t, ticket) },
+	})
+}
+
+// resubmit queues as many of the tasks that found no room as there now is room for.
+func (j *Job) resubmit(ctx context.Context) {
+	j.mu.Lock()
+	var need int64
+	n := 0
+	for ; n < len(j.waiting); n++ {
+		_, bytes := j.mu.sizes.limits(j.waiting[n])
+		if need += int64(bytes); !j.hasRoomLocked(need) {
+			break
+		}
+	}
+	j.mu.Unlock()
+	for _, t := range j.waiting[:n] {
+		// Time spent waiting for the consumer is not the scheduler's debt.
+		waited := time.Since(t.since)
+		t.since, t.due = t.since.Add(waited), t.due.Add(waited)
+		j.submit(ctx, t)
+	}
+	j.waiting = j.waiting[n:]
+}
+
+// hasRoomLocked lets a job hold at most as much as it leaves free, so that
+// stalled consumers cannot take everything, and lets every job have one page.
+func (j *Job) hasRoomLocked(bytes int64) bool {
+	free := j.pool.Memory.Free()
+	switch {
+	case j.mu.unsentBytes > maxUnsentBytes:
+		return false
+	case j.mu.heldBytes == 0 && (bytes <= minPageBytes || bytes <= free):
+		return true
+	}
+	return j.mu.heldBytes+bytes <= free-bytes
+}

@@ -1,0 +1,165 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+const (
+	// readPatience is how long a node may send nothing. It doubles with each failure.
+	readPatience = 15 * time.Second
+	// changeOverheadBytes is about what encoding adds to a key and value.
+	changeOverheadBytes = 24
+)
+
+// ErrRowTooLarge is permanent: no page could hold the row.
+var ErrRowTooLarge = fmt.Errorf("a row is larger than the limit of %d MiB", MaxRowBytes>>20)
+
+// result is what became of one slot: a page, or one of the three other outcomes.
+type result struct {
+	task *task
+	page Page
+	// spill, if not nil, holds more pages of the same key.
+	spill *spill
+	bytes int64
+
+	noRoom bool
+	// trouble is what the task must wait for before another try.
+	trouble string
+	fatal   error
+}
+
+// start runs on the scheduler's goroutine. Without room, it gives the slot straight back.
+func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.mu.stopped {
+		return
+	}
+	j.mu.status.Queued--
+	rows, bytes := j.mu.sizes.limits(t)
+	if !j.hasRoomLocked(int64(bytes)) {
+		ticket.Release()
+		if j.mu.unsentBytes == 0 {
+			j.mu.trouble = "memory that other scans hold"
+		}
+		j.workers.Go(func() { j.report(ctx, result{task: t, noRoom: true}) })
+		return
+	}
+	j.holdLocked(int64(bytes))
+	j.mu.status.Reading++
+	j.workers.Go(func() {
+		r := j.read(ctx, t, ticket, rows, bytes)
+		r.task, r.bytes = t, int64(cap(r.page.Changes))
+		j.mu.Lock()
+		j.holdLocked(r.bytes - int64(bytes))
+		j.mu.unsentBytes += r.bytes
+		j.mu.status.Reading--
+		j.mu.Unlock()
+		j.report(ctx, r)
+	})
+}
+
+func (j *Job) report(ctx context.Context, r result) {
+	select {
+	case j.results <- r:
+	case <-ctx.Done():
+		r.spill.remove()
+	}
+}
+
+func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, maxBytes int) result {
+	began := time.Now()
+	release := func() {
+		ticket.Release()
+		t.slotTime += time.Since(began)
+	}
+	var r result
+	var err error
+	oldest := j.request.TS
+	if j.request.History == nil {
+		r, err = j.readSnapshot(ctx, t, maxRows, maxBytes, release)
+	} else {
+		oldest = j.historyStart(t)
+		r, err = j.readHistory(ctx, t, oldest, maxBytes)
+		release()
+	}
+	if err != nil {
+		return result{trouble: fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err)}
+	}
+
+	// The store does not say when it has collected what was asked for.
+	safepoint, err := j.pool.Store.Safepoint(ctx)
+	switch {
+	case err != nil:
+		r.spill.remove()
+		return result{trouble: "the placement server"}
+	case safepoint > oldest:
+		r.fatal = &GoneError{Needed: oldest, Safepoint: safepoint}
+	}
+	return r
+}
+
+func (t *task) patience() time.Duration { return readPatience << min(t.failures, 4) }
+
+// readSnapshot calls release as soon as the node has answered.
+func (j *Job) readSnapshot(ctx context.Context, t *task, maxRows, maxBytes int, release func()) (result, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.patience())
+	defer cancel()
+	page, err := j.pool.Store.ReadPage(ctx, source.PageRequest{
+		Route: t.route, Span: t.span, TS: j.request.TS, MaxRows: maxRows, MaxBytes: maxBytes, Bypass: t.bypass,
+	})
+	release()
+	switch {
+	case errors.Is(err, source.ErrPageTooLarge):
+		if !t.makeRoom(maxRows, maxBytes) {
+			return result{fatal: fmt.Errorf("%w, at or after key %q", ErrRowTooLarge, t.span.Start)}, nil
+		}
+		page.End = t.span.Start
+	case err != nil:
+		return result{}, err
+	case len(page.Locks) > 0:
+		var blocked bool
+		if t.bypass, blocked, err = j.pool.Store.ResolveForRead(ctx, j.request.TS, page.Locks, t.bypass); err != nil {
+			return result{}, err
+		}
+		if blocked && page.End == t.span.Start {
+			return result{trouble: fmt.Sprintf("transaction %d, open in shard %d", page.Locks[0].LockVersion, t.route.Shard)}, nil
+		}
+	}
+	done := keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: j.request.TS}
+	return result{page: Page{Step: done, Changes: j.encodeRows(t, page.Rows)}}, nil
+}
+
+func (j *Job) encodeRows(t *task, rows []*kvrpcpb.KvPair) []byte {
+	if len(rows) == 0 {
+		return nil
+	}
+	size := 0
+	for _, row := range rows {
+		size += len(row.Key) + len(row.Value) + changeOverheadBytes
+	}
+	t.minBytes, t.maxRows = 0, 0
+	j.mu.Lock()
+	j.mu.sizes.observe(len(rows), size)
+	j.mu.Unlock()
+
+	encoded := make([]byte, 0, size)
+	wanted := j.request.Ranges.Clip(t.span)
+	for _, row := range rows {
+		if len(wanted) == 1 || wanted.Contains(string(row.Key)) {
+			encoded = change.Append(encoded, &change.Change{Key: row.Key, Value: row.Value, CommitTS: j.request.TS, Op: fairfeedv1.Change_SNAPSHOT})
+		}
+	}
+	return encoded
+}

@@ -1,0 +1,134 @@
+package changelog
+
+import (
+	"errors"
+	"math"
+	"os"
+	"sync/atomic"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+)
+
+// batchBytes is where a cursor that is behind stops gathering blocks.
+const batchBytes = 256 << 10
+
+// Cursor reads some key ranges of the log. The log keeps what it has yet to read, as far as its limits allow.
+type Cursor struct {
+	log    *Log
+	ranges keys.Set
+	next   atomic.Uint64
+	chunk  rows // reused for reads from disk
+}
+
+// Batch is a cursor's changes from one or more blocks.
+type Batch struct {
+	// Changes is encoded, and may be the log's own memory: do not write to it.
+	Changes []byte
+	// LowTS is at or below every change's commit timestamp.
+	LowTS uint64
+	// HasPrevious says that some changes may carry previous values.
+	HasPrevious bool
+	// Resolved is the highest stamp of these blocks.
+	Resolved uint64
+	// More says that the cursor has not reached the end.
+	More bool
+}
+
+// Seek returns a cursor that will see every change of ranges above ts, and
+// some below. It fails with ErrTruncated if ts is below the floor.
+func (l *Log) Seek(ranges keys.Set, ts uint64) (*Cursor, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ts < l.mu.floor {
+		return nil, ErrTruncated
+	}
+	c := &Cursor{log: l, ranges: ranges}
+	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
+	l.mu.cursors[c] = struct{}{}
+	return c, nil
+}
+
+// Close lets the log drop what the cursor has not read.
+func (c *Cursor) Close() {
+	c.log.mu.Lock()
+	defer c.log.mu.Unlock()
+	delete(c.log.mu.cursors, c)
+}
+
+// Passed returns how many blocks, since the log began, are behind the cursor.
+func (c *Cursor) Passed() uint64 { return c.next.Load() }
+
+// Read returns the next changes without waiting for any. After an error the cursor is of no use.
+func (c *Cursor) Read() (Batch, error) {
+	batch := Batch{LowTS: math.MaxUint64}
+	for len(batch.Changes) < batchBytes {
+		b, found, err := c.peek()
+		if err != nil || !found {
+			return batch, err
+		}
+		if b.file == nil {
+			b.rows.pick(c.ranges, batch.share)
+		} else if err := c.readChunks(&b, &batch); err != nil {
+			if !errors.Is(err, os.ErrClosed) {
+				c.log.config.Logger.Warn("cannot read the change log from disk; reading from the store instead", "error", err)
+			}
+			c.log.dropBefore(c.next.Load() + 1)
+			return batch, ErrTruncated
+		}
+		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, b.resolved)
+		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
+		c.next.Add(1)
+	}
+	batch.More = true
+	return batch, nil
+}
+
+func (c *Cursor) peek() (_ block, found bool, _ error) {
+	c.log.mu.RLock()
+	defer c.log.mu.RUnlock()
+	next := c.next.Load()
+	if next < c.log.mu.first {
+		return block{}, false, ErrTruncated
+	}
+	if i := next - c.log.mu.first; i < uint64(len(c.log.mu.blocks)) {
+		return *c.log.mu.blocks[i], true, nil
+	}
+	return block{}, false, nil
+}
+
+func (c *Cursor) readChunks(b *block, batch *Batch) error {
+	for i, chunk := range b.chunks {
+		// The next chunk's first key may have earlier changes in this one.
+		span := keys.Range{Start: chunk.firstKey, End: keys.Infinity}
+		if i+1 < len(b.chunks) {
+			span.End = keys.Next(b.chunks[i+1].firstKey)
+		}
+		if !c.ranges.Overlaps(span) {
+			continue
+		}
+		var err error
+		if c.chunk.data, err = b.file.Read(chunk.extent, c.chunk.data); err != nil {
+			return err
+		}
+		c.chunk.index()
+		c.chunk.pick(c.ranges, batch.copy)
+	}
+	return nil
+}
+
+// share adds a run that never changes. A lone run, the usual case, is not copied.
+func (b *Batch) share(run []byte) {
+	if b.Changes == nil {
+		b.Changes = run
+		return
+	}
+	b.Changes = append(b.Changes, run...)
+}
+
+// copy adds a run from a buffer that will be reused.
+func (b *Batch) copy(run []byte) {
+	if b.Changes == nil {
+		b.Changes = make([]byte, 0, batchBytes+batchBytes/2)
+	}
+	b.Changes = append(b.Changes, run...)
+}

@@ -1,0 +1,148 @@
+// Package feed follows shards: one registration each, however many subscriptions
+// want it. It joins prewrites to commits, appends each change to the log once and
+// in its key's order, and knows for every key range how far the log is complete.
+//
+// A shard goes round these states:
+//
+//	lookingUp → queued → catchingUp → live
+//	    ↑                    │          │ error, silence
+//	backingOff, parked ←─────┴──────────┘
+//
+// Whatever the feed cannot do in bounded memory or in order, it does not do. It
+// declares a gap instead, and the readers of that range fetch it from the store.
+//
+// One mutex guards all of the state. Goroutines bring events to it: one pair per
+// storage node, a router, a watchdog, a verifier, a lock resolver and a publisher.
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fairfeed/fairfeed/internal/changelog"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+// Config connects a feed to its surroundings.
+type Config struct {
+	Store *source.Store
+	Slots *slots.Broker
+	Log   *changelog.Log
+	// MemoryBytes bounds open transactions, held catch-ups and remembered commits together.
+	MemoryBytes int64
+	// Now is a recent timestamp from the store.
+	Now     uint64
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Feed is safe for concurrent use.
+type Feed struct {
+	store       *source.Store
+	slots       *slots.Broker
+	log         *changelog.Log
+	memoryLimit int64
+	logger      *slog.Logger
+	metrics     *metrics
+
+	// now is the store's time, at most a watchdog interval ago.
+	now  atomic.Uint64
+	tick atomic.Pointer[chan struct{}]
+
+	// life ends the goroutines that are started on demand.
+	life    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	wakeRouter, wakeVerifier, wakeResolver signal
+
+	mu      sync.Mutex
+	table   table
+	nodes   map[uint64]*node
+	retries retryQueue
+	random  *rand.Rand
+	locks   lockTable
+	watches map[*Watch]struct{}
+	// standby is the keys that are followed only in case their owner fails.
+	standby     keys.Set
+	memoryBytes int64
+	output      output
+	history     historyCheck
+	// blocked lists the shards whose locks the resolver is to look at next.
+	blocked []*shard
+}
+
+// New returns a feed that follows nothing yet.
+func New(config Config) *Feed {
+	f := &Feed{
+		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
+		logger: config.Logger, metrics: newMetrics(config.Metrics),
+		wakeRouter: newSignal(), wakeVerifier: newSignal(), wakeResolver: newSignal(),
+		table:   newTable(),
+		nodes:   make(map[uint64]*node),
+		random:  rand.New(rand.NewPCG(config.Now, 0)),
+		locks:   lockTable{open: make(map[lockID]*lock)},
+		watches: make(map[*Watch]struct{}),
+	}
+	f.life, f.stop = context.WithCancel(context.Background())
+	f.output.drained.L = &f.mu
+	f.now.Store(config.Now)
+	f.tick.Store(new(make(chan struct{})))
+	return f
+}
+
+// Run works until ctx ends.
+func (f *Feed) Run(ctx context.Context) {
+	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolveLocks, f.publish} {
+		f.workers.Go(func() { loop(f.life) })
+	}
+	<-ctx.Done()
+	f.mu.Lock()
+	f.stop()
+	f.output.drained.Broadcast()
+	f.mu.Unlock()
+	f.workers.Wait()
+}
+
+// Now returns the store's time, a moment ago.
+func (f *Feed) Now() uint64 { return f.now.Load() }
+
+// signal wakes one goroutine, which then looks at the state under the mutex.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports false once ctx has ended.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// sleep reports false once ctx has ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,139 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/tso"
+)
+
+const (
+	// How long after a recovery the other registrations are due.
+	startDelay   = time.Second
+	standbyDelay = 5 * time.Second
+
+	// The first retry is immediate. After it, a shard is refused about fourteen times in five seconds at most.
+	firstBackoff  = 20 * time.Millisecond
+	backoffGrowth = 1.5
+	maxBackoff    = time.Second
+	// sameRouteBackoff is the least wait before trying a route that just failed.
+	sameRouteBackoff = 60 * time.Millisecond
+	// overloadBackoff is the least wait after a node says that it is overloaded.
+	overloadBackoff = 250 * time.Millisecond
+
+	// Shards that fail again within flapWindow take their turns at the scheduler
+	// as one owner, so that they cannot crowd out another shard's rare error.
+	flapWindow     = 10 * time.Second
+	flappingShards = 1
+
+	// sharedGroup is the group of every shard that no long transaction holds.
+	sharedGroup = 1
+)
+
+// enqueueLocked asks the scheduler for a slot in which to register s.
+func (f *Feed) enqueueLocked(s *shard) {
+	s.attempt.hinted = false
+	if f.parkIfDownLocked(s) {
+		return
+	}
+	task := slots.Task{Node: s.route.Node, Class: sched.Recovery, Since: s.attempt.began, Due: time.Now()}
+	switch {
+	case f.standby.Contains(s.span().Start):
+		task.Class, task.Due = sched.Standby, task.Due.Add(standbyDelay)
+	case s.attempt.cause == "":
+		task.Class, task.Due = sched.Start, task.Due.Add(startDelay)
+	}
+	if tso.Sub(f.Now(), s.recoveredAt) < flapWindow {
+		task.Owner = flappingShards
+	}
+	task.Start = func(ticket *slots.Ticket) { f.register(s, ticket) }
+	s.setState(queued)
+	s.attempt.ticket = f.slots.Submit(task)
+}
+
+// register runs when s is given a slot, which it keeps until it is initialized or interrupted.
+func (f *Feed) register(s *shard, ticket *slots.Ticket) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if s.state != queued || s.attempt.ticket != ticket || f.parkIfDownLocked(s) {
+		ticket.Release()
+		return
+	}
+	stream := f.nodes[s.route.Node].stream
+	if twin := stream.shards[s.route.Shard]; twin != nil {
+		// One of the two has a stale route, and the store says which.
+		f.failLocked(s, "another range is registered under its shard id")
+		return
+	}
+	if s.group < s.resolved() {
+		s.group = sharedGroup
+	}
+	s.setState(catchingUp)
+	s.attempt.quietTicks = 0
+	stream.register(s)
+}
+
+// interruptLocked takes s off its stream and out of the scheduler, and drops
+// what the next registration will bring again. The caller gives it a new state.
+func (f *Feed) interruptLocked(s *shard) {
+	if s.registered() {
+		f.nodes[s.route.Node].stream.deregister(s)
+	}
+	if s.state != unfollowed && s.attempt == nil {
+		s.attempt = &attempt{began: time.Now()}
+	}
+	if a := s.attempt; a != nil {
+		if a.ticket != nil {
+			a.ticket.Release()
+		}
+		a.ticket, a.held, a.hinted = nil, nil, false
+		s.setState(lookingUp)
+	}
+	f.locks.dropAll(s)
+	f.recountLocked(s)
+}
+
+// failLocked ends s's registration, or its wait for one, and schedules the next.
+func (f *Feed) failLocked(s *shard, cause string) {
+	f.interruptLocked(s)
+	a, now := s.attempt, time.Now()
+	a.cause = cause
+	a.failures++
+	var pause time.Duration
+	if a.failures > 1 {
+		pause = time.Duration(min(float64(firstBackoff)*math.Pow(backoffGrowth, float64(a.failures-2)), float64(maxBackoff)))
+		pause += time.Duration(f.random.Int64N(int64(pause / 4)))
+		pause = max(pause, f.nodes[s.route.Node].retries.ReserveN(now, 1).DelayFrom(now))
+	}
+	a.retrySameAt = now.Add(max(sameRouteBackoff, 2*pause))
+	f.backOffLocked(s, now.Add(pause))
+}
+
+// rejectedLocked follows the hint in the error that ended s's registration.
+func (f *Feed) rejectedLocked(s *shard, failure *source.ShardError) {
+	f.metrics.retries.WithLabelValues(string(failure.Reason)).Inc()
+	old := s.route
+	f.failLocked(s, string(failure.Reason))
+	due := s.attempt.due
+
+	switch {
+	case failure.Reason == source.Busy || failure.Reason == source.Congested:
+		f.backOffLocked(s, due.Add(overloadBackoff))
+	case failure.LeaderNode != 0:
+		s.route.Node, s.route.Peer, s.attempt.hinted = failure.LeaderNode, failure.LeaderPeer, true
+	}
+	// A split's children start on their parent's node, long before the placement server knows of them.
+	for _, route := range failure.Current {
+		if route.Version <= old.Version || route.Range.Intersect(old.Range).Empty() {
+			continue
+		}
+		route.Node, route.Peer = old.Node, old.Peer
+		if child := f.adoptLocked(route); child != nil {
+			child.attempt.hinted = true
+			f.backOffLocked(child, due)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package feed
+
+import (
+	"container/heap"
+	"context"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+const (
+	// lookupSpacing gathers retries into one look-up.
+	lookupSpacing = 4 * time.Millisecond
+	// routePoll is how often a shard asks whether a stale route has changed.
+	routePoll = 15 * time.Millisecond
+	// routesPerLock keeps a large look-up from holding up the rows.
+	routesPerLock = 128
+)
+
+// retry is stale, and skipped, if its shard has since moved on.
+type retry struct {
+	due   time.Time
+	shard *shard
+}
+
+// retryQueue is a heap by due time: one timer serves every shard.
+type retryQueue []retry
+
+func (q retryQueue) Len() int           { return len(q) }
+func (q retryQueue) Less(i, j int) bool { return q[i].due.Before(q[j].due) }
+func (q retryQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *retryQueue) Push(x any)        { *q = append(*q, x.(retry)) }
+
+func (q *retryQueue) Pop() any {
+	last := len(*q) - 1
+	r := (*q)[last]
+	(*q)[last], *q = retry{}, (*q)[:last]
+	return r
+}
+
+func (f *Feed) backOffLocked(s *shard, due time.Time) {
+	s.setState(backingOff)
+	s.attempt.due = due
+	heap.Push(&f.retries, retry{due, s})
+	if f.retries[0].shard == s {
+		f.wakeRouter.raise()
+	}
+}
+
+// route finds routes for the shards whose back-off is over, many to a look-up.
+func (f *Feed) route(ctx context.Context) {
+	for ctx.Err() == nil {
+		asked, idle := f.takeDue(time.Now())
+		if len(asked) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-f.wakeRouter:
+			case <-time.After(idle):
+			}
+			continue
+		}
+		routes, rest, err := f.store.Lookup(ctx, asked, source.MaxLookup)
+		if err != nil && ctx.Err() == nil {
+			f.logger.Warn("cannot look up shards", "error", err)
+			rest = nil
+		}
+		for len(routes) > 0 {
+			n := min(len(routes), routesPerLock)
+			f.useRoutes(routes[:n])
+			routes = routes[n:]
+		}
+		f.retryUnrouted(asked, rest)
+		if len(rest) == 0 {
+			sleep(ctx, lookupSpacing)
+		}
+	}
+}
+
+// takeDue returns the ranges to look up now, and how long it is until there are more.
+func (f *Feed) takeDue(now time.Time) (keys.Set, time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var ranges []keys.Range
+	for len(f.retries) > 0 && len(ranges) < source.MaxLookup {
+		if wait := f.retries[0].due.Sub(now); wait > 0 {
+			return keys.NewSet(ranges...), wait
+		}
+		r := heap.Pop(&f.retries).(retry)
+		switch s := r.shard; {
+		case s.state != backingOff || !s.attempt.due.Equal(r.due):
+		case s.attempt.hinted:
+			f.enqueueLocked(s)
+		default:
+			s.setState(lookingUp)
+			ranges = append(ranges, s.span())
+		}
+	}
+	return keys.NewSet(ranges...), time.Hour
+}
+
+// useRoutes queues the shards for which routes bring news.
+func (f *Feed) useRoutes(routes []source.Route) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, route := range routes {
+		old := f.table.at(route.Range.Start)
+		if route.Node == 0 || old.route == route {
+			continue
+		}
+		oldNode := old.route.Node
+		if s := f.adoptLocked(route); s != nil {
+			f.enqueueLocked(s)
+			if n := f.nodes[oldNode]; n != nil && oldNode != route.Node {
+				n.failingOver = true
+			}
+		}
+	}
+}
+
+// retryUnrouted deals with the shards of asked that got no new route. Those in
+// unanswered were beyond the look-up's limit; the rest met a stale route or a hole.
+func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	for _, s := range f.table.find(asked, func(c *chunk) bool { return c.summarize().states[lookingUp] > 0 }) {
+		switch {
+		case s.state != lookingUp:
+		case unanswered.Overlaps(s.span()):
+			f.backOffLocked(s, now)
+		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):
+			f.enqueueLocked(s)
+		default:
+			f.backOffLocked(s, now.Add(min(max(routePoll, now.Sub(s.attempt.began)/16), maxBackoff)))
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/seen"
+	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+type state uint8
+
+const (
+	unfollowed state = iota
+	lookingUp        // the router is asking for its route
+	backingOff       // in Feed.retries
+	parked           // its node is down
+	queued           // waiting for a scan slot
+	catchingUp       // registered, and not yet initialized
+	live
+	replaced // no longer in the table
+)
+
+// never is the resolved and since timestamps of an unfollowed range, so that a
+// minimum of the first ignores it and a maximum of the second reveals it.
+const never = math.MaxUint64
+
+// shard is one entry of the table: a shard of the store, or a range for which
+// no route is known. There are millions, so what a healthy one does not need
+// hangs off two pointers.
+type shard struct {
+	// Its resolved timestamp is chunk.resolved[slot].
+	chunk *chunk
+	slot  int32
+	// round is the stream's round in which it was last resolved.
+	round uint32
+	group uint64
+	state state
+	// verifiedBy, unless 0, is the history check that its catch-up awaits.
+	verifiedBy uint32
+	// recoveredAt is when it last came back from an error.
+	recoveredAt uint64
+	// seen is its logged changes above its resolved timestamp.
+	seen    seen.Set
+	oddity  *oddity
+	locks   *lock
+	attempt *attempt // nil while live or unfollowed
+	// bytes is its share of Feed.memoryBytes.
+	bytes int64
+	// since is the timestamp above which the log was given all of its changes.
+	since uint64
+	// route has a Shard of 0 if only the range is known, and perhaps a Version below which routes are stale.
+	route source.Route
+}
+
+// attempt is the effort to get a shard live.
+type attempt struct {
+	// began is the first error, or the moment when it was first wanted.
+	began    time.Time
+	failures int
+	cause    string
+	// due is when it leaves backingOff. It then registers if hinted, and looks up its route if not.
+	due    time.Time
+	hinted bool
+	// retrySameAt is when a route that has not changed is worth trying again.
+	retrySameAt time.Time
+	ticket      *slots.Ticket
+	// quietTicks counts watchdog ticks since its catch-up last brought a row.
+	quietTicks int
+	// held is the commits and rollbacks that arrived before it was initialized.
+	held []source.Row
+}
+
+// oddity is what only a few shards carry, for a short time.
+type oddity struct {
+	// floors says where changes above the resolved timestamp are to be dropped all the same:
+	// in the further half of a merge, and in a gap.
+	floors keys.Timeline
+	// shedding says that the shard ran out of memory. It drops every change until
+	// shedLockTS, the latest transaction whose prewrites it dropped, is over, and
+	// then declares a gap up to shedCommitTS, the latest commit that it dropped.
+	shedding                 bool
+	shedLockTS, shedCommitTS uint64
+}
+
+func (s *shard) span() keys.Range { return s.route.Range }
+func (s *shard) resolved() uint64 { return s.chunk.resolved[s.slot] }
+func (s *shard) registered() bool { return s.state == catchingUp || s.state == live }
+func (s *shard) shedding() bool   { return s.oddity != nil && s.oddity.shedding }
+
+func (s *shard) setResolved(ts uint64) {
+	s.chunk.resolved[s.slot] = ts
+	s.chunk.lowestKnown = false
+}
+
+func (s *shard) setState(to state) {
+	s.state = to
+	s.chunk.summaryKnown = false
+}
+
+func (s *shard) odd() *oddity {
+	if s.oddity == nil {
+		s.oddity = new(oddity)
+	}
+	return s.oddity
+}
+
+// inherit takes over, for the keys that they share, what from knows of the log.
+func (s *shard) inherit(from *shard) {
+	s.seen.AddAll(&from.seen)
+	if from.oddity == nil {
+		return
+	}
+	o := s.odd()
+	for _, floor := range from.oddity.floors.Clip(s.span()) {
+		o.floors.Raise(floor.Range, floor.TS)
+	}
+	o.shedding = o.shedding || from.oddity.shedding
+	o.shedLockTS = max(o.shedLockTS, from.oddity.shedLockTS)
+	o.shedCommitTS = max(o.shedCommitTS, from.oddity.shedCommitTS)
+}
+
+// oldestLock returns the start timestamp of the oldest transaction open in the shard, or never.
+func (s *shard) oldestLock() uint64 {
+	oldest := uint64(never)
+	if s.shedding() && s.oddity.shedLockTS != 0 {
+		oldest = s.oddity.shedLockTS
+	}
+	for l := s.locks; l != nil; l = l.next {
+		oldest = min(oldest, l.id.startTS)
+	}
+	return oldest
+}

@@ -1,0 +1,165 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+// Follow starts following the keys of set that are not followed yet, from ts.
+// A feed that is already running never moves back.
+func (f *Feed) Follow(set keys.Set, ts uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.followLocked(set, ts)
+}
+
+func (f *Feed) followLocked(set keys.Set, ts uint64) {
+	ts = min(max(ts, f.log.Floor()), f.Now())
+	var holes keys.Set
+	for _, s := range f.table.find(set, func(c *chunk) bool { return c.summarize().states[unfollowed] > 0 }) {
+		if s.state == unfollowed {
+			holes = append(holes, set.Clip(s.span())...)
+		}
+	}
+	now := time.Now()
+	for _, hole := range holes {
+		s := f.isolateLocked(hole)[0]
+		s.since, s.attempt = ts, &attempt{began: now}
+		s.setResolved(ts)
+		f.backOffLocked(s, now)
+	}
+	if len(holes) > 0 {
+		f.output.resolved = min(f.output.resolved, ts)
+		f.log.Retract(ts)
+	}
+}
+
+// Retain stops following the shards that overlap neither set nor a watch.
+func (f *Feed) Retain(set keys.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	wanted := slices.Clone(set)
+	for w := range f.watches {
+		wanted = append(wanted, w.ranges...)
+	}
+	wanted = keys.NewSet(wanted...)
+
+	var freed []keys.Range
+	for _, s := range f.table.find(keys.Set{keys.Everything}.Subtract(wanted), nil) {
+		if !wanted.Overlaps(s.span()) {
+			f.interruptLocked(s)
+			f.forgetLocked(s)
+			freed = append(freed, s.span())
+		}
+	}
+	for _, r := range keys.NewSet(freed...) {
+		s := f.table.at(r.Start)
+		f.table.join(s, r.End)
+		*s = shard{chunk: s.chunk, slot: s.slot, since: never, route: source.Route{Range: r}}
+		s.setResolved(never)
+	}
+}
+
+// SetStandby says which keys' recovery yields to all others'.
+func (f *Feed) SetStandby(set keys.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.standby = set
+}
+
+// adoptLocked makes route one entry of the table and returns it, unregistered.
+// It returns nil if the table knows better.
+func (f *Feed) adoptLocked(route source.Route) *shard {
+	overlapped := f.table.find(keys.Set{route.Range}, nil)
+	wanted := false
+	for _, s := range overlapped {
+		if s.route.Version > route.Version || s.route.Version == route.Version && s.state >= queued {
+			return nil
+		}
+		wanted = wanted || s.state != unfollowed
+	}
+	if !wanted {
+		return nil
+	}
+	for _, s := range overlapped {
+		if s.state != unfollowed && s.state != lookingUp {
+			// The store will end this one too; what lies outside route must find its own.
+			f.interruptLocked(s)
+			f.backOffLocked(s, time.Now())
+		}
+	}
+	s := f.mergeLocked(f.isolateLocked(route.Range))
+	s.route = route
+	s.setState(lookingUp)
+	return s
+}
+
+// isolateLocked cuts the entries at both ends of r, which must not be registered, and returns those inside.
+func (f *Feed) isolateLocked(r keys.Range) []*shard {
+	parts := f.table.find(keys.Set{r}, nil)
+	if last := parts[len(parts)-1]; last.span().End > r.End {
+		f.splitLocked(last, r.End)
+	}
+	if parts[0].span().Start < r.Start {
+		parts[0] = f.splitLocked(parts[0], r.Start)
+	}
+	return parts
+}
+
+// splitLocked gives both halves the same history, the same clock and no route.
+func (f *Feed) splitLocked(s *shard, key string) *shard {
+	right := f.table.split(s, key)
+	s.route = source.Route{Range: s.span(), Version: s.route.Version}
+	right.route.Version, right.since, right.state = s.route.Version, s.since, s.state
+	right.inherit(s)
+	f.recountLocked(right)
+	if s.attempt != nil {
+		s.attempt.hinted = false
+		right.attempt = new(*s.attempt)
+	}
+	if s.state == backingOff {
+		f.backOffLocked(right, s.attempt.due)
+	}
+	return right
+}
+
+// mergeLocked joins neighbours into one entry, which resumes from the least resolved of them.
+func (f *Feed) mergeLocked(parts []*shard) *shard {
+	s := parts[0]
+	if len(parts) == 1 {
+		return s
+	}
+	var floors keys.Timeline
+	resolved, since := uint64(never), uint64(0)
+	for _, part := range parts {
+		resolved = min(resolved, part.resolved())
+	}
+	for _, part := range parts {
+		if part.state == unfollowed {
+			since = max(since, resolved)
+			continue
+		}
+		since = max(since, part.since)
+		if part.resolved() > resolved {
+			floors.Raise(part.span(), part.resolved())
+		}
+		if s.attempt == nil || part.attempt.began.Before(s.attempt.began) {
+			s.attempt = part.attempt
+		}
+	}
+	f.table.join(s, parts[len(parts)-1].span().End)
+	s.since = since
+	s.setResolved(resolved)
+	for _, floor := range floors {
+		s.odd().floors.Raise(floor.Range, floor.TS)
+	}
+	for _, part := range parts[1:] {
+		s.inherit(part)
+		f.forgetLocked(part)
+	}
+	f.recountLocked(s)
+	return s
+}

@@ -1,0 +1,108 @@
+package leg
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/backfill"
+	"github.com/fairfeed/fairfeed/internal/keys"
+)
+
+// blockedAfter is how long a send takes before the consumer is named as the cause.
+const blockedAfter = 100 * time.Millisecond
+
+// progress is the part of a leg that status requests read.
+type progress struct {
+	mu    sync.Mutex
+	phase peerv1.LegReport_Phase
+	// job is the current backfill, and snapshot the one that read the snapshot.
+	job, snapshot *backfill.Job
+	snapshotRows  uint64
+	sentTS        uint64
+	paused        bool
+	hindrance     string
+	// sendingSince is zero between sends.
+	sendingSince, lastSent time.Time
+	consumerWait           time.Duration
+}
+
+func (p *progress) update(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+func (p *progress) enter(phase peerv1.LegReport_Phase, job *backfill.Job) {
+	p.update(func() {
+		if p.phase, p.job = phase, job; phase == peerv1.LegReport_SNAPSHOT {
+			p.snapshot = job
+		}
+	})
+}
+
+func (p *progress) beginSend() { p.update(func() { p.sendingSince = time.Now() }) }
+
+func (p *progress) endSend(resolved uint64) {
+	p.update(func() {
+		p.lastSent = time.Now()
+		p.consumerWait += p.lastSent.Sub(p.sendingSince)
+		p.sendingSince, p.sentTS = time.Time{}, max(p.sentTS, resolved)
+	})
+}
+
+func (p *progress) quietFor(d time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.lastSent) >= d
+}
+
+func (p *progress) blockedForLocked() time.Duration {
+	if p.sendingSince.IsZero() {
+		return 0
+	}
+	return time.Since(p.sendingSince)
+}
+
+// obstacle returns what the leg waits for, or "" if that is only its shards.
+func (p *progress) obstacle() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.paused:
+		return "the subscription to be resumed"
+	case p.blockedForLocked() > blockedAfter:
+		return "its consumer"
+	case p.hindrance != "":
+		return p.hindrance
+	case p.job != nil:
+		return p.job.Status().WaitingFor
+	}
+	return ""
+}
+
+func (l *leg) waitingFor() string {
+	if obstacle := l.progress.obstacle(); obstacle != "" {
+		return obstacle
+	}
+	for _, shard := range l.service.config.Feed.Slowest(l.ranges, 1) {
+		return fmt.Sprintf("%s, in shard %d on node %d", shard.WaitingFor, shard.ShardId, shard.NodeId)
+	}
+	return "its shards"
+}
+
+func (l *leg) report() *peerv1.LegReport {
+	report := &peerv1.LegReport{Part: l.request.Leg.Reader.Part, Span: l.request.Leg.Span, WaitingFor: l.progress.obstacle()}
+	p := &l.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	report.Phase, report.SentTs, report.SnapshotRows = p.phase, p.sentTS, p.snapshotRows
+	report.SecondsWaitingForConsumer = (p.consumerWait + p.blockedForLocked()).Seconds()
+	if p.snapshot != nil {
+		scan := p.snapshot.Status()
+		report.ShardsDone, report.ShardsQueued, report.ShardsScanning = uint64(scan.ShardsDone), uint64(scan.Queued), uint64(scan.Reading)
+		report.NextKey = keys.Range{End: scan.NextKey}.EndBytes()
+	}
+	return report
+}

@@ -1,0 +1,116 @@
+package leg
+
+import (
+	"context"
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/changelog"
+	"github.com/fairfeed/fairfeed/internal/feed"
+)
+
+const (
+	// markInterval is the least time between marks; a leg whose marks are slow to compute takes fewer.
+	markInterval     = 15 * time.Millisecond
+	markCostMultiple = 20
+	maxMarkInterval  = 250 * time.Millisecond
+	// maxMarks bounds the marks that wait for a slow consumer.
+	maxMarks = 1024
+)
+
+// marks are the resolved timestamps that a leg may report once its cursor gets to them.
+type marks struct {
+	queue []feed.Mark
+	next  time.Time
+}
+
+// take notes where the feed is now, and reports false if it is too early for that.
+func (m *marks) take(watch *feed.Watch) bool {
+	began := time.Now()
+	if began.Before(m.next) {
+		return false
+	}
+	mark := watch.Mark()
+	m.next = began.Add(min(max(markInterval, markCostMultiple*time.Since(began)), maxMarkInterval))
+	if len(m.queue) == maxMarks {
+		for i := range maxMarks / 2 {
+			m.queue[i] = m.queue[2*i]
+		}
+		m.queue = m.queue[:maxMarks/2]
+	}
+	m.queue = append(m.queue, mark)
+	return true
+}
+
+// reached returns the highest timestamp of the marks within the first blocks, or 0.
+func (m *marks) reached(blocks uint64) (ts uint64) {
+	n := 0
+	for ; n < len(m.queue) && m.queue[n].Blocks <= blocks; n++ {
+		ts = max(ts, m.queue[n].TS)
+	}
+	m.queue = m.queue[:copy(m.queue, m.queue[n:])]
+	return ts
+}
+
+// tail sends the log from cursor on.
+func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
+	l.progress.enter(peerv1.LegReport_LOG, nil)
+	var marks marks
+	highestAhead := l.ahead.Max()
+	for {
+		tick := l.service.config.Feed.Tick()
+		marked := marks.take(l.watch)
+		batch, err := cursor.Read()
+		if err != nil {
+			return errFellBehind
+		}
+		if l.watch.GapTS() > l.ts {
+			return errGap
+		}
+
+		message := &pullerv1.ReadResponse{Changes: batch.Changes}
+		if batch.LowTS <= max(l.ts, highestAhead) || batch.HasPrevious && !l.sub.PreviousValues {
+			message.Changes = l.trim(batch.Changes)
+		}
+		if resolved := max(batch.Resolved, marks.reached(cursor.Passed())); resolved > l.ts {
+			l.raiseTS(resolved)
+			message.ResolvedTs = resolved
+		}
+		if len(message.Changes) > 0 || message.ResolvedTs != 0 {
+			if err := l.sendChanges(ctx, message); err != nil {
+				return err
+			}
+		}
+		switch {
+		case batch.More:
+			err = ctx.Err()
+		case marked:
+			_, _, err = await(ctx, l, tick)
+		default:
+			// The feed may have advanced for the last time in a while.
+			_, _, err = await(ctx, l, time.After(min(time.Until(marks.next), feed.PublishInterval)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// trim drops what the consumer already has, and the previous values that it did not ask for.
+func (l *leg) trim(encoded []byte) []byte {
+	if len(encoded) == 0 {
+		return nil
+	}
+	trimmed := make([]byte, 0, len(encoded))
+	for c := range change.All(encoded) {
+		if !l.sub.PreviousValues {
+			c.PreviousValue = nil
+		}
+		if c.CommitTS > l.ts && c.CommitTS > l.ahead.At(c.Key) {
+			trimmed = change.Append(trimmed, &c)
+		}
+	}
+	return trimmed
+}

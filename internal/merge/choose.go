@@ -1,0 +1,148 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/tso"
+)
+
+const (
+	monitorInterval = 150 * time.Millisecond
+	// A leg's pullers are compared when it has made no progress for stallAfter, and every compareInterval anyway.
+	stallAfter      = 500 * time.Millisecond
+	compareInterval = 2 * time.Second
+	probeTimeout    = 400 * time.Millisecond
+	// A puller is fresh within freshMargin of the best. The one in use is given stayMargin, so that streams do not flap.
+	freshMargin = 150 * time.Millisecond
+	stayMargin  = 500 * time.Millisecond
+	// deadAfter is several missed heartbeats.
+	deadAfter = 4 * time.Second
+	// abandonAfter is how long a slice's own pullers may all be silent before any other is asked to serve it.
+	abandonAfter = 3 * time.Second
+)
+
+var errSilent = errors.New("the leg has gone silent")
+
+// betterPuller ends a leg in order to continue at another puller.
+type betterPuller struct{ address string }
+
+func (b *betterPuller) Error() string { return "moving to " + b.address }
+
+// pulse is what a leg's reader tells its monitor. Time spent waiting for the consumer is not held against the leg.
+type pulse struct {
+	mu                      sync.Mutex
+	delivering              bool
+	ts                      uint64
+	lastHeard, lastProgress time.Time
+}
+
+func newPulse(ts uint64) *pulse {
+	return &pulse{ts: ts, lastHeard: time.Now(), lastProgress: time.Now()}
+}
+
+func (p *pulse) received() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.delivering = true
+}
+
+func (p *pulse) delivered(progressed bool, ts uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.delivering, p.ts, p.lastHeard = false, ts, time.Now()
+	if progressed {
+		p.lastProgress = p.lastHeard
+	}
+}
+
+func (p *pulse) read() (ts uint64, silent, stalled time.Duration, delivering bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ts, time.Since(p.lastHeard), time.Since(p.lastProgress), p.delivering
+}
+
+// monitor returns why the leg should end.
+func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
+	compared := time.Now()
+	for sleep(ctx, monitorInterval) {
+		ts, silent, stalled, delivering := pulse.read()
+		switch {
+		case delivering && silent > monitorInterval:
+		case silent > deadAfter:
+			return errSilent
+		case stalled > stallAfter || time.Since(compared) > compareInterval:
+			compared = time.Now()
+			if best := p.choose(ctx, ts); best != p.puller {
+				return &betterPuller{best}
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// choose returns the puller to read from above ts.
+func (p *piece) choose(ctx context.Context, ts uint64) string {
+	candidates := *p.pullers.Load()
+	if p.puller != "" && !slices.Contains(candidates, p.puller) {
+		candidates = append(slices.Clip(candidates), p.puller)
+	}
+	layout := p.merger.layouts.current.Load()
+	if !p.unansweredSince.IsZero() && time.Since(p.unansweredSince) > abandonAfter {
+		candidates = append(slices.Clip(candidates), layout.Slices[rand.N(len(layout.Slices))].Pullers[0])
+	}
+	if len(candidates) == 1 {
+		return candidates[0]
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	answers := make([]*pullerv1.ProbeResponse, len(candidates))
+	var probes sync.WaitGroup
+	for i, candidate := range candidates {
+		probes.Go(func() {
+			answers[i], _ = p.merger.Cluster.Probe(ctx, candidate, p.leg())
+			p.merger.layouts.heardOf(answers[i].GetLayoutVersion())
+		})
+	}
+	probes.Wait()
+
+	current := slices.Index(candidates, p.puller)
+	best := pick(answers, current, ts)
+	if best < 0 {
+		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
+		p.merger.layouts.refresh()
+		return candidates[max(current, 0)]
+	}
+	p.unansweredSince = time.Time{}
+	return candidates[best]
+}
+
+// pick returns the first fresh answer whose log reaches back to ts, or else the first fresh one, or -1.
+func pick(answers []*pullerv1.ProbeResponse, current int, ts uint64) int {
+	var furthest uint64
+	for _, answer := range answers {
+		furthest = max(furthest, answer.GetResolvedTs())
+	}
+	picked := -1
+	for i, answer := range answers {
+		margin := freshMargin
+		if i == current {
+			margin = stayMargin
+		}
+		switch {
+		case answer == nil || tso.Sub(furthest, answer.ResolvedTs) > margin:
+		case answer.LogStartTs <= ts:
+			return i
+		case picked < 0:
+			picked = i
+		}
+	}
+	return picked
+}

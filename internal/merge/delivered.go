@@ -1,0 +1,102 @@
+package merge
+
+import (
+	"errors"
+	"math"
+
+	"github.com/fairfeed/fairfeed/internal/budget"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/seen"
+)
+
+// A change is charged for the index that a replay would build, too.
+const bytesPerChange = 4 * seen.EntryBytes
+
+var errInverted = errors.New("a change arrived after a later one of its key")
+
+// delivered remembers a piece's changes above its progress, which the next leg will send again.
+type delivered struct {
+	memory  *budget.Bytes
+	charged int64
+	changes seen.Set
+	// forgetAt is the size at which changes is next trimmed, so that trimming costs little per change.
+	forgetAt int
+	// lostTS is the highest timestamp that it had no room for, or could not keep in order.
+	lostTS uint64
+	// replayTS is the highest that was delivered before the current leg.
+	replayTS uint64
+}
+
+// beginReplay prepares for a leg that starts above ts. If it reports false,
+// the replay cannot be hidden, and the consumer must be told.
+func (d *delivered) beginReplay(ts uint64) bool {
+	d.forget(ts)
+	d.replayTS = 0
+	if d.changes.Len() > 0 {
+		d.replayTS = d.changes.MaxTS()
+	}
+	return d.lostTS <= ts
+}
+
+// strip returns encoded without the changes that were delivered before.
+func (d *delivered) strip(encoded []byte) (fresh []byte, err error) {
+	if d.replayTS == 0 {
+		return encoded, nil
+	}
+	fresh = change.Filter(make([]byte, 0, len(encoded)), encoded, func(c *change.Change) bool {
+		if c.CommitTS > d.replayTS {
+			return true
+		}
+		verdict := d.changes.Check(seen.Hash(c.Key), c.CommitTS)
+		if verdict == seen.Inverted {
+			d.lostTS, err = math.MaxUint64, errInverted
+		}
+		return verdict == seen.Fresh
+	})
+	return fresh, err
+}
+
+// add remembers the changes that progress, which includes their message, does not cover.
+func (d *delivered) add(encoded []byte, progress *progress) {
+	var c change.Change
+	for n := change.Next(encoded, &c); n > 0; n = change.Next(encoded, &c) {
+		if c.CommitTS > progress.ts && (len(progress.ahead) == 0 || c.CommitTS > progress.ahead.At(c.Key)) {
+			d.changes.Add(seen.Hash(c.Key), c.CommitTS)
+		}
+		encoded = encoded[n:]
+	}
+	if progress.ts >= d.replayTS {
+		d.replayTS = 0
+	}
+	if d.changes.Len() < d.forgetAt {
+		return
+	}
+	d.forget(progress.ts)
+	// Whoever holds more than is left gives way, so one held-back stream cannot cost the others their memory.
+	if d.charged > d.memory.Free() && d.replayTS == 0 {
+		lostTS := max(d.lostTS, d.changes.MaxTS())
+		d.release()
+		d.lostTS = lostTS
+	}
+}
+
+func (d *delivered) forget(ts uint64) {
+	d.changes.Forget(ts)
+	d.forgetAt = d.changes.Len()*3/2 + 64
+	charge := int64(d.forgetAt) * bytesPerChange
+	d.memory.Add(charge - d.charged)
+	d.charged = charge
+}
+
+func (d *delivered) absorb(other *delivered) {
+	d.changes.AddAll(&other.changes)
+	d.lostTS = max(d.lostTS, other.lostTS)
+}
+
+// release forgets everything.
+func (d *delivered) release() {
+	if d.charged != 0 {
+		d.memory.Add(-d.charged)
+	}
+	*d = delivered{memory: d.memory}
+}

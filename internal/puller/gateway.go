@@ -1,0 +1,74 @@
+package puller
+
+import (
+	"context"
+
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/admin"
+	"github.com/fairfeed/fairfeed/internal/budget"
+	"github.com/fairfeed/fairfeed/internal/leg"
+	"github.com/fairfeed/fairfeed/internal/merge"
+)
+
+// gateway is the public service: administration, and Subscribe, which merges a consumer's legs for it.
+type gateway struct {
+	*admin.Service
+	cluster gatewayCluster
+	memory  *budget.Bytes
+}
+
+func newGateway(p *Puller, service *admin.Service) *gateway {
+	return &gateway{
+		Service: service, memory: budget.New(p.memoryShare(gatewayShare)),
+		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}},
+	}
+}
+
+func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
+	ctx := stream.Context()
+	plan, err := g.cluster.local.Open(ctx, request)
+	if err != nil {
+		return err
+	}
+	err = merge.Run(ctx, merge.Config{
+		Plan: plan, Cluster: g.cluster, Memory: g.memory, Event: stream.Send,
+		Changes: func(encoded []byte) error {
+			// Unknown fields are written out as they are, so nothing is decoded.
+			changes := new(fairfeedv1.Changes)
+			changes.ProtoReflect().SetUnknown(encoded)
+			return stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
+		},
+	})
+	if ctx.Err() != nil {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return err
+}
+
+// gatewayCluster reaches this puller's own legs without a connection.
+type gatewayCluster struct {
+	self   string
+	local  *leg.Service
+	remote merge.Remote
+}
+
+func (c gatewayCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
+	if puller == c.self {
+		return c.local.Serve(ctx, request, deliver)
+	}
+	return c.remote.Read(ctx, puller, request, deliver)
+}
+
+func (c gatewayCluster) Probe(ctx context.Context, puller string, l *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	if puller == c.self {
+		return c.local.Probe(ctx, l)
+	}
+	return c.remote.Probe(ctx, puller, l)
+}
+
+func (c gatewayCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
+	return c.local.GetLayout(ctx, nil)
+}

@@ -1,0 +1,57 @@
+package puller
+
+import (
+	"context"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/catalog"
+	"github.com/fairfeed/fairfeed/internal/keys"
+)
+
+// inspector answers other pullers' questions about this one.
+type inspector struct {
+	peerv1.UnimplementedPeerServer
+	puller *Puller
+}
+
+func (i inspector) Load(context.Context, *peerv1.LoadRequest) (*peerv1.LoadResponse, error) {
+	p := i.puller
+	return &peerv1.LoadResponse{Samples: p.feed.Load(p.member.View().Owned(p.config.Advertise))}, nil
+}
+
+func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {
+	p := i.puller
+	queues, nodes := p.slots.Stats()
+	response := &peerv1.InspectResponse{
+		Puller: p.status(), Queues: queues, Nodes: append(nodes, p.feed.Nodes(p.config.Advertise)...), ScanCosts: p.backfill.Costs.Report(),
+	}
+	owned := p.member.View().Owned(p.config.Advertise)
+	for _, name := range request.Subscriptions {
+		if sub, err := p.catalog.Get(ctx, name); err == nil {
+			response.Subscriptions = append(response.Subscriptions, p.report(sub, owned, int(request.Slowest)))
+		}
+	}
+	return response, nil
+}
+
+func (p *Puller) status() *fairfeedv1.PullerStatus {
+	memory, disk := p.log.Size()
+	return &fairfeedv1.PullerStatus{
+		Address: p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
+		Shards: p.feed.Count(keys.Set{keys.Everything}), ResolvedTs: p.feed.Resolved(), ChangesPerSecond: p.feed.ChangesPerSecond(),
+		LogMemoryBytes: uint64(memory), LogDiskBytes: uint64(disk),
+	}
+}
+
+func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, slowest int) *peerv1.SubscriptionReport {
+	ranges := sub.Ranges.Intersect(owned)
+	report := &peerv1.SubscriptionReport{
+		Name: sub.Name, Shards: p.feed.Count(ranges), SlowestShards: p.feed.Slowest(ranges, slowest), Legs: p.legs.Reports(sub.Name),
+	}
+	_, report.ResolvedTs = p.feed.Coverage(ranges, false)
+	for _, shard := range report.SlowestShards {
+		shard.Puller = p.config.Advertise
+	}
+	return report
+}
