@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -96,6 +97,15 @@ func (p *Process) end(signal syscall.Signal) {
 
 // Pause sends SIGSTOP.
 func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+
+// Paused reports whether SIGSTOP has taken effect on every thread.
+func (p *Process) Paused() bool {
+	threads, err := procfs.AllThreads(p.cmd.Process.Pid)
+	return err == nil && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T"
+	})
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() { p.signal(syscall.SIGCONT) }

@@ -109,19 +109,25 @@ func (r *Report) Print(w io.Writer) error {
 		fmt.Fprintf(&text, "%s\t%s%s", name, number(r.Figures[name]), []string{"\t", "\t", "\n"}[i%3])
 	}
 	text.WriteString("\n\n")
-	var failures strings.Builder
 	for _, c := range r.Checks {
 		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t(bound %s)\t%s%s\n",
 			c.Verdict(), c.Check, c.Basis, strings.Join(c.Subs, ","), number(c.Value), number(c.Bound), c.Detail, c.NotRun)
-		for _, failure := range c.Failures {
-			fmt.Fprintf(&failures, "  %s: %s\n", c.Check, failure)
-		}
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	if _, err := fmt.Fprintf(table, "%s%s%s\n", &text, &failures, r.Summary()); err != nil {
+	if _, err := fmt.Fprintf(table, "%s%s%s\n", &text, r.Failures(), r.Summary()); err != nil {
 		return err
 	}
 	return table.Flush()
+}
+
+// Failures returns an indented line for each example of what went wrong.
+func (r *Report) Failures() (lines string) {
+	for _, c := range r.Checks {
+		for _, failure := range c.Failures {
+			lines += fmt.Sprintf("  %s: %s\n", c.Check, failure)
+		}
+	}
+	return lines
 }
 
 func number(v float64) string {

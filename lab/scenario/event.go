@@ -2,7 +2,9 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 )
 
 // Event is one entry of the timeline. Do says which other fields count.
@@ -112,6 +114,19 @@ var eventFields = map[string]fields{
 	SetConsumerRate:    {"subs max_rows_per_s", "for_s"},
 }
 
+// String names the event and whatever it is aimed at.
+func (e Event) String() string {
+	words := []string{e.Do, e.ID, e.Subs.String(), e.Stream}
+	if len(e.Pullers) > 0 {
+		words = append(words, fmt.Sprint(e.Pullers))
+	}
+	if e.Nodes != (Nodes{}) {
+		words = append(words, fmt.Sprintf("[%d,%d)", e.Nodes[0], e.Nodes[1]))
+	}
+	words = append(append(words, e.Direction, e.Disk), e.From...)
+	return strings.Join(slices.DeleteFunc(words, func(w string) bool { return w == "" }), " ")
+}
+
 // Occurrences returns the timeline in time order, with each repetition of an
 // event, and each random fault, as an event of its own. Events at one time
 // keep the file's order.
@@ -120,7 +135,7 @@ func (s *Scenario) Occurrences() []Event {
 	for _, e := range s.Timeline {
 		for i := range e.Times {
 			once := e
-			once.At, once.Every, once.Times = e.At+Seconds(i)*e.Every, 0, 1
+			once.At, once.Times = e.At+Seconds(i)*e.Every, 1
 			if e.Do == RandomFaults {
 				once.Until += once.At - e.At
 				events = append(events, s.drawFaults(once, len(events))...)

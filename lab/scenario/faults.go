@@ -39,6 +39,18 @@ func (s *Scenario) drawFaults(e Event, index int) []Event {
 	}
 }
 
+// FaultKinds are the events that disturb the store, a puller or a consumer.
+var FaultKinds = []string{
+	ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit, InvertCommits,
+	RollingRestart, KillNode, PauseNode, IsolateNode, KillPlacement, PausePlacement,
+	Partition, IsolatePuller, StopPuller, KillPuller, PausePuller, KillConsumer, PauseConsumer,
+}
+
+// Faults returns the occurrences of those events.
+func (s *Scenario) Faults() []Event {
+	return slices.DeleteFunc(s.Occurrences(), func(e Event) bool { return !slices.Contains(FaultKinds, e.Do) })
+}
+
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func (d *faultDraw) add(at Seconds, e Event) {

@@ -1,0 +1,207 @@
+// Package check judges every row of a subscription against the store's truth.
+// It shares no logic with the product.
+//
+// Each row is first verified on its own, which any goroutine may do, and then
+// entered in a ledger that keeps one word per key. A change that is missing at
+// a watermark shows when it comes late, when its successor comes, or in the
+// final sweep over every key; so nothing is sampled, and no list of expected
+// changes is ever built.
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"sort"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// Config describes what one consumer should receive.
+type Config struct {
+	Workload *workload.Workload
+	// Ranges are sorted and disjoint.
+	Ranges   []*fairfeedv1.KeyRange
+	StartTS  uint64
+	Snapshot bool
+	// FirstReceipt is told of each change when it first arrives.
+	FirstReceipt func(commitTS, receivedTS uint64)
+}
+
+// Tally is what a checker has found.
+type Tally struct {
+	// Rows counts everything received, and Duplicates what had come before.
+	Rows, Duplicates int64
+	// SnapshotRows and SnapshotRepeats count first and later receipts.
+	SnapshotRows, SnapshotRepeats int64
+	// SnapshotSize is the true number of rows. Finish sets it.
+	SnapshotSize int64
+	// Rewinds includes reopened streams.
+	Rewinds    int64
+	Violations int64
+	// Examples describes the first few violations.
+	Examples []string
+}
+
+// Violate records a broken promise.
+func (t *Tally) Violate(format string, args ...any) {
+	const maxExamples = 5
+	if t.Violations++; len(t.Examples) < maxExamples {
+		t.Examples = append(t.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// Checker follows one consumer through all its streams. Verify is safe for
+// concurrent use; the other methods take events one at a time, in order.
+type Checker struct {
+	Tally
+	config Config
+	rows   *backgroundRows
+	ledger *ledger
+	// diary holds the events that concern other keys, whose truth is known only at the end.
+	diary     diary
+	opened    bool
+	watermark uint64
+	// finished is whether this stream has announced the end of the snapshot.
+	finished bool
+}
+
+// New returns a checker for a consumer that has received nothing.
+func New(config Config) *Checker {
+	c := &Checker{config: config, rows: newBackgroundRows(config.Workload, config.Ranges)}
+	c.ledger = newLedger(c.rows, &c.config, &c.Tally)
+	return c
+}
+
+// Batch is the rows of one event, verified but not yet in order.
+type Batch struct {
+	// Rows counts all of them.
+	Rows       int
+	receivedTS uint64
+	background []delivery
+	written    []Write
+	faults     []string
+}
+
+// Verify checks all that can be said of each row alone. SizeHint is a guess at their number.
+func (c *Checker) Verify(changes iter.Seq[client.Change], receivedTS uint64, sizeHint int) *Batch {
+	b := &Batch{receivedTS: receivedTS, background: make([]delivery, 0, sizeHint)}
+	for change := range changes {
+		b.Rows++
+		if fault := c.verify(b, &change); fault != "" {
+			b.faults = append(b.faults, fmt.Sprintf("key %q at %d: %s", change.Key, change.CommitTS, fault))
+		}
+	}
+	return b
+}
+
+func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
+	start, snapshot := c.config.StartTS, change.Op == client.Snapshot
+	switch {
+	case snapshot && !c.config.Snapshot:
+		return "a snapshot row, but no snapshot was asked for"
+	case snapshot && change.CommitTS != start:
+		return fmt.Sprintf("a snapshot row without the snapshot's timestamp, %d", start)
+	case !snapshot && change.Op != client.Put && change.Op != client.Delete:
+		return "unknown operation"
+	case !snapshot && change.CommitTS <= start:
+		return fmt.Sprintf("not after the subscription's start, %d", start)
+	}
+	history, computed := c.config.Workload.Find(change.Key)
+	if !computed || !history.Background() {
+		if !c.inRange(change.Key) {
+			return outOfRange
+		}
+		b.written = append(b.written, NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS))
+		return ""
+	}
+	slot, ok := c.rows.slot(history.Row)
+	if !ok {
+		return outOfRange
+	}
+	base := history.At(start)
+	var version workload.Version
+	if snapshot {
+		version = history.Value(base)
+	} else if version, ok = history.Change(change.CommitTS); !ok {
+		return neverCommitted
+	}
+	b.background = append(b.background, delivery{slot: slot, number: uint32(version.N - base), ts: change.CommitTS})
+	if version.Delete != (change.Op == client.Delete) || !version.HasValue(change.Value) {
+		return wrongValue
+	}
+	return ""
+}
+
+const (
+	outOfRange     = "outside the subscription's ranges"
+	neverCommitted = "no such change was committed"
+	wrongValue     = "not the true value"
+)
+
+func (c *Checker) inRange(key []byte) bool {
+	ranges := c.config.Ranges
+	i := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].Start, key) > 0 }) - 1
+	return i >= 0 && (len(ranges[i].End) == 0 || bytes.Compare(key, ranges[i].End) < 0)
+}
+
+// Receive enters a verified batch.
+func (c *Checker) Receive(b *Batch) {
+	c.Rows += int64(b.Rows)
+	for _, fault := range b.faults {
+		c.Violate("%s", fault)
+	}
+	c.ledger.receive(b.background, b.receivedTS)
+	c.diary.addRows(b.written, b.receivedTS)
+}
+
+// Open begins a stream. Whatever came after the last checkpoint is forgotten and must come again.
+func (c *Checker) Open() {
+	if c.opened {
+		c.Rewinds++
+	}
+	c.opened, c.finished = true, false
+	c.enter(false, (*ledger).reopen)
+}
+
+// Rewind announces that the changes above ts in the ranges come again.
+func (c *Checker) Rewind(ranges []*fairfeedv1.KeyRange, ts uint64) {
+	c.Rewinds++
+	if ts < c.watermark {
+		c.Violate("a rewind to %d, below the watermark %d", ts, c.watermark)
+	}
+	c.enter(false, func(l *ledger) { l.rewind(ranges, ts) })
+}
+
+// FinishSnapshot announces that no snapshot row follows.
+func (c *Checker) FinishSnapshot() {
+	c.finished = true
+	c.enter(false, func(l *ledger) { l.snapshotOver = true })
+}
+
+// Checkpoint records a position that the consumer saves. Resuming from it
+// skips the changes up to resumeTS, so that is held to a watermark's standard.
+func (c *Checker) Checkpoint(resumeTS, watermark uint64) {
+	if watermark != 0 && watermark < c.watermark {
+		c.Violate("the watermark went back from %d to %d", c.watermark, watermark)
+	}
+	c.watermark = max(c.watermark, watermark)
+	floor, wholeSnapshot := max(resumeTS, c.watermark), c.finished || c.watermark != 0
+	c.enter(true, func(l *ledger) { l.checkpoint(floor, wholeSnapshot) })
+}
+
+func (c *Checker) enter(checkpoint bool, event func(*ledger)) {
+	event(c.ledger)
+	c.diary.addEvent(event, checkpoint)
+}
+
+// Finish checks the written keys, and sweeps every key for what never came.
+// The record must have been read after the last event arrived.
+func (c *Checker) Finish(record *Record) {
+	c.ledger.sweep()
+	keys := record.within(c.config.Ranges)
+	c.diary.replay(keys, newLedger(keys, &c.config, &c.Tally))
+	c.ledger, c.diary = nil, nil
+}

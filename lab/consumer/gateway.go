@@ -1,0 +1,127 @@
+package consumer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/clock"
+)
+
+const (
+	retryGap = 200 * time.Millisecond
+	ackGap   = time.Second
+	// A stream has a heartbeat every second, so one this quiet is dead.
+	silenceLimit    = 3 * time.Second
+	maxMessageBytes = 256 << 20
+)
+
+// gateway reads through one puller at a time with nothing but generated gRPC
+// code, as a consumer in another language would.
+type gateway struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	pullers []string
+	// request follows the stream, so that it always resumes from the last checkpoint.
+	request *fairfeedv1.SubscribeRequest
+	tried   int
+
+	// stream is nil between connections.
+	stream fairfeedv1.Fairfeed_SubscribeClient
+	hangUp context.CancelFunc
+	conn   atomic.Pointer[grpc.ClientConn]
+
+	unacked atomic.Pointer[[]byte]
+	acking  sync.WaitGroup
+}
+
+func openGateway(ctx context.Context, t target) (source, error) {
+	g := &gateway{pullers: t.Pullers, request: &fairfeedv1.SubscribeRequest{Name: t.Name, Part: t.Part, Position: t.Position, LastWatermark: t.Watermark}}
+	g.ctx, g.cancel = context.WithCancel(ctx)
+	g.acking.Go(func() { clock.Every(g.ctx, ackGap, func() { g.sendAck(t.Name) }) })
+	return g, nil
+}
+
+// final reports whether err is one of the answers that a retry cannot change.
+func final(err error) bool {
+	return slices.Contains([]codes.Code{codes.NotFound, codes.Aborted, codes.OutOfRange, codes.InvalidArgument}, status.Code(err))
+}
+
+func (g *gateway) next() (event, error) {
+	for {
+		response, err := g.receive()
+		if err == nil {
+			if opened := response.GetOpened(); opened != nil {
+				g.request.Session = opened.Session
+			} else if c := response.GetCheckpoint(); c != nil {
+				g.request.Position, g.request.LastWatermark = c.Position, max(g.request.LastWatermark, c.Watermark)
+			}
+			return eventOf(response), nil
+		}
+		g.disconnect()
+		if final(err) || !clock.Sleep(g.ctx, retryGap) {
+			return event{}, err
+		}
+	}
+}
+
+func (g *gateway) receive() (*fairfeedv1.SubscribeResponse, error) {
+	if g.stream == nil {
+		if err := g.connect(); err != nil {
+			return nil, err
+		}
+	}
+	defer time.AfterFunc(silenceLimit, g.hangUp).Stop()
+	return g.stream.Recv()
+}
+
+func (g *gateway) connect() error {
+	conn, err := grpc.NewClient(g.pullers[g.tried%len(g.pullers)],
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	g.tried++
+	g.conn.Store(conn)
+	var ctx context.Context
+	ctx, g.hangUp = context.WithCancel(g.ctx)
+	defer time.AfterFunc(silenceLimit, g.hangUp).Stop()
+	g.stream, err = fairfeedv1.NewFairfeedClient(conn).Subscribe(ctx, g.request)
+	return err
+}
+
+func (g *gateway) disconnect() {
+	if conn := g.conn.Swap(nil); conn != nil {
+		g.hangUp()
+		_ = conn.Close()
+	}
+	g.stream = nil
+}
+
+func (g *gateway) ack(position []byte) { g.unacked.Store(&position) }
+
+func (g *gateway) sendAck(name string) {
+	position, conn := g.unacked.Load(), g.conn.Load()
+	if position == nil || conn == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(g.ctx, silenceLimit)
+	defer cancel()
+	if _, err := fairfeedv1.NewFairfeedClient(conn).Ack(ctx, &fairfeedv1.AckRequest{Name: name, Position: *position}); err == nil {
+		g.unacked.CompareAndSwap(position, nil)
+	}
+}
+
+func (g *gateway) close() {
+	g.cancel()
+	g.acking.Wait()
+	g.disconnect()
+}

@@ -1,0 +1,125 @@
+package consumer
+
+import (
+	"context"
+	"iter"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+)
+
+// target says what to read, and from where.
+type target struct {
+	// Pullers are tried in this order.
+	Pullers []string
+	Name    string
+	Part    uint32
+	Gateway bool
+	// Position and Watermark are the last that the consumer saved.
+	Position  []byte
+	Watermark uint64
+}
+
+// event is a client.Event whose changes may come from any source.
+type event struct {
+	client.Event
+	changes iter.Seq[client.Change]
+}
+
+// source is a way to read a subscription. It reconnects by itself until the
+// context that opened it ends.
+type source interface {
+	// next blocks for an event. Any error is final.
+	next() (event, error)
+	// ack may be called during next, and does not wait for the acknowledgement.
+	ack(position []byte)
+	close()
+}
+
+func open(ctx context.Context, t target) (source, error) {
+	if t.Gateway {
+		return openGateway(ctx, t)
+	}
+	return openDirect(ctx, t)
+}
+
+// direct reads through the Go client.
+type direct struct {
+	ctx    context.Context
+	client *client.Client
+	stream *client.Stream
+}
+
+func openDirect(ctx context.Context, t target) (source, error) {
+	c, err := client.New(client.Config{Addrs: t.Pullers})
+	if err != nil {
+		return nil, err
+	}
+	stream, err := c.Subscribe(ctx, t.Name, client.Options{Part: t.Part, Position: t.Position, LastWatermark: t.Watermark})
+	if err != nil {
+		_ = c.Close()
+		return nil, err
+	}
+	return &direct{ctx, c, stream}, nil
+}
+
+func (d *direct) next() (event, error) {
+	e, err := d.stream.Next(d.ctx)
+	return event{e, e.Changes()}, err
+}
+
+func (d *direct) ack(position []byte) { d.stream.Ack(position) }
+
+func (d *direct) close() {
+	d.stream.Close()
+	_ = d.client.Close()
+}
+
+func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
+	switch r := response.Event.(type) {
+	case *fairfeedv1.SubscribeResponse_Opened:
+		e.Kind = client.Opened
+	case *fairfeedv1.SubscribeResponse_Changes:
+		e.Kind = client.Rows
+		e.changes = func(yield func(client.Change) bool) {
+			for _, c := range r.Changes.GetChanges() {
+				if !yield(client.Change{Key: c.Key, Value: c.Value, CommitTS: c.CommitTs, Op: c.Op}) {
+					return
+				}
+			}
+		}
+	case *fairfeedv1.SubscribeResponse_Checkpoint:
+		e.Kind, e.Position, e.TS, e.Watermark = client.Checkpoint, r.Checkpoint.GetPosition(), r.Checkpoint.GetResumeTs(), r.Checkpoint.GetWatermark()
+	case *fairfeedv1.SubscribeResponse_SnapshotFinished:
+		e.Kind = client.SnapshotFinished
+	case *fairfeedv1.SubscribeResponse_Rewind:
+		e.Kind, e.Ranges, e.TS = client.Rewind, r.Rewind.GetRanges(), r.Rewind.GetTs()
+	default:
+		e.Kind, e.WaitingFor = client.Heartbeat, response.GetHeartbeat().GetWaitingFor()
+	}
+	return e
+}
+
+// responseOf is the inverse of eventOf.
+func responseOf(e event) *fairfeedv1.SubscribeResponse {
+	r := &fairfeedv1.SubscribeResponse{}
+	switch e.Kind {
+	case client.Opened:
+		r.Event = &fairfeedv1.SubscribeResponse_Opened{Opened: &fairfeedv1.Opened{}}
+	case client.Rows:
+		changes := &fairfeedv1.Changes{}
+		for c := range e.changes {
+			changes.Changes = append(changes.Changes, &fairfeedv1.Change{Key: c.Key, Value: c.Value, CommitTs: c.CommitTS, Op: c.Op})
+		}
+		r.Event = &fairfeedv1.SubscribeResponse_Changes{Changes: changes}
+	case client.Checkpoint:
+		r.Event = &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: &fairfeedv1.Checkpoint{Position: e.Position, ResumeTs: e.TS, Watermark: e.Watermark}}
+	case client.SnapshotFinished:
+		r.Event = &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: &fairfeedv1.SnapshotFinished{}}
+	case client.Rewind:
+		r.Event = &fairfeedv1.SubscribeResponse_Rewind{Rewind: &fairfeedv1.Rewind{Ranges: e.Ranges, Ts: e.TS}}
+	case client.Heartbeat:
+		r.Event = &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: e.WaitingFor}}
+	}
+	return r
+}

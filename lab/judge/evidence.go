@@ -1,0 +1,134 @@
+// Package judge turns what a run measured into verdicts, figures and charts.
+// It is pure: it reads the evidence and nothing else. Times are seconds since time 0.
+package judge
+
+import (
+	"fmt"
+
+	"github.com/fairfeed/fairfeed/lab/check"
+	"github.com/fairfeed/fairfeed/lab/report"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// Evidence is what the machines of a run measured.
+type Evidence struct {
+	Traces  []Trace
+	Pullers []Puller
+	// Store comes from the placement machine alone.
+	Store *Store
+	// Queues has the pullers' own count of waiting tasks by class. It is plotted, never judged.
+	Queues                  []report.Series
+	StoreCPUS, ConsumerCPUS float64
+	// Invalid lists what went wrong with the lab itself.
+	Invalid []string
+}
+
+// Add merges another machine's evidence into e.
+func (e *Evidence) Add(other Evidence) {
+	e.Traces = append(e.Traces, other.Traces...)
+	e.Pullers = append(e.Pullers, other.Pullers...)
+	e.Queues = append(e.Queues, other.Queues...)
+	e.Invalid = append(e.Invalid, other.Invalid...)
+	e.StoreCPUS += other.StoreCPUS
+	e.ConsumerCPUS += other.ConsumerCPUS
+	if other.Store != nil {
+		e.Store = other.Store
+	}
+}
+
+// Window is a closed period.
+type Window [2]float64
+
+// WindowOf converts a check's window.
+func WindowOf(w [2]scenario.Seconds) Window { return Window{float64(w[0]), float64(w[1])} }
+
+// Contains reports whether at is in w.
+func (w Window) Contains(at float64) bool { return w[0] <= at && at <= w[1] }
+
+// Store is the store's own account.
+type Store struct {
+	control.Record
+	Zero uint64
+	// End is when the record was read, and LastCommit when writes ended.
+	End, LastCommit float64
+	// Planned and Computed count background changes between time 0 and duration_s.
+	Planned, Computed float64
+	TransactionRows   int64
+	// Outages are the times when a puller was out of reach for a reason outside the run.
+	Outages []Window
+	// BareReader is the CPU time of that process, if there was one.
+	BareReader [][2]float64
+}
+
+// Puller is one puller as the operating system saw it, over all its restarts.
+type Puller struct {
+	Index                       int
+	CPUS                        float64
+	PeakRSSBytes, PeakDiskBytes int64
+	// Exits describes each time that it ended unprompted.
+	Exits []string
+	// CPU, RSS and Goroutines are pairs of a time and a value.
+	CPU, RSS, Goroutines [][2]float64
+}
+
+// Trace is the life of one consumer: a subscription, or one part of it.
+type Trace struct {
+	scenario.Member
+	// Serial tells apart subscriptions that reuse an id.
+	Serial, Part       int
+	Standing, Snapshot bool
+	Spans              []workload.Span
+
+	// Answered is Requested's counterpart; Ended is its deletion or the run's end.
+	Requested, Answered, Ended float64
+	Accepted, Deleted          bool
+	// Error is a refusal or a stream's final error, and ErrorAt when it came.
+	Error   string
+	ErrorAt float64
+
+	Tally    check.Tally
+	Samples  []Sample
+	Statuses []Status
+	// Latencies holds the row latency in each window that a check or figure needs.
+	Latencies  map[Window]Latency
+	ScanFloorS float64
+	// PageWaitS is the longest that a shard waited for its first snapshot page.
+	PageWaitS float64
+}
+
+// Name identifies the consumer in messages.
+func (t *Trace) Name() string {
+	if t.Parts > 1 {
+		return fmt.Sprintf("%s/%d", t.ID, t.Part)
+	}
+	return t.ID
+}
+
+// Sample is a consumer at one moment.
+type Sample struct {
+	At float64
+	// Lag counts from the subscription's start until there is a watermark.
+	Lag, StoreLag float32
+	Watermark     uint64
+	// Rows and SnapshotRows are the distinct ones so far.
+	Rows, SnapshotRows int64
+}
+
+// liveLag is the lag under which a subscription is fresh.
+const liveLag = 5
+
+// Live reports whether the snapshot is whole, as any watermark says, and the lag small.
+func (s Sample) Live() bool { return s.Watermark != 0 && s.Lag < liveLag }
+
+// Status is what the product said of a subscription that was not yet live.
+type Status struct {
+	At     float64
+	Reason string
+	// HeldBack is what announced pacing had not yet released.
+	HeldBack []workload.Span
+}
+
+// Latency is the time from commit to first receipt, in seconds.
+type Latency struct{ P99, Max float64 }

@@ -1,0 +1,147 @@
+package judge
+
+import (
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/fairfeed/fairfeed/lab/report"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+)
+
+const lagTitle = "Watermark lag of each subscription (s)"
+
+func (j *judge) figures() map[string]float64 {
+	f := map[string]float64{
+		"changes_committed":  j.Store.Computed + float64(j.Store.TransactionRows+j.Store.ClientChanges),
+		"registrations_peak": float64(j.Store.RegistrationsPeak),
+		"rejected_requests":  float64(j.Store.Rejected),
+		"task_wait_max_s":    j.taskWait(scenario.Check{Subs: scenario.Selector{"all"}}).Value,
+		"consumer_cpu_s":     j.ConsumerCPUS,
+		"store_cpu_s":        j.StoreCPUS,
+		"go_live_s":          0,
+		"scan_floor_s":       0,
+	}
+	whole := scenario.Check{Subs: scenario.Selector{"standing"}, Window: [2]scenario.Seconds{0, j.scenario.Duration}, Stat: "p99"}
+	f["lag_p99_s"], f["excess_lag_p99_s"], f["row_latency_p99_s"] = j.lag(whole).Value, j.excessLag(whole).Value, j.rowLatency(whole).Value
+	f["lag_worst_minute_p99_s"] = j.windowed(whole, func(t *Trace, w Window) finding { return finding{value: worstMinute(t, w)} }).Value
+	whole.Stat = "max"
+	f["lag_max_s"] = j.lag(whole).Value
+
+	var rows, duplicates, rewinds, peakRSS int64
+	for _, t := range j.accepted(scenario.Selector{"all"}) {
+		rows, duplicates, rewinds = rows+t.Tally.Rows, duplicates+t.Tally.Duplicates, rewinds+t.Tally.Rewinds
+		if took := t.goLive(t.Requested, 1).value; !t.Standing && took > f["go_live_s"] {
+			f["go_live_s"], f["scan_floor_s"] = took, t.ScanFloorS
+		}
+	}
+	var cpu float64
+	for _, p := range j.Pullers {
+		cpu, peakRSS = cpu+p.CPUS, max(peakRSS, p.PeakRSSBytes)
+	}
+	f["rows_delivered"], f["duplicates"], f["rewinds"] = float64(rows), float64(duplicates), float64(rewinds)
+	f["puller_cpu_s"], f["puller_rss_peak_bytes"] = cpu, float64(peakRSS)
+	if j.Store.BareReader != nil {
+		j.compareWithBareReader(f)
+	}
+	return f
+}
+
+// compareWithBareReader leaves out the first seconds, in which caches and heaps still grow.
+func (j *judge) compareWithBareReader(f map[string]float64) {
+	duration := float64(j.scenario.Duration)
+	steady := Window{min(settleS, duration/4), duration}
+	reader, pullers := growth(j.Store.BareReader, steady), 0.0
+	for _, p := range j.Pullers {
+		pullers += growth(p.CPU, steady)
+	}
+	f["bare_reader_cpu_s"], f["puller_steady_cpu_s"] = reader, pullers
+	if reader > 0 {
+		f["puller_to_bare_reader_cpu"] = pullers / reader
+	}
+}
+
+// growth returns how much a sampled total grew over a window.
+func growth(points [][2]float64, w Window) float64 {
+	if len(points) < 2 {
+		return 0
+	}
+	valueAt := func(at float64) float64 {
+		i := sort.Search(len(points)-2, func(i int) bool { return points[i+1][0] >= at })
+		a, b := points[i], points[i+1]
+		return a[1] + (b[1]-a[1])*(at-a[0])/(b[0]-a[0])
+	}
+	return valueAt(w[1]) - valueAt(w[0])
+}
+
+func (j *judge) charts() []report.Chart {
+	lag, scan := report.Chart{Title: lagTitle}, report.Chart{Title: "Scan progress (% of snapshot rows received)"}
+	for _, t := range j.accepted(scenario.Selector{"all"}) {
+		// Until a new subscription is live its lag is just its age, which would dwarf the rest.
+		from, _ := t.liveAt()
+		lag.Series = append(lag.Series, j.plot(t, t.within(Window{max(from, 0), t.Ended}), lagOf))
+		if t.Snapshot {
+			scan.Series = append(scan.Series, j.plot(t, t.Samples, func(s Sample) float64 { return 100 * share(s.SnapshotRows, t.Tally.SnapshotSize) }))
+		}
+	}
+	pages, catchups := report.Series{Name: "snapshot pages"}, report.Series{Name: "catch-ups"}
+	for _, load := range j.Store.Load {
+		pages.Points = j.addPoint(pages.Points, j.at(load.At), float64(load.Pages))
+		catchups.Points = j.addPoint(catchups.Points, j.at(load.At), float64(load.Catchups))
+	}
+	memory, goroutines := report.Chart{Title: "Resident memory (MiB)"}, report.Chart{Title: "Goroutines"}
+	for _, p := range j.Pullers {
+		rss := report.Series{Name: fmt.Sprint("puller ", p.Index)}
+		for _, point := range p.RSS {
+			rss.Points = j.addPoint(rss.Points, point[0], point[1]/(1<<20))
+		}
+		memory.Series = append(memory.Series, rss)
+		goroutines.Series = append(goroutines.Series, report.Series{Name: rss.Name, Points: p.Goroutines})
+	}
+	return []report.Chart{
+		lag, scan,
+		{Title: "Tasks queued in the pullers, by class, as they report it", Series: j.Queues},
+		{Title: "Tasks running or waiting in the store", Series: []report.Series{pages, catchups}},
+		memory, goroutines,
+	}
+}
+
+func (j *judge) plot(t *Trace, samples []Sample, of func(Sample) float64) report.Series {
+	series := report.Series{Name: t.Name(), Group: t.Group}
+	for _, s := range samples {
+		series.Points = j.addPoint(series.Points, s.At, of(s))
+	}
+	return series
+}
+
+// addPoint keeps the highest value of each period, with a few hundred periods to a run.
+func (j *judge) addPoint(points [][2]float64, at, value float64) [][2]float64 {
+	const periodsPerRun, thousandths = 300, 1000
+	period := max(j.Store.End/periodsPerRun, 0.25)
+	at, value = math.Round(math.Floor(at/period)*period*thousandths)/thousandths, math.Round(value*thousandths)/thousandths
+	if last := len(points) - 1; last >= 0 && points[last][0] == at {
+		points[last][1] = max(points[last][1], value)
+	} else if at >= 0 {
+		points = append(points, [2]float64{at, value})
+	}
+	return points
+}
+
+// marks shows a repeated event as one long one.
+func (j *judge) marks() (marks []report.Mark) {
+	for _, e := range j.scenario.Timeline {
+		if e.Times > 1 {
+			marks = append(marks, report.Mark{AtS: float64(e.At), ForS: float64(e.Every) * float64(e.Times-1), Name: fmt.Sprintf("%s x%d", e, e.Times)})
+		}
+	}
+	for _, e := range j.events {
+		if e.Every == 0 {
+			marks = append(marks, report.Mark{AtS: float64(e.At), ForS: float64(e.Over + e.For + e.Open), Name: e.String()})
+		}
+	}
+	for _, w := range j.Store.Outages {
+		marks = append(marks, report.Mark{AtS: w[0], ForS: w[1] - w[0], Name: "a puller is out of reach"})
+	}
+	sort.SliceStable(marks, func(a, b int) bool { return marks[a].AtS < marks[b].AtS })
+	return marks
+}

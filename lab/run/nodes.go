@@ -1,0 +1,92 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/judge"
+	"github.com/fairfeed/fairfeed/lab/proxy"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store"
+)
+
+// The hidden commands of fairfeed-lab that a run starts. All but RelayCommand take the path of a JSON file.
+const (
+	PlacementCommand  = "serve-placement"
+	NodeCommand       = "serve-node"
+	BareReaderCommand = "read-bare"
+	RelayCommand      = "relay-consumer"
+)
+
+// storeRole runs a contiguous share of the storage nodes.
+type storeRole struct {
+	*machine
+	nodes map[int]*service
+}
+
+func (r *storeRole) start(ctx context.Context) error {
+	r.nodes = map[int]*service{}
+	total := r.scenario.Store.Nodes
+	for n := total * r.Index / r.Of; n < total*(r.Index+1)/r.Of; n++ {
+		endpoints, err := r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: n}, func(endpoint int) (string, error) { return r.ports.node(n, endpoint) })
+		if err != nil {
+			return err
+		}
+		config := store.Config{Scenario: r.scenario, Endpoints: endpoints, Node: n, Placement: r.PD}
+		// Dozens of runtimes that each spin on every core would cost more than the store itself.
+		if r.nodes[n], err = r.newLabService(fmt.Sprint("node-", n), NodeCommand, config, fmt.Sprint("GOMAXPROCS=", r.coresPerNode())); err != nil {
+			return err
+		}
+		if err := r.nodes[n].start(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *storeRole) coresPerNode() int {
+	return max(2, runtime.GOMAXPROCS(0)*r.Of/2/r.scenario.Store.Nodes)
+}
+
+func (r *storeRole) plan(e scenario.Event) {
+	for n := e.Nodes[0]; n < e.Nodes[1]; n++ {
+		node, i, count := r.nodes[n], n-e.Nodes[0], e.Nodes[1]-e.Nodes[0]
+		if node == nil {
+			continue
+		}
+		node.planSignals(&r.schedule, e, i, count, scenario.KillNode, scenario.PauseNode)
+		switch e.Do {
+		case scenario.RestartNode:
+			r.schedule.addFault(e, i, count, node.name, node.start, nil)
+		case scenario.RollingRestart:
+			r.planGracefulRestart(e, n, e.At+e.Step*scenario.Seconds(i))
+		}
+	}
+}
+
+func (r *storeRole) planGracefulRestart(e scenario.Event, n int, at scenario.Seconds) {
+	const handover = time.Second
+	node, back := r.nodes[n], at+scenario.Seconds(handover.Seconds())+e.Down
+	r.schedule.add(e, at, node.name, func(ctx context.Context) error {
+		defer node.kill()
+		return r.store.HandOff(ctx, n, handover)
+	})
+	r.schedule.add(e, back, node.name, node.start)
+	r.schedule.add(e, back, node.name, func(ctx context.Context) error { return r.store.TakeBack(ctx, n, handover) })
+}
+
+func (*storeRole) observe(context.Context) {}
+
+// finish keeps the nodes up until the consumers have read the store's record.
+func (r *storeRole) finish(ctx context.Context, evidence *judge.Evidence) error {
+	for _, node := range r.nodes {
+		evidence.StoreCPUS += node.usage().CPU.Seconds()
+	}
+	if r.Role == "" {
+		return nil
+	}
+	_, err := gather[bool](ctx, r.machine, topicChecked, Consumer)
+	return err
+}

@@ -1,0 +1,274 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/clock"
+	"github.com/fairfeed/fairfeed/lab/judge"
+	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/lab/proxy"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+)
+
+const (
+	usageGap      = 500 * time.Millisecond
+	goroutinesGap = 2 * time.Second
+	// leaveLimit is how long a puller may take to obey SIGTERM.
+	leaveLimit = time.Minute
+)
+
+// pullerRole runs every Of-th puller.
+type pullerRole struct {
+	*machine
+	// pullers is by number, and nil for those of other machines.
+	pullers []*puller
+}
+
+type puller struct {
+	*service
+	// address is the advertised one, and direct bypasses any proxy.
+	address, direct string
+	dataDir         string
+
+	exiting  sync.Mutex // guards measured.Exits
+	measured judge.Puller
+}
+
+func (r *pullerRole) mine() []*puller {
+	return slices.DeleteFunc(slices.Clone(r.pullers), func(p *puller) bool { return p == nil })
+}
+
+func (r *pullerRole) start(ctx context.Context) error {
+	if err := r.connect(ctx); err != nil {
+		return err
+	}
+	r.pullers = make([]*puller, r.scenario.MaxPullers())
+	addresses := map[int]string{}
+	for i := r.Index; i < len(r.pullers); i += r.Of {
+		if err := r.add(i); err != nil {
+			return err
+		}
+		addresses[i] = r.pullers[i].address
+	}
+	first := slices.DeleteFunc(r.mine(), func(p *puller) bool { return p.measured.Index >= r.scenario.Pullers.Count })
+	for _, p := range first {
+		if err := p.start(ctx); err != nil {
+			return err
+		}
+	}
+	var serving []string
+	for _, p := range first {
+		if err := p.awaitReady(ctx); err != nil {
+			return err
+		}
+		serving = append(serving, p.address)
+	}
+	if r.Ready != nil {
+		r.Ready(r.PD, serving)
+	}
+	return post(ctx, r.machine, topicAddresses, Puller, addresses)
+}
+
+func (r *pullerRole) add(index int) error {
+	address, err := r.ports.puller(index)
+	if err != nil {
+		return err
+	}
+	pd, err := r.ports.placement(1 + index)
+	if err != nil {
+		return err
+	}
+	clients := []proxy.Endpoint{{Kind: proxy.Consumer}}
+	for i := range r.pullers {
+		clients = append(clients, proxy.Endpoint{Kind: proxy.Puller, Index: i})
+	}
+	listen, err := r.expose(address, proxy.Endpoint{Kind: proxy.Puller, Index: index}, r.caller, clients...)
+	if err != nil {
+		return err
+	}
+	name, limits := fmt.Sprint("puller-", index), r.scenario.Pullers
+	p := &puller{address: address, direct: strings.Replace(listen, "0.0.0.0", loopback, 1), dataDir: filepath.Join(r.dataDir, name), measured: judge.Puller{Index: index}}
+	args := []string{
+		"serve", "--pd", pd, "--listen", listen, "--advertise-addr", address, "--data-dir", p.dataDir,
+		"--scan-cap", strconv.Itoa(r.scenario.Store.ScanSlotsPerNode),
+		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fMiB", limits.DiskGiB*1024),
+	}
+	if !isLoopback(r.Host) {
+		args = append(args, "--insecure", "--allow-host", r.Host)
+	}
+	p.service = r.newService(name, func() *exec.Cmd {
+		cmd := exec.Command(r.PullerBin, append(args, limits.Flags...)...)
+		cmd.Env = append(os.Environ(), r.pullerEnv()...)
+		return cmd
+	})
+	p.crashed = func(err error) {
+		r.printf("%v", err)
+		p.exiting.Lock()
+		defer p.exiting.Unlock()
+		p.measured.Exits = append(p.measured.Exits, strings.SplitN(err.Error(), ";", 2)[0])
+	}
+	r.pullers[index] = p
+	return nil
+}
+
+func (m *machine) pullerEnv() []string {
+	if cores := m.scenario.Pullers.Cores; cores > 0 {
+		return []string{fmt.Sprint("GOMAXPROCS=", cores)}
+	}
+	return nil
+}
+
+// caller tells another puller from a consumer.
+func (r *pullerRole) caller(conn net.Conn) proxy.Endpoint {
+	processes := make([]*proc.Process, len(r.pullers))
+	for _, p := range r.mine() {
+		processes[p.measured.Index] = p.process()
+	}
+	if i := proc.Caller(conn, processes); i >= 0 {
+		return proxy.Endpoint{Kind: proxy.Puller, Index: i}
+	}
+	return proxy.Endpoint{Kind: proxy.Consumer}
+}
+
+func (p *puller) awaitReady(ctx context.Context) (err error) {
+	_ = clock.Until(ctx, func() bool {
+		_, err = fetch(ctx, p.direct, "/readyz")
+		return err == nil || !p.running()
+	})
+	if err != nil {
+		return fmt.Errorf("%s did not become ready (%w)", p.name, err)
+	}
+	return nil
+}
+
+// pullerAddresses waits for those of all pullers, by number, including any that are yet to be added.
+func (m *machine) pullerAddresses(ctx context.Context) ([]string, error) {
+	shares, err := gather[map[int]string](ctx, m, topicAddresses, Puller)
+	addresses := make([]string, m.scenario.MaxPullers())
+	for _, share := range shares {
+		for i, address := range share {
+			addresses[i] = address
+		}
+	}
+	return addresses, err
+}
+
+func (r *pullerRole) plan(e scenario.Event) {
+	for i, number := range e.Pullers {
+		p := r.pullers[number]
+		if p == nil {
+			continue
+		}
+		p.planSignals(&r.schedule, e, i, len(e.Pullers), scenario.KillPuller, scenario.PausePuller)
+		stop := func(ctx context.Context) error { p.stop(ctx, leaveLimit); return nil }
+		actions := map[string][2]action{
+			scenario.AddPuller:      {p.start, stop},
+			scenario.StopPuller:     {stop, p.start},
+			scenario.SavePullerDisk: {p.saveDisk},
+			scenario.RestartPuller:  {func(ctx context.Context) error { return p.restart(ctx, e.Disk) }},
+		}
+		if pair, ok := actions[e.Do]; ok {
+			r.schedule.addFault(e, i, len(e.Pullers), p.name, pair[0], pair[1])
+		}
+	}
+}
+
+func (p *puller) savedDir() string { return p.dataDir + ".saved" }
+
+// saveDisk freezes the puller meanwhile, so the copy is what a crash would leave.
+func (p *puller) saveDisk(ctx context.Context) error {
+	p.pause()
+	defer p.resume()
+	if err := clock.Until(ctx, func() bool { return !p.running() || p.process().Paused() }); err != nil {
+		return err
+	}
+	return replaceDir(p.savedDir(), p.dataDir)
+}
+
+func (p *puller) restart(ctx context.Context, disk string) (err error) {
+	p.kill()
+	switch disk {
+	case "saved":
+		if _, err := os.Stat(p.savedDir()); err != nil {
+			return fmt.Errorf("no save_puller_disk came before: %w", err)
+		}
+		err = replaceDir(p.dataDir, p.savedDir())
+	case "empty":
+		err = os.RemoveAll(p.dataDir)
+	}
+	if err != nil {
+		return err
+	}
+	return p.start(ctx)
+}
+
+func replaceDir(dst, src string) error {
+	if err := errors.Join(os.RemoveAll(dst), os.MkdirAll(src, 0o700)); err != nil {
+		return err
+	}
+	return os.CopyFS(dst, os.DirFS(src))
+}
+
+func (r *pullerRole) observe(ctx context.Context) {
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	for _, p := range r.mine() {
+		sampling.Go(func() { clock.Every(ctx, usageGap, func() { p.sampleUsage(r.now()) }) })
+		sampling.Go(func() { clock.Every(ctx, goroutinesGap, func() { p.sampleGoroutines(ctx, r.now()) }) })
+	}
+}
+
+func (p *puller) sampleUsage(at float64) {
+	usage, m := p.usage(), &p.measured
+	m.CPUS, m.PeakRSSBytes, m.PeakDiskBytes = usage.CPU.Seconds(), usage.PeakRSSBytes, max(m.PeakDiskBytes, diskBytes(p.dataDir))
+	m.CPU, m.RSS = append(m.CPU, [2]float64{at, m.CPUS}), append(m.RSS, [2]float64{at, float64(usage.RSSBytes)})
+}
+
+// diskBytes adds up the blocks under dir. Files may vanish as it goes.
+func diskBytes(dir string) (total int64) {
+	const blockBytes = 512
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		var stat syscall.Stat_t
+		if syscall.Lstat(path, &stat) == nil {
+			total += stat.Blocks * blockBytes
+		}
+		return nil
+	})
+	return total
+}
+
+var goroutinesMetric = regexp.MustCompile(`(?m)^go_goroutines (\S+)$`)
+
+func (p *puller) sampleGoroutines(ctx context.Context, at float64) {
+	page, _ := fetch(ctx, p.direct, "/metrics") // a failure leaves a hole in the plot
+	if match := goroutinesMetric.FindSubmatch(page); match != nil {
+		count, _ := strconv.ParseFloat(string(match[1]), 64)
+		p.measured.Goroutines = append(p.measured.Goroutines, [2]float64{at, count})
+	}
+}
+
+func (r *pullerRole) finish(_ context.Context, evidence *judge.Evidence) error {
+	for _, p := range r.mine() {
+		p.sampleUsage(r.now())
+	}
+	for _, p := range r.mine() {
+		p.kill()
+		p.watching.Wait()
+		evidence.Pullers = append(evidence.Pullers, p.measured)
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/lab/check"
+	"github.com/fairfeed/fairfeed/lab/clock"
+	"github.com/fairfeed/fairfeed/lab/consumer"
+	"github.com/fairfeed/fairfeed/lab/judge"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// reader is a consumer with its checker and all that is measured of it.
+type reader struct {
+	// number counts the consumers of all machines.
+	number int
+	trace  judge.Trace
+
+	// These are set once the subscription is accepted.
+	startTS   uint64
+	checker   *check.Checker
+	consumer  *consumer.Consumer
+	latencies *latencies
+
+	wentLive bool
+	// percentScanned is the product's own word, for showing progress.
+	percentScanned float64
+	deleted        bool
+	endTS          uint64
+}
+
+// ifReading makes an action that skips a subscription that was refused or deleted.
+func (c *reader) ifReading(f func()) action {
+	if f == nil {
+		return nil
+	}
+	return always(func() {
+		if c.consumer != nil && !c.deleted {
+			f()
+		}
+	})
+}
+
+func (c *reader) sample(now uint64) judge.Sample {
+	p := c.consumer.Progress()
+	return judge.Sample{Lag: float32(clock.Seconds(cmp.Or(p.Watermark, c.startTS), now)), Watermark: p.Watermark, Rows: p.Rows, SnapshotRows: p.SnapshotRows}
+}
+
+func describe(err error) string {
+	return fmt.Sprintf("%v: %s", status.Code(err), status.Convert(err).Message())
+}
+
+// conclude finishes the check of a consumer that has stopped, and completes its trace from the store's record.
+func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader, record *check.Record) error {
+	t := &c.trace
+	t.Requested, t.Answered, t.Ended = r.since(s.requestTS), r.since(s.answerTS), r.since(cmp.Or(s.deleteTS, c.endTS, s.answerTS))
+	t.Accepted, t.Deleted, t.ScanFloorS = s.accepted, s.deleteTS != 0, s.scanFloor.Seconds()
+	if !s.accepted {
+		t.Error, t.ErrorAt = describe(s.refusal), t.Answered
+		return nil
+	}
+	// The machines that share a subscription each delete it, at nearly the same time.
+	const deletionSkewS = 0.1
+	if p := c.consumer.Progress(); p.Err != nil && (!t.Deleted || r.since(p.ErrTS) < t.Ended-deletionSkewS) {
+		t.Error, t.ErrorAt = describe(p.Err), r.since(p.ErrTS)
+		if status.Code(p.Err) == codes.NotFound {
+			c.checker.Violate("the subscription was forgotten at %.1f s: %s", t.ErrorAt, t.Error)
+		}
+	}
+	c.checker.Finish(record)
+	t.Tally, t.Latencies = c.checker.Tally, c.latencies.summary()
+	if err := r.addStoreLag(ctx, t); err != nil || !t.Snapshot {
+		return err
+	}
+	pages, err := r.store.FirstPages(ctx, c.startTS)
+	t.PageWaitS = r.longestPageWait(t, pages)
+	return err
+}
+
+func (r *consumerRole) addStoreLag(ctx context.Context, t *judge.Trace) error {
+	times := make([]uint64, len(t.Samples))
+	for i, s := range t.Samples {
+		times[i] = r.timestamp(scenario.Seconds(s.At))
+	}
+	ranges := make([]scenario.Range, len(t.Spans))
+	for i, span := range t.Spans {
+		ranges[i] = scenario.Range{positionOf(r.workload.Layout, span.Lo), positionOf(r.workload.Layout, span.Hi)}
+	}
+	if len(times) == 0 || len(ranges) == 0 {
+		return nil
+	}
+	offered, err := r.store.Offered(ctx, ranges, times)
+	for i, ts := range offered {
+		t.Samples[i].StoreLag = float32(clock.Seconds(ts, times[i]))
+	}
+	return err
+}
+
+// positionOf is the inverse of Layout.RowAt.
+func positionOf(layout *workload.Layout, row workload.Row) float64 {
+	shard := float64(layout.Shard(min(row, layout.Rows()-1)))
+	whole := layout.Span(scenario.Range{shard, shard + 1})
+	return shard + float64(row-whole.Lo)/float64(whole.Hi-whole.Lo)
+}
+
+// longestPageWait measures from acceptance, or release from pacing, to each
+// row's first page. Rows that never had one waited until the end.
+func (r *consumerRole) longestPageWait(t *judge.Trace, pages []control.Page) (longest float64) {
+	paced := slices.DeleteFunc(slices.Clone(t.Statuses), func(s judge.Status) bool { return len(s.HeldBack) == 0 })
+	waited := func(row workload.Row, until float64) {
+		released := t.Answered
+		// What is held back only shrinks, so the statuses that hold a row come first.
+		if n := sort.Search(len(paced), func(i int) bool { return !spansContain(paced[i].HeldBack, row) }); n > 0 {
+			released = paced[n-1].At
+		}
+		longest = max(longest, until-released)
+	}
+	end := t.Ended
+	if t.Error != "" {
+		end = t.ErrorAt
+	}
+	for _, span := range t.Spans {
+		next := span.Lo
+		for len(pages) > 0 && pages[0].Span.Hi <= span.Lo {
+			pages = pages[1:]
+		}
+		for _, page := range pages {
+			if page.Span.Lo >= span.Hi {
+				break
+			}
+			if page.Span.Lo > next {
+				waited(next, end)
+			}
+			if page.Span.Hi > next {
+				waited(max(next, page.Span.Lo), r.since(page.At))
+				next = page.Span.Hi
+			}
+		}
+		if next < span.Hi {
+			waited(next, end)
+		}
+	}
+	return longest
+}
+
+func spansContain(spans []workload.Span, row workload.Row) bool {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].Hi > row })
+	return i < len(spans) && spans[i].Contains(row)
+}

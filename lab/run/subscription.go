@@ -1,0 +1,191 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/check"
+	"github.com/fairfeed/fairfeed/lab/clock"
+	"github.com/fairfeed/fairfeed/lab/consumer"
+	"github.com/fairfeed/fairfeed/lab/judge"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+)
+
+// subscription is one life of an id. Only the steps in its lane change it.
+type subscription struct {
+	scenario.Member
+	// creation is nil for a standing subscription.
+	creation *scenario.Event
+	// readers are this machine's parts.
+	readers []*reader
+	// planDeleted is whether the timeline, as far as it has been planned, deletes it.
+	planDeleted bool
+
+	requestTS, answerTS uint64
+	accepted            bool
+	refusal             error
+	// deleteTS is when its deletion was asked for.
+	deleteTS  uint64
+	scanFloor time.Duration
+}
+
+func (s *subscription) lane() string { return "subscription " + s.ID }
+
+func (s *subscription) snapshot() bool { return s.creation != nil && s.creation.Start == "snapshot" }
+
+// deal adds a subscription and takes this machine's share of its parts.
+func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *subscription {
+	s := &subscription{Member: member, creation: creation}
+	for part := range member.Parts {
+		if r.dealt%r.Of == r.Index {
+			trace := judge.Trace{Member: member, Serial: len(r.subscriptions), Part: part, Standing: creation == nil, Snapshot: s.snapshot()}
+			s.readers = append(s.readers, &reader{trace: trace, number: r.dealt})
+		}
+		r.dealt++
+	}
+	r.subscriptions = append(r.subscriptions, s)
+	return s
+}
+
+// spec depends on the scenario alone, so the machines that share a subscription may all create it.
+func (r *consumerRole) spec(s *subscription) *fairfeedv1.SubscriptionSpec {
+	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW}
+	for _, piece := range s.Ranges {
+		if !r.workload.Span(piece).Empty() {
+			spec.Ranges = append(spec.Ranges, &fairfeedv1.KeyRange{Start: r.workload.KeyAt(piece[0]), End: r.workload.KeyAt(piece[1])})
+		}
+	}
+	if s.snapshot() {
+		spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
+	} else if s.creation != nil {
+		spec.Start, spec.StartTs = fairfeedv1.SubscriptionSpec_TIMESTAMP, r.timestamp(s.creation.At-s.creation.Ago)
+	}
+	return spec
+}
+
+// call repeats a request until a puller answers it, with a refusal if need be.
+func call(ctx context.Context, request func(context.Context) error) error {
+	const attemptTimeout, retryGap = 10 * time.Second, 200 * time.Millisecond
+	for {
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err := request(attempt)
+		cancel()
+		unanswered := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err))
+		if !unanswered || !clock.Sleep(ctx, retryGap) {
+			return err
+		}
+	}
+}
+
+// create starts the subscription's consumers. A refusal is an error only for a standing one.
+func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) {
+	if len(s.readers) == 0 {
+		return nil
+	}
+	request := &fairfeedv1.CreateSubscriptionRequest{Spec: r.spec(s)}
+	var created *fairfeedv1.Subscription
+	s.requestTS = r.clock.Now()
+	s.refusal = call(ctx, func(ctx context.Context) (err error) {
+		created, err = r.api.CreateSubscription(ctx, request)
+		return err
+	})
+	s.answerTS, s.accepted = r.clock.Now(), s.refusal == nil
+	if !s.accepted {
+		if s.creation == nil {
+			return fmt.Errorf("creating %s: %w", s.ID, s.refusal)
+		}
+		r.printf("%6.1fs  %s was not accepted: %v", r.now(), s.ID, s.refusal)
+		return nil
+	}
+	parts, violation := vet(s, request.Spec, created)
+	for _, c := range s.readers {
+		r.open(c, parts[c.trace.Part], created, violation)
+	}
+	if s.snapshot() {
+		err = call(ctx, func(ctx context.Context) (err error) {
+			s.scanFloor, err = r.store.ScanFloor(ctx, s.Ranges)
+			return err
+		})
+	}
+	return err
+}
+
+// vet holds the answer to a create to what was asked, since the checkers take
+// their keys and start from it. It returns each part's ranges, and any violation.
+func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv1.Subscription) ([][]*fairfeedv1.KeyRange, string) {
+	// Clocks on different machines agree only so well.
+	const toleranceS = 0.1
+	parts := make([][]*fairfeedv1.KeyRange, s.Parts)
+	for i := range min(len(parts), len(created.Parts)) {
+		parts[i] = created.Parts[i].Ranges
+	}
+	// Another machine that shares the subscription may have asked earlier.
+	early := s.Parts == 1 && clock.Seconds(created.StartTs, s.requestTS) > toleranceS
+	switch {
+	case !check.SameKeys(slices.Concat(parts...), asked.Ranges):
+		return parts, "its parts do not divide the ranges that were asked for"
+	case asked.StartTs != 0 && created.StartTs != asked.StartTs,
+		asked.StartTs == 0 && (early || clock.Seconds(s.answerTS, created.StartTs) > toleranceS):
+		return parts, fmt.Sprintf("it starts at %d, which is not what was asked for", created.StartTs)
+	}
+	return parts, ""
+}
+
+// open gives a reader its checker and consumer, and starts them.
+func (r *consumerRole) open(c *reader, ranges []*fairfeedv1.KeyRange, created *fairfeedv1.Subscription, violation string) {
+	c.startTS, c.trace.Spans = created.StartTs, check.Spans(r.workload.Layout, ranges)
+	c.latencies = r.newLatencies(&c.trace)
+	c.checker = check.New(check.Config{Workload: r.workload, Ranges: ranges, StartTS: c.startTS, Snapshot: c.trace.Snapshot, FirstReceipt: c.latencies.record})
+	if violation != "" {
+		c.checker.Violate("%s", violation)
+	}
+	first := c.number % r.scenario.Pullers.Count
+	config := consumer.Config{
+		Pullers: slices.Concat(r.addresses[first:], r.addresses[:first]),
+		Name:    c.trace.ID, Part: c.trace.Part, Gateway: c.trace.Gateway, Checker: c.checker, Clock: r.clock,
+	}
+	if slices.ContainsFunc(r.events, func(e scenario.Event) bool {
+		return e.Do != scenario.DeleteSubscription && e.Subs.Matches(c.trace.Member, c.trace.Standing)
+	}) {
+		config.Relay = func() *exec.Cmd { return exec.Command(r.LabBin, RelayCommand) }
+	}
+	c.consumer = consumer.New(config)
+	c.consumer.SetRate(c.trace.MaxRowsPerS)
+	c.consumer.Start(r.lifetime)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.reading = append(r.mu.reading, c)
+	if !c.trace.Standing {
+		r.noteStatusLocked(c, created)
+	}
+}
+
+// delete removes the subscription from under its consumers, and then stops them.
+func (r *consumerRole) delete(ctx context.Context, s *subscription) error {
+	if !s.accepted || s.deleteTS != 0 {
+		return nil
+	}
+	s.deleteTS = r.clock.Now()
+	r.mu.Lock()
+	r.mu.reading = slices.DeleteFunc(r.mu.reading, func(c *reader) bool { return slices.Contains(s.readers, c) })
+	r.mu.Unlock()
+	err := call(ctx, func(ctx context.Context) error {
+		_, err := r.api.DeleteSubscription(ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: s.ID})
+		return err
+	})
+	for _, c := range s.readers {
+		c.deleted = true
+		c.consumer.Kill()
+	}
+	if status.Code(err) == codes.NotFound { // another machine, or an unanswered attempt, came first
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,188 @@
+package writer
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
+	"github.com/tikv/client-go/v2/txnkv"
+	"golang.org/x/time/rate"
+
+	"github.com/fairfeed/fairfeed/lab/check"
+	"github.com/fairfeed/fairfeed/lab/clock"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// maxOpenPerClient bounds the transactions that pile up during an outage. Further ones are skipped.
+const maxOpenPerClient = 64
+
+// Stream is a write stream with clients. They share its keys, so they conflict.
+type Stream struct {
+	spec    scenario.Write
+	layout  *workload.Layout
+	seed    uint64
+	clients []*txnkv.Client
+	pace    *rate.Limiter
+
+	mu struct {
+		sync.Mutex
+		told Told
+	}
+}
+
+// row is one write of a transaction; a nil value is a delete.
+type row struct{ key, value []byte }
+
+// plan is a transaction that is yet to be made.
+type plan struct {
+	rows               []row
+	onePhase, rollBack bool
+}
+
+// Connect returns a stream that is not yet writing. It must be closed.
+func Connect(ctx context.Context, pd string, spec scenario.Write, layout *workload.Layout, seed uint64) (*Stream, error) {
+	s := &Stream{spec: spec, layout: layout, seed: workload.Hash(seed, xxhash.Sum64String(spec.ID)), pace: rate.NewLimiter(0, maxOpenPerClient)}
+	s.SetRate(spec.ChangesPerS)
+	for range spec.Clients {
+		client, err := connect(ctx, pd)
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
+		s.clients = append(s.clients, client)
+	}
+	return s, nil
+}
+
+// Close lets the clients finish committing their secondary keys, and disconnects them.
+func (s *Stream) Close() {
+	for _, client := range s.clients {
+		_ = client.Close()
+	}
+}
+
+// SetRate changes the planned number of committed changes a second, and returns the one before.
+func (s *Stream) SetRate(changesPerS float64) float64 {
+	transactionsPerChange, before := (1+s.spec.RollbackShare)/float64(s.spec.TxnRows), float64(s.pace.Limit())
+	s.pace.SetLimit(rate.Limit(changesPerS * transactionsPerChange))
+	return before / transactionsPerChange
+}
+
+// Run writes until ctx ends.
+func (s *Stream) Run(ctx context.Context) {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], s.seed)
+	noise := rand.NewChaCha8(seed)
+	open := make(chan struct{}, maxOpenPerClient*len(s.clients))
+	var transactions sync.WaitGroup
+	defer transactions.Wait()
+	turn := 0
+	clock.Every(ctx, time.Millisecond, func() {
+		for s.pace.Allow() {
+			if len(open) == cap(open) || s.layout.Span(s.spec.Range).Empty() {
+				continue
+			}
+			open <- struct{}{}
+			turn++
+			client, p := s.clients[turn%len(s.clients)], s.draw(noise)
+			transactions.Go(func() {
+				s.transact(ctx, client, p)
+				<-open
+			})
+		}
+	})
+}
+
+// Told returns the answers so far.
+func (s *Stream) Told() Told {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.told
+}
+
+func (s *Stream) draw(noise *rand.ChaCha8) plan {
+	random, span := rand.New(noise), s.layout.Span(s.spec.Range)
+	size := uint64(span.Hi - span.Lo)
+	p := plan{rollBack: random.Float64()*(1+s.spec.RollbackShare) > 1}
+	p.onePhase = !p.rollBack && s.spec.TxnOpen == 0 && random.IntN(4) == 0
+	taken := map[uint64]bool{}
+	for range min(uint64(s.spec.TxnRows), size) {
+		offset := workload.Hash(s.seed, s.drawRank(random, float64(size))) % size
+		for taken[offset] {
+			offset = (offset + 1) % size
+		}
+		taken[offset] = true
+		r := row{key: s.layout.ClientKey(span.Lo+workload.Row(offset), s.spec.ID)}
+		if random.Float64() >= s.spec.DeleteShare {
+			r.value = make([]byte, s.layout.ValueSize(span.Lo+workload.Row(offset), random.Uint64()))
+			_, _ = noise.Read(r.value) // never fails
+		}
+		p.rows = append(p.rows, r)
+	}
+	return p
+}
+
+// drawRank inverts the continuous form of Zipf's law, since math/rand's needs an exponent above 1.
+func (s *Stream) drawRank(random *rand.Rand, rows float64) uint64 {
+	if random.Float64() < s.spec.HotShare {
+		return uint64(random.IntN(s.spec.HotKeys))
+	}
+	rank := math.Pow(rows+1, random.Float64())
+	if power := 1 - s.spec.ZipfS; power != 0 {
+		rank = math.Pow(1+random.Float64()*(math.Pow(rows+1, power)-1), 1/power)
+	}
+	return uint64(s.spec.HotKeys) + uint64(rank) - 1
+}
+
+func (s *Stream) transact(ctx context.Context, client *txnkv.Client, p plan) {
+	txn, err := client.Begin()
+	if err != nil {
+		return
+	}
+	for _, r := range p.rows {
+		if r.value == nil {
+			err = txn.Delete(r.key)
+		} else {
+			err = txn.Set(r.key, r.value)
+		}
+		if err != nil {
+			return
+		}
+	}
+	txn.SetEnable1PC(p.onePhase)
+	// This check comes after the prewrite, so refusing it rolls back real locks.
+	txn.SetCommitTSUpperBoundCheck(func(uint64) bool { return !p.rollBack })
+	txn.SetRPCInterceptor(holdLocks(ctx, s.spec.TxnOpen.Duration()))
+	commitTS, err := commit(ctx, txn)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		for _, r := range p.rows {
+			s.mu.told.Committed = append(s.mu.told.Committed, check.NewWrite(r.key, r.value, r.value == nil, commitTS))
+		}
+	} else if ctx.Err() == nil && !tikverr.IsErrorUndetermined(err) {
+		s.mu.told.Failed = append(s.mu.told.Failed, txn.StartTS())
+	}
+}
+
+// holdLocks keeps a transaction open for a time after its prewrite.
+func holdLocks(ctx context.Context, d time.Duration) interceptor.RPCInterceptor {
+	return interceptor.NewRPCInterceptor("hold-locks", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(target string, request *tikvrpc.Request) (*tikvrpc.Response, error) {
+			response, err := next(target, request)
+			if request.Type == tikvrpc.CmdPrewrite {
+				clock.Sleep(ctx, d)
+			}
+			return response, err
+		}
+	})
+}
