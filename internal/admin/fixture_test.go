@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -47,14 +48,16 @@ type world struct {
 	*catalogtest.Store
 	*Service
 	ctx     context.Context
+	etcd    *clientv3.Client
 	reports map[string]*peerv1.InspectResponse
 	frozen  string
 }
 
 func newWorld(t testing.TB) *world {
 	w := &world{Store: catalogtest.NewStore(), ctx: t.Context(), reports: map[string]*peerv1.InspectResponse{"a": {}, "b": {}}}
+	w.etcd = catalogtest.Etcd(t)
 	logger := slog.New(slog.DiscardHandler)
-	c := must(catalog.Open(w.ctx, catalog.Config{Etcd: catalogtest.Etcd(t), Store: w.Store, Logger: logger}))
+	c := must(catalog.Open(w.ctx, catalog.Config{Etcd: w.etcd, Store: w.Store, Logger: logger}))
 	catalogtest.Background(t, c.Run)
 	w.Service = New(Config{Catalog: c, Store: w, Member: w, Peers: w, ScanCap: func() int { return 6 }, Logger: logger})
 	return w

@@ -97,10 +97,15 @@ func TestSilentPullerNeverFlattersTheFigures(t *testing.T) {
 func TestStatusOutlivesThePlacementServer(t *testing.T) {
 	w := newWorld(t)
 	must(w.create(snapshotOf("orders", 10)))
-	w.SetDown(true)
-	wantState(t, w.show("orders"), fairfeedv1.Subscription_PENDING, "no answer from the store's placement server")
-	_, err := w.DescribeSubscription(w.ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: "other"})
+	other := &fairfeedv1.DescribeSubscriptionRequest{Name: "other"}
+	_, err := w.DescribeSubscription(w.ctx, other)
 	wantError(t, err, codes.NotFound, `"other"`)
+
+	w.SetDown(true)
+	_ = w.etcd.Close()
+	wantState(t, w.show("orders"), fairfeedv1.Subscription_PENDING, "no answer from the store's placement server")
+	_, err = w.DescribeSubscription(w.ctx, other)
+	wantError(t, err, codes.Unavailable, "etcd did not answer")
 }
 
 func TestClusterStatusSumsThePullers(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/admission"
@@ -73,6 +74,9 @@ func TestRangesLargerThanOneRequest(t *testing.T) {
 	}
 	if got := must(w.deaf().Get(w.ctx, "wide")); !slices.Equal(got.Ranges, ranges) || len(got.Parts) != 3 {
 		t.Errorf("another puller reads %d ranges in %d parts", len(got.Ranges), len(got.Parts))
+	}
+	if size, once := proto.Size(must(w.Export(w.ctx))), keyBytes(ranges)+9*len(ranges); size > once {
+		t.Errorf("the export has %d bytes, and the ranges alone at most %d", size, once)
 	}
 	check(t, w.Delete(w.ctx, "wide"))
 	if left := w.count(shapesPrefix) + w.count(subscriptionsPrefix); left != 0 {

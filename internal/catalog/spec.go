@@ -18,9 +18,10 @@ const (
 	MaxSubscriptions = 100_000
 	// MaxParts lets an import write every part's position in one etcd transaction.
 	MaxParts = 100
-	// MaxRangeBytes bounds the keys that delimit one subscription's ranges,
-	// and MaxCatalogBytes those of all: every puller holds them in memory.
-	MaxRangeBytes   = 64 << 20
+	// MaxRangeBytes bounds the keys that delimit one subscription's ranges, so
+	// that its export fits in a request of 64 MiB.
+	MaxRangeBytes = 54 << 20
+	// MaxCatalogBytes bounds those of all subscriptions: every puller holds them in memory.
 	MaxCatalogBytes = 256 << 20
 	MaxScanCap      = 1024
 )

@@ -39,6 +39,7 @@ func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {
 	return export, nil
 }
 
+// export lists the ranges once, in the spec, or a large subscription could not be imported.
 func (e entry) export() *fairfeedv1.ExportedSubscription {
 	sub := e.sub
 	out := &fairfeedv1.ExportedSubscription{
@@ -47,9 +48,9 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	}
 	out.Spec.Ranges = sub.Ranges.Proto()
 	for i, part := range sub.Parts {
-		acked := e.progress[i].position(part.Ranges)
+		acked := e.progress[i]
 		out.Parts = append(out.Parts, &fairfeedv1.ExportedPart{
-			Ranges: part.Ranges.Proto(), CheckpointTs: acked.TS, Unscanned: acked.Unscanned.Proto(), Session: part.Session,
+			Ranges: keys.Set{part.Ranges.Span()}.Proto(), CheckpointTs: acked.TS, Unscanned: acked.Owed.Proto(), Session: part.Session,
 		})
 	}
 	return out
@@ -191,7 +192,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		cuts  []string
 	)
 	for i, part := range exported.Parts {
-		ranges, acked, err := parsePart(part, exported)
+		ranges, acked, err := parsePart(part, exported, spec.Ranges)
 		if err != nil {
 			return nil, invalid("part %d: %s", i, status.Convert(err).Message())
 		}
@@ -208,12 +209,13 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	return in, nil
 }
 
-func parsePart(part *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription) (keys.Set, position.Position, error) {
+func parsePart(part *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription, all keys.Set) (keys.Set, position.Position, error) {
 	acked := position.Position{TS: part.GetCheckpointTs()}
-	ranges, err := parseKeys(part.GetRanges(), nil)
+	spans, err := parseKeys(part.GetRanges(), nil)
 	if err == nil {
 		acked.Unscanned, err = parseKeys(part.GetUnscanned(), nil)
 	}
+	ranges := all.Intersect(spans)
 	switch {
 	case err != nil:
 	case len(ranges) == 0:
@@ -222,7 +224,7 @@ func parsePart(part *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscriptio
 		err = invalid("its checkpoint_ts is before start_ts")
 	case len(acked.Unscanned) > 0 && !of.Snapshot:
 		err = invalid("it has unscanned ranges, but there is no snapshot")
-	case len(acked.Unscanned.Subtract(ranges)) > 0:
+	case len(acked.Unscanned.Subtract(spans)) > 0:
 		err = invalid("it has unscanned keys outside its ranges")
 	}
 	return ranges, acked, err

@@ -1488,6 +1488,7 @@ func (x *ExportedSubscription) GetSnapshot() bool {
 	return false
 }
 
+// Its ranges stand for the subscription's keys within them.
 type ExportedPart struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ranges       []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
