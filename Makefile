@@ -1,36 +1,42 @@
-VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
+DIST ?= dist
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null)
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
+STAMP = -X github.com/fairfeed/fairfeed/internal/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 
-.PHONY: build demo test lint generate dist bench clean
+.PHONY: build demo test test-release lint generate dist bench clean
 
 # Both programs, into bin/.
 build:
-	go build -o bin/ ./cmd/...
+	go build -ldflags '$(STAMP)' -o bin/ ./cmd/...
 
 # A stand-in store, three pullers and a large scan, until Ctrl-C.
 demo: build
 	bin/fairfeed-lab up
 
+# Uncached, since Go cannot see what the tests' child processes depend on.
 test:
-	go test ./...
+	go test -count=1 ./...
+
+# Builds the archive and installs from git, then runs the demo from each.
+test-release:
+	go test -count=1 -tags release -run RunsTheDemo ./test
 
 lint:
-	go vet ./...
+	go vet -tags release ./...
 	golangci-lint run
 
-# Needs buf, protoc-gen-go and protoc-gen-go-grpc.
+# Needs buf, protoc-gen-go, protoc-gen-go-grpc and protoc-gen-grpc-gateway.
 generate:
 	buf generate
 
 # A release archive, into dist/. Set GOOS and GOARCH for another platform.
 dist:
-	rm -rf dist/$(RELEASE)
-	CGO_ENABLED=0 go build -trimpath -o dist/$(RELEASE)/bin/ \
-		-ldflags '-s -w -X github.com/fairfeed/fairfeed/internal/version.release=$(VERSION)' ./cmd/...
-	cp -R LICENSE README.md CHANGELOG.md deploy docs scenarios dist/$(RELEASE)/
-	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
-	rm -rf dist/$(RELEASE)
+	rm -rf $(DIST)/$(RELEASE)
+	CGO_ENABLED=0 go build -trimpath -o $(DIST)/$(RELEASE)/bin/ -ldflags '-s -w $(STAMP)' ./cmd/...
+	cp -R LICENSE README.md CHANGELOG.md api deploy docs examples journal scenarios $(DIST)/$(RELEASE)/
+	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
+	rm -rf $(DIST)/$(RELEASE)
 
 bench: build
 	bin/fairfeed-lab run scenarios/larkspur.yaml

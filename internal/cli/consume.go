@@ -27,13 +27,13 @@ type consumer struct {
 	options         client.Options
 	encoding        *printer.Encoding
 
-	cmd      *cobra.Command
-	stream   *client.Stream
-	printer  *printer.Printer
-	opened   bool
-	newest   uint64 // the highest commit timestamp printed
-	dropped  bool   // a row was received but not printed, so no later position may be acknowledged
-	lastNote time.Time
+	cmd     *cobra.Command
+	status  statusLine
+	stream  *client.Stream
+	printer *printer.Printer
+	opened  bool
+	newest  uint64 // the highest commit timestamp printed
+	dropped bool   // a row was received but not printed, so no later position may be acknowledged
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -47,7 +47,7 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 		Example: `  fairfeed consume orders -n 10
   fairfeed consume orders --ack --json >> orders.jsonl`,
 	}
-	c := &consumer{cmd: cmd}
+	c := &consumer{cmd: cmd, status: statusLine{cmd: cmd}}
 	flags := cmd.Flags()
 	flags.BoolVar(&c.ack, "ack", false, "take over from the current consumer, and acknowledge what has been written out")
 	flags.Uint64VarP(&c.rowsLeft, "num", "n", 0, "stop after `N` rows")
@@ -62,6 +62,9 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	})
 	return remote(cmd, func(s *session, args []string) error {
 		if err := c.open(s, args[0]); err != nil {
+			if cmd.Context().Err() != nil {
+				return nil
+			}
 			return err
 		}
 		defer c.stream.Close()
@@ -166,9 +169,8 @@ func (c *consumer) handle(event client.Event) {
 			c.printer.Marker("snapshot_finished", event.TS)
 		}
 	case client.Heartbeat:
-		if event.WaitingFor != "" && time.Since(c.lastNote) >= noteInterval {
-			c.lastNote = time.Now()
-			c.cmd.PrintErrln("waiting:", notation.Message(event.WaitingFor))
+		if event.WaitingFor != "" {
+			c.status.note("Waiting for " + notation.Message(event.WaitingFor) + ".")
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/keys"
 )
 
 // maxListed bounds the ranges that a page names. JSON has them all.
@@ -79,15 +80,29 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 	if reason := sub.GetStateReason(); reason != "" {
 		p.row("Reason:", reason)
 	}
-	if len(spec.GetPrefixes()) > 0 {
-		p.row("Prefixes:", listed(spec.GetPrefixes(), notation.Key))
-	}
-	if len(spec.GetRanges()) > 0 {
-		p.row("Ranges:", listed(spec.GetRanges(), notation.Range))
-	}
+	p.keys(spec.GetRanges())
 	p.row("Previous values:", map[bool]string{true: "yes", false: "no"}[spec.GetPreviousValues()])
 	p.row("Created:", sub.GetCreateTime().AsTime().Format(notation.TimeLayout))
 	p.row("Start:", fmt.Sprintf("%s, generation %d", notation.Timestamp(sub.GetStartTs()), sub.GetGeneration()))
+}
+
+// keys shows as prefixes the ranges that are, since the cluster keeps only ranges.
+func (p page) keys(all []*fairfeedv1.KeyRange) {
+	var prefixes [][]byte
+	var ranges []*fairfeedv1.KeyRange
+	for _, r := range all {
+		if len(r.GetEnd()) > 0 && keys.FromProto(r) == keys.Prefix(r.GetStart()) {
+			prefixes = append(prefixes, r.GetStart())
+		} else {
+			ranges = append(ranges, r)
+		}
+	}
+	if len(prefixes) > 0 {
+		p.row("Prefixes:", listed(prefixes, notation.Key))
+	}
+	if len(ranges) > 0 {
+		p.row("Ranges:", listed(ranges, notation.Range))
+	}
 }
 
 func (p page) progress(sub *fairfeedv1.Subscription) {

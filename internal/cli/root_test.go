@@ -15,6 +15,7 @@ func TestUsageErrorsSayWhatToTry(t *testing.T) {
 		"subscription describe":           "missing the subscription's NAME",
 		"subscription list extra":         `unexpected argument "extra"`,
 		"subscription create s --prefx a": "unknown flag: --prefx",
+		"consume s --server feed1":        `"feed1" is not HOST:PORT`,
 		"consume s --encoding rot13":      "choose text, hex or base64",
 		"consume s --cert c.pem":          "--cert and --key go together",
 	} {

@@ -57,6 +57,13 @@ func remote(cmd *cobra.Command, run func(s *session, args []string) error) *cobr
 }
 
 func (s *session) connect() (err error) {
+	if len(s.servers) == 0 {
+		return usagef("--server is empty")
+	}
+	s.tls = s.tls || strings.HasPrefix(s.servers[0], "https://")
+	if err := normalizeEndpoints("--server", s.servers, true); err != nil {
+		return err
+	}
 	config := client.Config{Addrs: s.servers, Token: s.token}
 	if s.tokenFile != "" {
 		text, err := readText(s.cmd, s.tokenFile)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,7 +23,7 @@ const (
 
 // waitUntilRunning reports on standard error until the snapshot has been read. It outlasts a puller's restart.
 func (s *session) waitUntilRunning(name string) (*fairfeedv1.Subscription, error) {
-	line := &statusLine{session: s, redraw: isTerminal(s.cmd.ErrOrStderr())}
+	line := &statusLine{cmd: s.cmd, redraw: isTerminal(s.cmd.ErrOrStderr())}
 	defer line.erase()
 	for {
 		sub, err := s.describe(name)
@@ -68,7 +69,8 @@ func scanShare(scan *fairfeedv1.ScanStatus) float64 {
 }
 
 func scanProgress(scan *fairfeedv1.ScanStatus) string {
-	text := fmt.Sprintf("%d%% of %s shards, %s rows", int(100*scanShare(scan)), count(scan.GetShardsTotal()), count(scan.GetRows()))
+	text := fmt.Sprintf("%d%%, %s/%s shards, %s rows",
+		int(100*scanShare(scan)), count(scan.GetShardsDone()), count(scan.GetShardsTotal()), count(scan.GetRows()))
 	if left := scan.GetSecondsLeftEstimate(); left > 0 {
 		text += ", " + notation.Seconds(left) + " left"
 	}
@@ -79,12 +81,13 @@ func count(n uint64) string { return humanize.Comma(int64(n)) }
 
 // statusLine is redrawn in place on a terminal, and repeated now and then in a log.
 type statusLine struct {
-	*session
+	cmd      *cobra.Command
 	redraw   bool
 	lastNote string
 	lastDraw time.Time
 }
 
+// note prints text, unless it is empty or was the last note.
 func (l *statusLine) note(text string) {
 	if text != "" && text != l.lastNote {
 		l.erase()

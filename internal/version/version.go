@@ -3,7 +3,7 @@ package version
 
 import "runtime/debug"
 
-// release is set by the linker in `make dist`.
+// release is set by the Makefile, through the linker.
 var release string
 
 // String returns the release, or else the module version that Go recorded in the build.

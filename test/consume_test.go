@@ -1,0 +1,123 @@
+package test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/testtool"
+)
+
+func TestSnapshotThenChangesWithPreviousValues(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put prev/a 1; fairfeed subscription create prev --prefix prev/ --previous-values
+		put prev/a $'2\e'; put prev0 outside; delete prev/a`)
+	sh.equals(`fairfeed consume prev -n 3 | cut -f3-`, "snapshot\tprev/a\t1\t", "put\tprev/a\t2\\x1b\t1", "delete\tprev/a\t\t2\\x1b")
+	sh.prints(`fairfeed consume prev --json --watermarks --until now`,
+		`"type":"snapshot_finished"`, `"type":"watermark"`, `"key":"cHJldi9h","value":"Mhs=","previous_value":"MQ=="}`)
+}
+
+func TestOnlyWrittenRowsAreAcknowledged(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put acks/1 a; put acks/2 b; fairfeed subscription create acks --prefix acks/`)
+	const unread = `fairfeed consume acks --until now | cut -f4`
+	for range 2 {
+		sh.equals(unread, "acks/1", "acks/2")
+	}
+	sh.fails(`fairfeed consume acks --ack > /dev/full`, "no space left")
+	sh.equals(`exec 3> >(true); wait $!; fairfeed consume acks --ack 2>&1 >&3`)
+	sh.equals(`fairfeed consume acks --ack -n 1 | cut -f4`, "acks/1")
+	sh.prints(unread, "acks/2")
+
+	consumer := sh.start(`exec fairfeed consume acks --ack`)
+	sh.awaitAcknowledgement("acks", consumer)
+	consumer.Terminate()
+	consumer.succeeds()
+	sh.ok(`put acks/3 c`)
+	sh.equals(unread, "acks/3")
+}
+
+func TestSecondConsumerTakesOverButAPeekDoesNot(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create over --prefix over/; put over/1 one`)
+	first := sh.start(`fairfeed consume over --ack`)
+	first.await("over/1")
+	sh.ok(`fairfeed consume over --until now; put over/2 two`)
+	first.await("over/2")
+
+	second := sh.start(`fairfeed consume over --ack`)
+	first.fails("another consumer")
+	sh.ok(`put over/3 three`)
+	second.await("over/3")
+	sh.ok(`fairfeed subscription delete over --force`)
+	second.fails("fairfeed subscription list")
+}
+
+func TestPauseHoldsRowsUntilResume(t *testing.T) {
+	sh := newShell(t)
+	sh.prints(`fairfeed subscription create held --prefix held/; fairfeed subscription pause held; put held/1 one`, "is paused")
+	consumer := sh.start(`fairfeed consume held --ack -n 1`)
+	consumer.await("resumed")
+	if rows := consumer.stdout.String(); rows != "" {
+		t.Errorf("delivered while paused: %s", rows)
+	}
+	sh.ok(`fairfeed subscription resume held`)
+	consumer.await("held/1")
+	consumer.succeeds()
+}
+
+func TestSeekReplaysAndEndsOpenStreams(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create sought --prefix sought/ --start now; put sought/k 1`)
+	between := sh.describe("sought").NowTS
+	sh.ok(`put sought/k 2`)
+	consumer := sh.start(`fairfeed consume sought --ack`)
+	sh.awaitAcknowledgement("sought", consumer)
+
+	const replay = `fairfeed consume sought --until now | cut -f3,5`
+	sh.prints(fmt.Sprint(`fairfeed subscription seek sought --force --to `, between), "generation 2")
+	consumer.fails("seek")
+	sh.equals(replay, "put\t2")
+	sh.ok(fmt.Sprint(`fairfeed subscription seek sought --force --snapshot --to `, between))
+	sh.equals(replay, "snapshot\t1", "put\t2")
+}
+
+func TestPartsShareTheKeys(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create split --parts 2 ` + backgroundKeys)
+	sh.fails(`fairfeed consume split`, "--part, from 0 to 1")
+	sh.ok(fmt.Sprint(`fairfeed subscription create whole --snapshot `+backgroundKeys+` --start `, sh.describe("split").StartTS))
+	sh.equals(`rows() { fairfeed consume "$@" --until now | grep $'\tsnapshot\t' | sort; }
+		rows whole > whole; rows split --part 0 > 0; rows split --part 1 --gateway > 1
+		test -s 0; test -s 1; sort 0 1 | cmp - whole`)
+}
+
+func TestRowOfEightMebibytes(t *testing.T) {
+	sh := newShell(t)
+	value := make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	sh.ok(`fairfeed subscription create huge --prefix huge/`)
+	putLarge(t, "huge/row", value)
+	for _, route := range []string{"", "--gateway"} {
+		var row struct{ Value []byte }
+		sh.decode(`fairfeed consume huge -n 1 --json `+route, &row)
+		if !bytes.Equal(row.Value, value) {
+			t.Errorf("consume %s gave another value, of %d bytes", route, len(row.Value))
+		}
+	}
+}
+
+func TestRowFromTheOfficialClientArrivesThroughGrpcurl(t *testing.T) {
+	sh := newShell(t)
+	testtool.Find(t, "grpcurl")
+	encode := func(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
+	const call = `grpcurl -plaintext -d '%s' "$FAIRFEED_SERVER" fairfeed.v1.Fairfeed/%s`
+	sh.ok(fmt.Sprintf(call, `{"spec": {"name": "plain", "start": "NOW", "prefixes": ["`+encode("plain/")+`"]}}`, "CreateSubscription"))
+	stream := sh.start(fmt.Sprintf(call, `{"name": "plain"}`, "Subscribe"))
+	stream.await(`"opened"`)
+	sh.ok(`put plain/key hello`)
+	stream.await(`"key": "` + encode("plain/key") + `"`)
+	stream.await(`"value": "` + encode("hello") + `"`)
+}

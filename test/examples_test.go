@@ -1,0 +1,75 @@
+package test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/fairfeed/fairfeed/internal/testtool"
+)
+
+func TestReplicaIsExactAfterEveryKill(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create replica ` + backgroundKeys)
+	for round := range 3 {
+		replica := sh.start(`exec replica -server "$FAIRFEED_SERVER" -subscription replica -file replica.db`)
+		replica.until("began", func() bool { return sh.describe("replica").Generation == 2 })
+		sh.awaitAcknowledgement("replica", replica)
+		replica.Kill()
+
+		rows, watermark := readReplica(t, filepath.Join(sh.dir, "replica.db"))
+		sh.equals(fmt.Sprintf(`fairfeed subscription create truth-%d --snapshot --start %d %s > /dev/null
+			fairfeed consume truth-%[1]d --until now --encoding hex | grep $'\tsnapshot\t' | cut -f4- | LC_ALL=C sort`,
+			round, watermark, backgroundKeys), rows...)
+	}
+}
+
+func readReplica(t *testing.T, path string) (rows []string, watermark uint64) {
+	db, err := bbolt.Open(path, 0o600, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if err := db.View(func(tx *bbolt.Tx) error {
+		watermark, _ = binary.Uvarint(tx.Bucket([]byte("progress")).Get([]byte("watermark")))
+		return tx.Bucket([]byte("rows")).ForEach(func(key, value []byte) error {
+			rows = append(rows, fmt.Sprintf("%x\t%x", key, value))
+			return nil
+		})
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return rows, watermark
+}
+
+func TestPythonConsumerResumesFromItsAcknowledgement(t *testing.T) {
+	sh := newShell(t)
+	sh.env = append(sh.env, "PYTHONPATH="+sh.dir)
+	// Debian's modules belong to its own interpreter, which may not be the first on PATH.
+	const findPython = `for python in $(type -ap python3); do $python -c 'import grpc, google.protobuf' && echo $python && exit; done; echo python3-with-grpcio`
+	testtool.Find(t, "protoc")
+	tail := "exec " + testtool.Find(t, strings.TrimSpace(sh.ok(findPython))) + ` "$REPOSITORY/examples/python/tail.py" python "$FAIRFEED_SERVER"`
+	sh.ok(`protoc -I "$REPOSITORY/api/fairfeed/v1" --python_out=. fairfeed.proto
+		put python/1 old; fairfeed subscription create python --prefix python/`)
+	putLarge(t, "python/large", bytes.Repeat([]byte("x"), 5<<20))
+
+	first := sh.start(tail)
+	first.await("SNAPSHOT b'python/1' b'old'")
+	first.await("PUT b'python/large' b'xxx")
+	sh.awaitAcknowledgement("python", first)
+	first.Kill()
+
+	sh.ok(`delete python/1`)
+	second := sh.start(tail)
+	second.await("DELETE b'python/1'")
+	if lines := strings.Count(second.stdout.String(), "\n"); lines != 1 {
+		t.Errorf("acknowledged rows came again: %s", second)
+	}
+	sh.ok(`fairfeed subscription delete python --force`)
+	second.fails("NOT_FOUND")
+}
