@@ -36,17 +36,19 @@ const (
 )
 
 type registration struct {
+	// What each live row needs comes first, in one cache line.
 	identity
-	stream     *stream
-	shard      *shard
-	group      *request
-	keys       *keyRange // nil for the whole shard
-	checkpoint uint64
-	phase      phase
-	ticket     ticket
-	cancelScan context.CancelFunc
+	stream *stream
+	group  *request
+	keys   *keyRange // nil for the whole shard
+	phase  phase
 	// The stream's sender reads these without the node's lock.
 	ended, silent atomic.Bool
+
+	shard      *shard
+	checkpoint uint64
+	ticket     ticket
+	cancelScan context.CancelFunc
 }
 
 // keyRange is half-open. An empty end is unbounded.

@@ -94,15 +94,15 @@ func (n *node) link(ctx context.Context, conn *grpc.ClientConn, hello *link.Hell
 // phase, and every so many of them publishes resolved timestamps.
 func (u *uplink) send(ctx context.Context) error {
 	interval := max(u.config.ResolvedInterval.Duration(), time.Millisecond)
-	beatsPerRound := (interval + link.MaxBeatGap - 1) / link.MaxBeatGap
-	gap := interval / beatsPerRound
+	beatsPerRound := int64((interval + link.MaxBeatGap - 1) / link.MaxBeatGap)
+	gap := interval / time.Duration(beatsPerRound)
 	epoch := time.Unix(0, 0).Add(interval * time.Duration(u.number) / time.Duration(u.config.Nodes))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	// Both are nil while a beat, or the hello, is unanswered.
 	var due <-chan time.Time
 	var early <-chan struct{}
-	round := time.Duration(-1)
+	round := int64(-1)
 	for {
 		var request link.Request
 		select {
@@ -115,8 +115,8 @@ func (u *uplink) send(ctx context.Context) error {
 		case <-early:
 			request.Beat, due, early = u.beat(false, false), nil, nil
 		case <-due:
-			beats := (time.Since(epoch) + gap/100) / gap
-			timer.Reset(time.Until(epoch.Add((beats + 1) * gap)))
+			beats := int64((time.Since(epoch) + gap/100) / gap)
+			timer.Reset(time.Until(epoch.Add(time.Duration(beats+1) * gap)))
 			request.Beat, due, early = u.beat(true, beats/beatsPerRound != round), nil, nil
 			round = beats / beatsPerRound
 		}
