@@ -36,7 +36,7 @@ func TestRetryStormIsQuietAndHidesNothingElse(t *testing.T) {
 		logger.Warn("node 1 is down")
 
 		lines := strings.Split(strings.TrimSpace(out.String()), "\n")
-		if len(lines) != burst+2 || !strings.Contains(lines[burst], "disk full") || !strings.HasSuffix(lines[burst+1], "repeats_dropped=990") {
+		if len(lines) != burst+2 || !strings.Contains(lines[burst], "disk full") || !strings.HasSuffix(lines[burst+1], fmt.Sprint("repeats_dropped=", 1000-burst)) {
 			t.Errorf("got:\n%s", out)
 		}
 	})

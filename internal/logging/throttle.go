@@ -11,8 +11,8 @@ import (
 
 const (
 	// Each kind of message is written at most burst times in a window.
-	burst  = 10
-	window = 10 * time.Second
+	burst  = 5
+	window = time.Minute
 	// Past maxKinds, new kinds share one allowance until old ones expire.
 	maxKinds     = 256
 	maxKindBytes = 80
@@ -29,15 +29,13 @@ func throttle(next slog.Handler) slog.Handler {
 }
 
 func (h throttled) Handle(ctx context.Context, record slog.Record) error {
-	if record.Level >= slog.LevelInfo {
-		dropped, ok := h.repeats.admit(kindOf(record.Message), record.Time)
-		if !ok {
-			return nil
-		}
-		if dropped > 0 {
-			record = record.Clone()
-			record.AddAttrs(slog.Int("repeats_dropped", dropped))
-		}
+	dropped, ok := h.repeats.admit(kindOf(record.Message), record.Time)
+	if !ok {
+		return nil
+	}
+	if dropped > 0 {
+		record = record.Clone()
+		record.AddAttrs(slog.Int("repeats_dropped", dropped))
 	}
 	return h.Handler.Handle(ctx, record)
 }

@@ -24,10 +24,10 @@ const (
 	// Past a few thousand subscriptions, histories get shorter instead of using more memory.
 	maxPoints = 1 << 20
 
-	// However many people look, samples are at least this far apart, and further as they get costlier.
-	minInterval             = 1500 * time.Millisecond
-	intervalPerSubscription = 300 * time.Microsecond
-	timeout                 = 5 * time.Second
+	// However many people look, a sample is reused for minInterval, or for restFactor times as long as it took.
+	minInterval = 1500 * time.Millisecond
+	restFactor  = 5
+	timeout     = 5 * time.Second
 )
 
 // API is the part of fairfeed.v1 that only reports.
@@ -44,6 +44,7 @@ type Monitor struct {
 	// Held while sampling, so that concurrent callers share one sample.
 	mu     sync.Mutex
 	latest Sample
+	took   time.Duration
 }
 
 // Sample is the cluster at one moment. It must not be modified.
@@ -76,11 +77,12 @@ func New(api API) *Monitor { return &Monitor{api: api} }
 func (m *Monitor) Sample() Sample {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.latest.Time) < max(minInterval, time.Duration(len(m.latest.Subscriptions))*intervalPerSubscription) {
+	if time.Since(m.latest.Time) < max(minInterval, restFactor*m.took) {
 		return m.latest
 	}
+	began := time.Now()
 	cluster, subscriptions, err := m.fetch()
-	m.latest.Time, m.latest.Err = time.Now(), err
+	m.latest.Time, m.latest.Err, m.took = time.Now(), err, time.Since(began)
 	if err == nil {
 		m.latest.Cluster = cluster
 		m.latest.Subscriptions = extendHistories(m.latest.Subscriptions, subscriptions, m.latest.Time)
@@ -145,20 +147,21 @@ func Lag(now, ts uint64) float64 {
 
 // Late reports whether a running subscription lags by more than is promised.
 func (s Subscription) Late() bool {
-	return s.GetState() == fairfeedv1.Subscription_RUNNING && s.worstLag() > PromisedLag.Seconds()
+	return s.GetState() == fairfeedv1.Subscription_RUNNING && s.WorstLag() > PromisedLag.Seconds()
 }
 
-func (s Subscription) worstLag() float64 {
+// WorstLag returns the greater of the watermark and resolved lags, or -1 if neither is known.
+func (s Subscription) WorstLag() float64 {
 	return max(Lag(s.GetNowTs(), s.GetWatermarkTs()), Lag(s.GetNowTs(), s.GetResolvedTs()))
 }
 
-// compareUrgency orders healthy subscriptions by name, so that they keep their places between samples.
+// compareUrgency orders equals by name, so that they keep their places between samples.
 func compareUrgency(a, b Subscription) int {
 	if order := cmp.Compare(b.urgency(), a.urgency()); order != 0 {
 		return order
 	}
-	if a.Late() && a.worstLag() != b.worstLag() {
-		return cmp.Compare(b.worstLag(), a.worstLag())
+	if order := cmp.Compare(int(b.WorstLag()), int(a.WorstLag())); a.Late() && order != 0 {
+		return order
 	}
 	return cmp.Compare(a.GetSpec().GetName(), b.GetSpec().GetName())
 }

@@ -25,10 +25,12 @@ type fakeAPI struct {
 	subscriptions []*fairfeedv1.Subscription
 	err           error
 	lists         int
+	delay         time.Duration
 }
 
 func (f *fakeAPI) ListSubscriptions(context.Context, *fairfeedv1.ListSubscriptionsRequest) (*fairfeedv1.ListSubscriptionsResponse, error) {
 	f.lists++
+	time.Sleep(f.delay)
 	return &fairfeedv1.ListSubscriptionsResponse{Subscriptions: f.subscriptions}, f.err
 }
 
@@ -63,6 +65,19 @@ func TestSamplesOnlyWhenAskedAndKeepsABoundedHistory(t *testing.T) {
 		sample := m.Sample()
 		if history := sample.Subscriptions[0].History; sample.Err == nil || len(history) != 11 || history[10].Watermark != 1 || history[10].Resolved >= 0 {
 			t.Errorf("got %v and %v", sample.Err, history)
+		}
+	})
+}
+
+func TestCostlySamplesAreTakenLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		api := &fakeAPI{delay: 2 * time.Second}
+		m := New(api)
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+			m.Sample()
+		}
+		if api.lists != 5 {
+			t.Errorf("%d samples were taken", api.lists)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package statuspage
 import (
 	"fmt"
 	"html/template"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,7 @@ var formats = template.FuncMap{
 	"chart":       newChart,
 	"pullerState": monitor.PullerState,
 	"seconds":     seconds,
+	"estimate":    estimate,
 	"lag":         func(now, ts uint64) string { return seconds(monitor.Lag(now, ts)) },
 	"count":       func(n uint64) string { return humanize.Comma(int64(n)) },
 	"rate":        func(n float64) string { return humanize.Comma(int64(n)) },
@@ -62,3 +64,6 @@ func key(k []byte) string {
 	}
 	return strconv.Quote(string(k))
 }
+
+// estimate claims no more precision than a second.
+func estimate(s float64) string { return strings.Replace(seconds(math.Ceil(s)), ".00", "", 1) }

@@ -98,7 +98,7 @@ type overview struct {
 	Matches, Page, Pages int
 
 	Late, Failed, Scanning int
-	// WorstLag is over running subscriptions, and negative if none has a consumer.
+	// WorstLag is over running subscriptions, and negative if unknown.
 	WorstLag         float64
 	ChangesPerSecond float64
 	// Nodes lists the unreachable ones first.
@@ -135,7 +135,7 @@ func (o *overview) count(s monitor.Subscription) {
 	case fairfeedv1.Subscription_SCANNING:
 		o.Scanning++
 	case fairfeedv1.Subscription_RUNNING:
-		o.WorstLag = max(o.WorstLag, monitor.Lag(s.GetNowTs(), s.GetWatermarkTs()))
+		o.WorstLag = max(o.WorstLag, s.WorstLag())
 	}
 	if s.Late() {
 		o.Late++
