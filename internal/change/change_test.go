@@ -1,0 +1,106 @@
+package change
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// randomChanges has fields on both sides of each step in the width of a length.
+func randomChanges(random *rand.Rand, n int) (changes []Change, encoded []byte) {
+	field := func(least int) []byte {
+		sizes := []int{0, 1, 100, 127, 128, 16383, 16384}[least:]
+		return bytes.Repeat([]byte{byte(random.Uint32())}, sizes[random.IntN(len(sizes))])
+	}
+	for range n {
+		c := Change{Key: field(1), Value: field(0), PreviousValue: field(0), CommitTS: random.Uint64(), Op: 1 + fairfeedv1.Change_Op(random.IntN(3))}
+		changes, encoded = append(changes, c), Append(encoded, &c)
+	}
+	return changes, encoded
+}
+
+func equal(a, b Change) bool {
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && bytes.Equal(a.PreviousValue, b.PreviousValue) &&
+		a.CommitTS == b.CommitTS && a.Op == b.Op
+}
+
+func TestEncodingIsTheGeneratedCodes(t *testing.T) {
+	changes, encoded := randomChanges(rand.New(rand.NewPCG(1, 1)), 300)
+	var message fairfeedv1.Changes
+	for _, c := range changes {
+		message.Changes = append(message.Changes, &fairfeedv1.Change{Key: c.Key, CommitTs: c.CommitTS, Op: c.Op, Value: c.Value, PreviousValue: c.PreviousValue})
+	}
+	if generated, err := proto.Marshal(&message); err != nil || !bytes.Equal(generated, encoded) {
+		t.Errorf("the generated code writes other bytes (error: %v)", err)
+	}
+	if !slices.EqualFunc(slices.Collect(All(encoded)), changes, equal) {
+		t.Error("the changes do not decode to themselves")
+	}
+}
+
+func TestEmptyKey(t *testing.T) {
+	want := Change{CommitTS: 1, Op: fairfeedv1.Change_DELETE}
+	encoded := Append(nil, &want)
+	if got := (Change{Value: []byte("stale")}); Next(encoded, &got) != len(encoded) || !equal(got, want) {
+		t.Errorf("decoded %+v, want %+v", got, want)
+	}
+}
+
+func TestTruncatedChangeIsInvalid(t *testing.T) {
+	encoded := Append(nil, &Change{Key: []byte("key"), Value: make([]byte, 200), CommitTS: 1})
+	for size := range encoded {
+		if n := Next(encoded[:size], new(Change)); n != 0 {
+			t.Errorf("the first %d of %d bytes decode as a change of %d", size, len(encoded), n)
+		}
+	}
+}
+
+func TestCut(t *testing.T) {
+	one := Append(nil, &Change{Key: []byte("key"), CommitTS: 1})
+	encoded := bytes.Repeat(one, 5)
+	for _, c := range []struct{ maxChanges, maxBytes, want int }{
+		{9, 9 * len(one), 5},
+		{2, 9 * len(one), 2},
+		{9, 3 * len(one), 3},
+		{9, 3*len(one) - 1, 2},
+		{9, 1, 1},
+	} {
+		head, rest, n := Cut(encoded, c.maxChanges, c.maxBytes)
+		if n != c.want || len(head) != n*len(one) || cap(head) != len(head) || len(head)+len(rest) != len(encoded) {
+			t.Errorf("%+v: cut %d changes, into %d and %d bytes", c, n, len(head), len(rest))
+		}
+	}
+}
+
+func TestFilterInPlace(t *testing.T) {
+	changes, encoded := randomChanges(rand.New(rand.NewPCG(2, 2)), 50)
+	kept := Filter(encoded[:0], encoded, func(c *Change) bool { return c.CommitTS%2 == 0 })
+	want := slices.DeleteFunc(changes, func(c Change) bool { return c.CommitTS%2 != 0 })
+	if !slices.EqualFunc(slices.Collect(All(kept)), want, equal) {
+		t.Error("other changes were kept")
+	}
+}
+
+func FuzzNext(f *testing.F) {
+	f.Add(Append(nil, &Change{Key: []byte("k"), Value: make([]byte, 130), PreviousValue: []byte("p"), CommitTS: 9, Op: fairfeedv1.Change_PUT}))
+	f.Add([]byte("\x0a\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var c, again Change
+		n := Next(data, &c)
+		head, _, _ := Cut(data, 1, 0)
+		if n == 0 {
+			return
+		}
+		if n != len(head) || !bytes.Equal(Key(data), c.Key) {
+			t.Fatalf("Next reads %d bytes with key %q; Cut reads %d and Key %q", n, c.Key, len(head), Key(data))
+		}
+		if encoded := Append(nil, &c); Next(encoded, &again) != len(encoded) || !equal(c, again) {
+			t.Fatalf("%+v came back as %+v", c, again)
+		}
+	})
+}

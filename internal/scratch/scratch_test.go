@@ -1,0 +1,82 @@
+package scratch
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+const content = "some changes"
+
+func write(t *testing.T, disk *Disk) (*File, Extent) {
+	t.Helper()
+	file, err := disk.Create()
+	if err != nil {
+		t.Fatal(err)
+	}
+	extent, err := file.Append([]byte(content))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if data, err := file.Read(extent, nil); err != nil || string(data) != content {
+		t.Fatalf("read back %q, %v", data, err)
+	}
+	return file, extent
+}
+
+func TestLimitIsSharedAndReturned(t *testing.T) {
+	disk := Open(filepath.Join(t.TempDir(), "not", "made", "yet"), int64(len(header)+len(content)))
+	file, _ := write(t, disk)
+	if _, err := file.Append([]byte{0}); !errors.Is(err, ErrFull) {
+		t.Errorf("writing past the limit: %v", err)
+	}
+	if _, err := disk.Create(); !errors.Is(err, ErrFull) {
+		t.Errorf("creating past the limit: %v", err)
+	}
+	file.Remove()
+	if left, _ := os.ReadDir(disk.dir); len(left) > 0 || disk.space.Used() != 0 {
+		t.Errorf("%v and %d bytes are left", left, disk.space.Used())
+	}
+}
+
+func TestDamageIsNoticed(t *testing.T) {
+	for want, damage := range map[error]func(*os.File) error{
+		ErrCorrupt: func(f *os.File) error {
+			_, err := f.WriteAt([]byte{0}, int64(len(header)+1))
+			return err
+		},
+		io.EOF:       func(f *os.File) error { return f.Truncate(int64(len(header) + 1)) },
+		os.ErrClosed: (*os.File).Close,
+	} {
+		file, extent := write(t, Open(t.TempDir(), 1<<20))
+		if err := damage(file.file); err != nil {
+			t.Fatal(err)
+		}
+		if data, err := file.Read(extent, nil); !errors.Is(err, want) || data != nil {
+			t.Errorf("read %q, %v; want %v", data, err, want)
+		}
+		file.Remove()
+	}
+}
+
+func TestOpenRemovesOnlyAnEarlierRunsFiles(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "glob[*")
+	earlier, _ := write(t, Open(dir, 1<<20))
+	defer earlier.Remove()
+	if err := os.WriteFile(filepath.Join(dir, "notes.txt"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	Open(dir, 1<<20)
+	if left, _ := os.ReadDir(dir); len(left) != 1 || left[0].Name() != "notes.txt" {
+		t.Errorf("%v are left", left)
+	}
+}
+
+func TestUnusableDirectory(t *testing.T) {
+	disk := Open(filepath.Join(os.DevNull, "data"), 1<<20)
+	if _, err := disk.Create(); err == nil || disk.space.Used() != 0 {
+		t.Errorf("Create gave %v and took %d bytes", err, disk.space.Used())
+	}
+}
