@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -80,7 +81,8 @@ func (c *campaign) run(cmd *cobra.Command, args []string) error {
 	if c.parallel < 1 {
 		return fmt.Errorf("--parallel %d is not positive", c.parallel)
 	}
-	c.args = args
+	c.args, c.options.Lean = args, true
+	runtime.GOMAXPROCS(min(1+c.parallel/3, runtime.GOMAXPROCS(0)))
 	playing, ctx := errgroup.WithContext(cmd.Context())
 	playing.SetLimit(c.parallel)
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {

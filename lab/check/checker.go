@@ -72,6 +72,10 @@ type Checker struct {
 func New(config Config) *Checker {
 	c := &Checker{config: config, rows: newBackgroundRows(config.Workload, config.Ranges)}
 	c.ledger = newLedger(c.rows, &c.config, &c.Tally)
+	if !config.Snapshot {
+		// Scattered changes would otherwise fault in every page during the first measured seconds.
+		clear(c.ledger.marks)
+	}
 	return c
 }
 

@@ -38,6 +38,15 @@ func tallies(traces []*Trace) map[int]check.Tally {
 
 func share(part, whole int64) float64 { return float64(part) / float64(max(whole, 1)) }
 
+// scanned is the share of the snapshot that had come. Samples count only
+// background rows, so it takes a watermark to show that the rest has.
+func (t *Trace) scanned(s Sample) float64 {
+	if s.Watermark != 0 {
+		return 1
+	}
+	return share(s.SnapshotRows, t.Tally.SnapshotSize)
+}
+
 func (j *judge) duplicates(c scenario.Check) report.Check {
 	traces := j.accepted(c.Subs)
 	sums := tallies(traces)

@@ -81,7 +81,7 @@ func (j *judge) charts() []report.Chart {
 		from, _ := t.liveAt()
 		lag.Series = append(lag.Series, j.plot(t, t.within(Window{max(from, 0), t.Ended}), lagOf))
 		if t.Snapshot {
-			scan.Series = append(scan.Series, j.plot(t, t.Samples, func(s Sample) float64 { return 100 * share(s.SnapshotRows, t.Tally.SnapshotSize) }))
+			scan.Series = append(scan.Series, j.plot(t, t.Samples, func(s Sample) float64 { return 100 * t.scanned(s) }))
 		}
 	}
 	pages, catchups := report.Series{Name: "snapshot pages"}, report.Series{Name: "catch-ups"}

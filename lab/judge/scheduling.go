@@ -206,7 +206,7 @@ func projectFinish(traces []*Trace, w Window) float64 {
 			continue
 		}
 		last := samples[len(samples)-1]
-		whole := slices.IndexFunc(samples, func(s Sample) bool { return s.SnapshotRows >= t.Tally.SnapshotSize })
+		whole := slices.IndexFunc(samples, func(s Sample) bool { return t.scanned(s) == 1 })
 		if whole >= 0 {
 			last = samples[whole]
 		}

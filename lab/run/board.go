@@ -92,7 +92,7 @@ func (b *memoryBoard) get(ctx context.Context, key string) ([]byte, error) {
 		if value, ok := b.values.Load(key); ok {
 			return value.([]byte), nil
 		}
-		if !clock.Sleep(ctx, 20*time.Millisecond) {
+		if !clock.Sleep(ctx, 50*time.Millisecond) {
 			return nil, ctx.Err()
 		}
 	}

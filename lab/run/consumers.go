@@ -90,7 +90,7 @@ func (r *consumerRole) awaitLive(ctx context.Context) (err error) {
 			return true
 		}
 		progress := readers[i].consumer.Progress()
-		if err = fmt.Errorf("%s is not live (%s)", readers[i].trace.Name(), progress.WaitingFor); progress.Err != nil {
+		if err = fmt.Errorf("%s is %.0f s behind", readers[i].trace.Name(), readers[i].sample(now).Lag); progress.Err != nil {
 			err = fmt.Errorf("%s: %w", readers[i].trace.Name(), progress.Err)
 		} else if time.Since(lastWord) > 5*time.Second {
 			lastWord = time.Now()

@@ -29,14 +29,14 @@ type storeRole struct {
 func (r *storeRole) start(ctx context.Context) error {
 	r.nodes = map[int]*service{}
 	total := r.scenario.Store.Nodes
+	cores := r.labCores(max(2, runtime.GOMAXPROCS(0)*r.Of/total/2))
 	for n := total * r.Index / r.Of; n < total*(r.Index+1)/r.Of; n++ {
 		endpoints, err := r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: n}, func(endpoint int) (string, error) { return r.ports.node(n, endpoint) })
 		if err != nil {
 			return err
 		}
 		config := store.Config{Scenario: r.scenario, Endpoints: endpoints, Node: n, Placement: r.PD}
-		// Dozens of runtimes that each spin on every core would cost more than the store itself.
-		if r.nodes[n], err = r.newLabService(fmt.Sprint("node-", n), NodeCommand, config, fmt.Sprint("GOMAXPROCS=", r.coresPerNode())); err != nil {
+		if r.nodes[n], err = r.newLabService(fmt.Sprint("node-", n), NodeCommand, config, cores); err != nil {
 			return err
 		}
 		if err := r.nodes[n].start(ctx); err != nil {
@@ -44,10 +44,6 @@ func (r *storeRole) start(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (r *storeRole) coresPerNode() int {
-	return max(2, runtime.GOMAXPROCS(0)*r.Of/2/r.scenario.Store.Nodes)
 }
 
 func (r *storeRole) plan(e scenario.Event) {

@@ -43,7 +43,7 @@ func (r *placementRole) start(ctx context.Context) error {
 	if err := os.RemoveAll(config.Dir); err != nil { // left by a run that was killed
 		return err
 	}
-	if r.placement, err = r.newLabService("placement", PlacementCommand, config); err != nil {
+	if r.placement, err = r.newLabService("placement", PlacementCommand, config, r.labCores(2+r.scenario.Store.Nodes/10)); err != nil {
 		return err
 	}
 	if err := r.placement.start(ctx); err != nil {
@@ -70,7 +70,7 @@ func (r *placementRole) start(ctx context.Context) error {
 // startBareReader waits until it has every shard, so that it takes no slot from a puller.
 func (r *placementRole) startBareReader(ctx context.Context) (err error) {
 	config := bare.Config{PD: r.PD, ReadyFile: filepath.Join(r.dataDir, "bare-reader.ready")}
-	if r.bareReader, err = r.newLabService("bare-reader", BareReaderCommand, config, r.pullerEnv()...); err != nil {
+	if r.bareReader, err = r.newLabService("bare-reader", BareReaderCommand, config, r.scenario.Pullers.Cores); err != nil {
 		return err
 	}
 	if err := r.bareReader.start(ctx); err != nil {

@@ -111,9 +111,7 @@ func (r *pullerRole) add(index int) error {
 		args = append(args, "--insecure", "--allow-host", r.Host)
 	}
 	p.service = r.newService(name, func() *exec.Cmd {
-		cmd := exec.Command(r.PullerBin, append(args, limits.Flags...)...)
-		cmd.Env = append(os.Environ(), r.pullerEnv()...)
-		return cmd
+		return withCores(limits.Cores, r.PullerBin, slices.Concat(args, limits.Flags)...)
 	})
 	p.crashed = func(err error) {
 		r.printf("%v", err)
@@ -122,13 +120,6 @@ func (r *pullerRole) add(index int) error {
 		p.measured.Exits = append(p.measured.Exits, strings.SplitN(err.Error(), ";", 2)[0])
 	}
 	r.pullers[index] = p
-	return nil
-}
-
-func (m *machine) pullerEnv() []string {
-	if cores := m.scenario.Pullers.Cores; cores > 0 {
-		return []string{fmt.Sprint("GOMAXPROCS=", cores)}
-	}
 	return nil
 }
 

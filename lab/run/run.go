@@ -45,6 +45,8 @@ type Options struct {
 	// Keep, if set, is a directory in which the logs outlast the run.
 	Keep       string
 	BareReader bool
+	// Lean gives each of the lab's own processes one core, so that many small runs can share a machine.
+	Lean bool
 
 	// Role is empty if this machine plays the whole run. Otherwise it is the Index-th Of that role's machines.
 	Role      string

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -44,17 +45,33 @@ func (m *machine) newService(name string, command func() *exec.Cmd) *service {
 }
 
 // newLabService returns a service that is a hidden command of the lab, configured through a file.
-func (m *machine) newLabService(name, command string, config any, env ...string) (*service, error) {
+func (m *machine) newLabService(name, command string, config any, cores int) (*service, error) {
 	encoded, err := json.Marshal(config)
 	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(m.dataDir, name+".json")
 	return m.newService(name, func() *exec.Cmd {
-		cmd := exec.Command(m.LabBin, command, path)
-		cmd.Env = append(os.Environ(), env...)
-		return cmd
+		return withCores(cores, m.LabBin, command, path)
 	}), os.WriteFile(path, encoded, 0o600)
+}
+
+// withCores returns a command that runs with that GOMAXPROCS, or if it is 0 with the usual.
+func withCores(cores int, program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	if cores > 0 {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	}
+	return cmd
+}
+
+// labCores returns how many cores one of the lab's processes gets. Dozens of
+// runtimes that each spin on every core would cost more than their work.
+func (m *machine) labCores(wanted int) int {
+	if m.Lean {
+		return 1
+	}
+	return min(wanted, runtime.GOMAXPROCS(0))
 }
 
 // start does nothing if the service is running.

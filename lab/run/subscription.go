@@ -154,7 +154,7 @@ func (r *consumerRole) open(c *reader, ranges []*fairfeedv1.KeyRange, created *f
 	if slices.ContainsFunc(r.events, func(e scenario.Event) bool {
 		return e.Do != scenario.DeleteSubscription && e.Subs.Matches(c.trace.Member, c.trace.Standing)
 	}) {
-		config.Relay = func() *exec.Cmd { return exec.Command(r.LabBin, RelayCommand) }
+		config.Relay = func() *exec.Cmd { return withCores(r.labCores(4), r.LabBin, RelayCommand) }
 	}
 	c.consumer = consumer.New(config)
 	c.consumer.SetRate(c.trace.MaxRowsPerS)

@@ -49,7 +49,7 @@ type plan struct {
 
 // Connect returns a stream that is not yet writing. It must be closed.
 func Connect(ctx context.Context, pd string, spec scenario.Write, layout *workload.Layout, seed uint64) (*Stream, error) {
-	s := &Stream{spec: spec, layout: layout, seed: workload.Hash(seed, xxhash.Sum64String(spec.ID)), pace: rate.NewLimiter(0, maxOpenPerClient)}
+	s := &Stream{spec: spec, layout: layout, seed: workload.Hash(seed, xxhash.Sum64String(spec.ID)), pace: rate.NewLimiter(0, maxOpenPerClient*spec.Clients)}
 	s.SetRate(spec.ChangesPerS)
 	for range spec.Clients {
 		client, err := connect(ctx, pd)
@@ -85,7 +85,7 @@ func (s *Stream) Run(ctx context.Context) {
 	var transactions sync.WaitGroup
 	defer transactions.Wait()
 	turn := 0
-	clock.Every(ctx, time.Millisecond, func() {
+	clock.Every(ctx, 10*time.Millisecond, func() {
 		for s.pace.Allow() {
 			if len(open) == cap(open) || s.layout.Span(s.spec.Range).Empty() {
 				continue

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/txnkv"
@@ -15,7 +16,11 @@ import (
 
 // Quiet turns off the log of the store's clients, which would otherwise fill
 // the terminal at each fault. Call it once, before any client exists.
-func Quiet() { log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevel()}) }
+func Quiet() {
+	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevel()})
+	// client-go makes an etcd client of its own, whose log has no other switch.
+	_ = os.Setenv("ETCD_CLIENT_DEBUG", "fatal")
+}
 
 // connect gives up when ctx ends, though the client itself would retry for minutes.
 func connect(ctx context.Context, pd string) (*txnkv.Client, error) {

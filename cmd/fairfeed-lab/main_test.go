@@ -1,0 +1,157 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/lab/report"
+)
+
+// bin holds both programs, built once for all the tests.
+var bin string
+
+func TestMain(m *testing.M) {
+	bin = must(os.MkdirTemp("", "fairfeed-lab-test-"))
+	defer func() { _ = os.RemoveAll(bin) }()
+	if out, err := exec.Command("go", "build", "-o", bin, "../...").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("building: %v\n%s", err, out))
+	}
+	m.Run()
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// labCommand gives the lab a temporary directory of its own, which it must leave empty.
+func labCommand(t *testing.T, args ...string) *exec.Cmd {
+	temp := t.TempDir()
+	t.Cleanup(func() {
+		if left := must(os.ReadDir(temp)); len(left) > 0 {
+			t.Errorf("%v left %s behind", args, left[0].Name())
+		}
+	})
+	cmd := exec.Command(filepath.Join(bin, "fairfeed-lab"), args...)
+	cmd.Env = append(os.Environ(), "TMPDIR="+temp)
+	return cmd
+}
+
+// lab runs a command to its end, demands an exit status, and returns the output.
+func lab(t *testing.T, status int, args ...string) string {
+	cmd := labCommand(t, args...)
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState.ExitCode() != status {
+		t.Errorf("%v: %v, want status %d\n%s", args, err, status, out)
+	}
+	return string(out)
+}
+
+// up starts a store and pullers until the test ends, and returns their addresses.
+func up(t *testing.T, args ...string) (process *proc.Process, pd, puller string) {
+	cmd := labCommand(t, append([]string{"up", "--free-ports"}, args...)...)
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cmd.Stdout, cmd.Stderr = in, os.Stderr
+	process = must(proc.Start(cmd))
+	t.Cleanup(func() {
+		process.Terminate()
+		<-process.Done()
+	})
+	if err := in.Close(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = out.Close() }()
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if _, err := fmt.Sscanf(lines.Text(), "ready: pd %s pullers %s", &pd, &puller); err == nil {
+			return process, strings.TrimSuffix(pd, ","), puller
+		}
+	}
+	t.Fatal("up ended before it was ready")
+	return nil, "", ""
+}
+
+const untimed = "safety,drained,scan_cap"
+
+func TestSmallScenario(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "small.json")
+	// A slow machine gets more time, and nothing else.
+	lab(t, 0, "run", "../../scenarios/small.yaml", "--only", untimed, "--set", "drain_s=120", "--set", "wall_limit_s=240", "--report", path)
+	var r report.Report
+	if err := json.Unmarshal(must(os.ReadFile(path)), &r); err != nil || !r.Passed || r.Figures["rows_delivered"] < 300_000 {
+		t.Errorf("%v: %s", err, r.Summary())
+	}
+	if page := must(os.ReadFile(strings.TrimSuffix(path, "json") + "html")); !strings.Contains(string(page), "analyst") {
+		t.Error("the page does not plot the new subscription")
+	}
+}
+
+func TestEveryEventIsPlayed(t *testing.T) {
+	lab(t, 0, "run", "testdata/every-event.yaml", "--only", untimed)
+}
+
+func TestRolesOnSeparateMachines(t *testing.T) {
+	// Another loopback address stands in for other machines, and keeps the fixed ports to this test.
+	host := fmt.Sprintf("127.77.%d.%d", os.Getpid()/250%250, 1+os.Getpid()%250)
+	outputs := make(chan string)
+	machines := []string{"placement 0 1", "store 0 2", "store 1 2", "puller 0 2", "puller 1 2", "consumer 0 2", "consumer 1 2"}
+	for _, machine := range machines {
+		role := strings.Fields(machine)
+		go func() {
+			outputs <- lab(t, 0, "run", "testdata/tiny.yaml", "--set", "pullers.count=2",
+				"--role", role[0], "--index", role[1], "--of", role[2], "--pd", host+":12379", "--host", host)
+		}()
+	}
+	var all string
+	for range machines {
+		all += <-outputs
+	}
+	if strings.Count(all, "passed all 3 judged checks") != 1 {
+		t.Error(all)
+	}
+}
+
+func TestNoProcessOutlivesAnInterruptedLab(t *testing.T) {
+	process, pd, puller := up(t, "testdata/tiny.yaml")
+	if out := lab(t, 0, "put", "--pd", pd, "order/1", "paid") + lab(t, 0, "delete", "--pd", pd, "order/1"); strings.Count(out, "committed at") != 2 {
+		t.Error(out)
+	}
+	process.Terminate()
+	<-process.Done()
+	for _, address := range []string{pd, puller} {
+		if conn, err := net.Dial("tcp", address); err == nil {
+			_ = conn.Close()
+			t.Errorf("%s still answers", address)
+		}
+	}
+}
+
+func TestBadInputNamesItsCause(t *testing.T) {
+	for args, want := range map[string]string{
+		"run missing.yaml":                                    "missing.yaml",
+		"run testdata/tiny.yaml --set store.node=2":           `unknown field "node"`,
+		"run testdata/tiny.yaml --basis goals":                `--basis "goals"`,
+		"run testdata/tiny.yaml --report missing/r.json":      "cannot write missing/r.json",
+		"run testdata/tiny.yaml --puller-bin missing":         "give --puller-bin",
+		"run testdata/tiny.yaml --role chef --pd 127.0.0.1:1": `--role "chef"`,
+		"run testdata/every-event.yaml --bare-reader":         "NOT RUN",
+		"run testdata/tiny.yaml --set pullers.flags=[--no]":   "unknown flag: --no",
+		"campaign --seeds 9-1":                                "rising",
+	} {
+		if out := lab(t, 2, strings.Fields(args)...); !strings.Contains(out, want) {
+			t.Errorf("%s said %q, want %q", args, out, want)
+		}
+	}
+}

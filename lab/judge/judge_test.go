@@ -1,0 +1,143 @@
+package judge
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/clock"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+const zero = 1e9 * workload.Second
+
+var everything = Selection{Bases: []string{scenario.Goal}}
+
+func parse(t *testing.T, check string) *scenario.Scenario {
+	s, err := scenario.Parse([]byte(`
+duration_s: 30
+drain_s: 5
+store: {nodes: 1, shards: 10, scan_slots_per_node: 2, data: [{range: [0, 10], rows_per_shard: 10, value_bytes: [[1, 1]]}]}
+subscriptions: [{id: old, range: [0, 10]}]
+timeline:
+  - {at_s: 1, do: create_subscription, id: new, range: [0, 10]}
+  - {at_s: 20, do: kill_puller, pullers: [0]}
+  - {at_s: 22, do: restart_puller, pullers: [0]}`), "pass=[{basis: goal, check: "+check+"}]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// healthy is a run in which "old" is half a second behind throughout, and "new" scans from 1 s to 11 s.
+func healthy() Evidence {
+	store := &Store{Zero: zero, End: 35, LastCommit: 30, Planned: 1e6, Computed: 1e6}
+	member := func(id string) scenario.Member { return scenario.Member{ID: id, Group: id, Parts: 1} }
+	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {0.01, 0.2}}}
+	fresh := Trace{Member: member("new"), Serial: 1, Snapshot: true, Accepted: true, Requested: 1, Answered: 1, Ended: 35, ScanFloorS: 9}
+	fresh.Tally.SnapshotSize, old.Tally.Rows = 100, 1000
+	for i := range 350 {
+		at := float64(i) / 10
+		live := Sample{At: at, Lag: 0.5, StoreLag: 0.2, Watermark: clock.Add(zero, at-0.5), Rows: int64(i), SnapshotRows: 100}
+		old.Samples = append(old.Samples, live)
+		if at >= 11 {
+			fresh.Samples = append(fresh.Samples, live)
+		} else if at >= 1 {
+			fresh.Samples = append(fresh.Samples, Sample{At: at, Lag: float32(at - 1), Rows: int64(i - 10), SnapshotRows: int64(i - 10)})
+		}
+		store.Load = append(store.Load, control.Load{At: clock.Add(zero, at)})
+	}
+	return Evidence{Store: store, Traces: []Trace{old, fresh}, Pullers: []Puller{{PeakRSSBytes: 1 << 29}}}
+}
+
+func change(t *Trace, w Window, edit func(*Sample)) {
+	for i := range t.within(w) {
+		edit(&t.within(w)[i])
+	}
+}
+
+func stall(e *Evidence) {
+	change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.Rows = 0 })
+	e.Traces[1].Statuses = []Status{{At: 3, Reason: "waiting for a scan slot"}, {At: 6, Reason: "waiting for a scan slot"}}
+}
+
+func fillSlots(e *Evidence) {
+	for i := range e.Store.Load {
+		e.Store.Load[i].NodeTasks, e.Store.Load[i].Pages = 2, 2
+	}
+}
+
+func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
+	lagAt := func(w Window) func(*Evidence) {
+		return func(e *Evidence) { change(&e.Traces[0], w, func(s *Sample) { s.Lag = 6 }) }
+	}
+	neverLive := func(e *Evidence) {
+		change(&e.Traces[1], Window{1, 35}, func(s *Sample) { s.Watermark, s.SnapshotRows = 0, min(s.SnapshotRows, 1) })
+	}
+	tested := map[string]bool{}
+	for check, damage := range map[string]func(*Evidence){
+		"safety":                          func(e *Evidence) { e.Traces[1].Tally.Violate("lost") },
+		"lag, subs: standing, under_s: 1": lagAt(Window{5, 5.45}),
+		"lag, subs: [old], stat: max, under_s: 1":    lagAt(Window{5, 5.05}),
+		"excess_lag, subs: standing, under_s: 0.4":   lagAt(Window{5, 6}),
+		"row_latency, subs: [old], under_s: 0.05":    func(e *Evidence) { e.Traces[0].Latencies[Window{0, 30}] = Latency{P99: 0.06} },
+		"recovered, by_s: 24":                        lagAt(Window{26.75, 26.85}),
+		"fresh_after_faults, within_s: 3":            lagAt(Window{21, 26}),
+		"live, by_s: 12":                             neverLive,
+		"go_live_ratio, subs: [new], under: 1.2":     func(e *Evidence) { e.Traces[1].ScanFloorS = 8 },
+		"task_wait, under_s: 20":                     func(e *Evidence) { e.Store.LongestWait.For = time.Minute },
+		"task_wait, under_s: 21":                     func(e *Evidence) { e.Store.OpenWaits = []control.Wait{{Span: workload.Span{Hi: 1}, Since: zero}} },
+		"scan_cap":                                   func(e *Evidence) { e.Store.Load[275].NodeTasks = 4 },
+		"duplicates, max_share: 0.01":                func(e *Evidence) { e.Traces[0].Tally.Duplicates = 11 },
+		"duplicates, max_rewinds: 0":                 func(e *Evidence) { e.Traces[0].Tally.Rewinds = 1 },
+		"no_silent_stall, within_s: 5":               stall,
+		"served_or_error, by_s: 20":                  neverLive,
+		"admission, within_s: 1, min_accepted: 1":    neverLive,
+		"admission, within_s: 1, window_s: [0, 5]":   func(e *Evidence) { e.Traces[1].Answered = 3 },
+		"retry_rate, per_shard_per_s: 5":             func(e *Evidence) { e.Store.WorstRetries.Count = 26 },
+		"rescan_share, subs: [new], max_share: 0.05": func(e *Evidence) { e.Traces[1].Tally.SnapshotRepeats = 6 },
+		"released, window_s: [10, 12]":               fillSlots,
+		"drained":                                    func(e *Evidence) { e.Store.LastCommit = 34.9 },
+		"puller_limits":                              func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
+	} {
+		s, evidence := parse(t, check), healthy()
+		tested[s.Pass[0].Check] = true
+		if r := Run(s, evidence, everything); r.ExitStatus() != 0 {
+			t.Errorf("%s on a healthy run: %+v", check, r.Checks[0])
+		}
+		damage(&evidence)
+		if r := Run(s, evidence, everything); r.ExitStatus() != 1 {
+			t.Errorf("%s on a broken run: %+v", check, r.Checks[0])
+		}
+	}
+	if len(tested) != len(rules) {
+		t.Errorf("%d of %d checks are tested", len(tested), len(rules))
+	}
+}
+
+func TestWhatTheFormatExcusesIsExcused(t *testing.T) {
+	for check, excuse := range map[string]func(*Evidence){
+		"scan_cap":                     func(e *Evidence) { e.Store.Load[265].NodeTasks = 9 },
+		"no_silent_stall, within_s: 5": func(e *Evidence) { stall(e); fillSlots(e) },
+		"served_or_error, by_s: 5":     func(e *Evidence) { e.Traces[1].Error, e.Traces[1].ErrorAt = "OutOfRange: history is gone", 4 },
+	} {
+		evidence := healthy()
+		excuse(&evidence)
+		if r := Run(parse(t, check), evidence, everything); !r.Passed {
+			t.Errorf("%s: %+v", check, r.Checks[0])
+		}
+	}
+}
+
+func TestARunThatProvesNothingIsInvalid(t *testing.T) {
+	slow := healthy()
+	slow.Store.LateChanges = 30_000
+	if r := Run(parse(t, "safety"), slow, everything); r.ExitStatus() != 2 || !strings.Contains(r.Summary(), "achieved only") {
+		t.Error(r.Summary())
+	}
+	if r := Run(parse(t, "lag, under_s: 1, window_s: [50, 60]"), healthy(), everything); r.ExitStatus() != 2 || r.Checks[0].Passed {
+		t.Errorf("a check with nothing to measure: %+v", r.Checks[0])
+	}
+}
