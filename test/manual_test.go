@@ -33,8 +33,10 @@ func TestManualCommandsWork(t *testing.T) {
 				continue
 			}
 			t.Run(filepath.Base(page), func(t *testing.T) {
-				if strings.Contains(block[2], "grpcurl") {
-					testtool.Find(t, "grpcurl")
+				for _, tool := range []string{"grpcurl", "curl", "jq"} {
+					if strings.Contains(block[2], tool+" ") {
+						testtool.Find(t, tool)
+					}
 				}
 				demo.shell(t).ok(strings.NewReplacer("127.0.0.1:7480", demo.server, "bin/fairfeed", "fairfeed").Replace(block[2]))
 			})
