@@ -160,7 +160,7 @@ func (w *Workload) Histories(start, end []byte) iter.Seq[*History] {
 }
 
 // Count returns how many computed changes in [start, end) commit in (from, to].
-// It costs about 30 ns a row, however many changes there are.
+// Its cost follows the number of keys, however many changes there are.
 func (w *Workload) Count(start, end []byte, from, to uint64) (n int64) {
 	for h := range w.Histories(start, end) {
 		n += max(h.At(to)-h.At(from), 0)

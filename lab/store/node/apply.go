@@ -14,7 +14,9 @@ import (
 
 const (
 	// stepGap is how often computed data is applied, so rows leave half of it late on average.
-	stepGap = 4 * time.Millisecond
+	// Each step costs a write to every stream, and those are half of a node's CPU.
+	stepGap = 8 * time.Millisecond
+	idleGap = 25 * time.Millisecond
 	// lookAhead trades the memory of a shard's agenda against how often all its rows are examined.
 	lookAhead = 24 * workload.Second
 	// tooLate is the delay past which a change counts as not achieved.
@@ -24,7 +26,7 @@ const (
 func (n *node) keepTime(ctx context.Context) error {
 	for gap := stepGap; sleep(ctx, gap); {
 		n.mu.Lock()
-		gap = 5 * stepGap
+		gap = idleGap
 		if n.workload != nil {
 			n.advanceLocked()
 			if n.recorder.Registrations > 0 && n.due.dueBy(n.frontier+workload.Ticks(gap)) || n.transactionsDueLocked(gap) {

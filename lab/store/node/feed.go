@@ -223,7 +223,8 @@ func (n *node) failAllLocked(s *shard, err *cdcpb.Error) {
 		n.endLocked(reg)
 		reg.stream.addError(reg.identity, err)
 	}
-	s.registrations, s.blocked = nil, nil
+	clear(s.registrations)
+	s.registrations, s.blocked = s.registrations[:0], nil
 }
 
 func (n *node) endLocked(reg *registration) {

@@ -17,7 +17,6 @@ import (
 
 // shard is one term of leadership. Any change to the topology makes a new one.
 type shard struct {
-	topology.Shard
 	dropped       bool
 	registrations []*registration
 
@@ -27,7 +26,11 @@ type shard struct {
 	locks   []rowLock
 	// inversion is a commit that is being kept back, or nil.
 	inversion *inversion
+	// The first few registrations and locks are kept inline: on a cold shard, cache misses are most of a row's cost.
+	fewRegistrations [2]*registration
+	fewLocks         [1]rowLock
 
+	topology.Shard
 	// paged lists the latest snapshots that have had a page here.
 	paged []uint64
 	// blocked lists the recent registrations made while a transaction blocked the shard.
@@ -151,6 +154,7 @@ func (n *node) grantLocked(grants []topology.Shard, entries []mvcc.Entry) {
 			continue
 		}
 		s := &shard{Shard: grant}
+		s.registrations, s.locks = s.fewRegistrations[:0], s.fewLocks[:0]
 		n.shards.Set(s.Span.Lo, s)
 		n.byID[s.ID] = s
 		delete(n.successors, s.ID)
