@@ -7,7 +7,11 @@
 //   - internal/link is what a node and placement say to each other.
 package store
 
-import "github.com/fairfeed/fairfeed/lab/scenario"
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+)
 
 // Endpoint is one address of a process.
 type Endpoint struct {
@@ -28,6 +32,9 @@ type Config struct {
 
 	// Dir holds placement's state. Nodes keep none.
 	Dir string
+	// ClockOffset sets placement's clock, and so the whole store's, ahead of the
+	// machine's, or behind it. It must not fall between restarts.
+	ClockOffset time.Duration
 
 	// Node is the node's number, and Placement the address of placement's Endpoints[0].
 	Node      int

@@ -11,13 +11,16 @@ import (
 // ahead of real time, so they keep increasing across a restart.
 type oracle struct {
 	started time.Time
+	offset  time.Duration
 	mu      sync.Mutex
 	last    uint64
 }
 
-func newOracle() *oracle { return &oracle{started: time.Now()} }
+func newOracle(offset time.Duration) *oracle { return &oracle{started: time.Now(), offset: offset} }
 
-func (o *oracle) wall() uint64 { return workload.TS(o.started) + workload.Ticks(time.Since(o.started)) }
+func (o *oracle) wall() uint64 {
+	return workload.TS(o.started.Add(o.offset)) + workload.Ticks(time.Since(o.started))
+}
 
 // now is at least every timestamp issued.
 func (o *oracle) now() uint64 {

@@ -82,7 +82,7 @@ func Run(parent context.Context, config store.Config) error {
 	defer endpoints.Close()
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
-	s := &server{scenario: config.Scenario, config: &config.Scenario.Store, endpoints: endpoints, oracle: newOracle(), fail: fail}
+	s := &server{scenario: config.Scenario, config: &config.Scenario.Store, endpoints: endpoints, oracle: newOracle(config.ClockOffset), fail: fail}
 
 	grpcServer, stopEtcd, err := startEtcd(ctx, filepath.Join(config.Dir, "etcd"), endpoints)
 	if err != nil {
