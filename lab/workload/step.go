@@ -28,6 +28,20 @@ const (
 	onePhaseOneIn = 8
 )
 
+// Quiet reports cheaply that a background row has no change committed and no
+// lock held in [from, to]. It may say false of a row that is quiet.
+func (h *History) Quiet(from, to uint64) bool {
+	if h.stream == nil {
+		return h.puts == nil
+	}
+	const margin = maxApplyDelay + 8 // and rounding
+	first := h.clock.work(max(from, margin)-margin) * h.share
+	last := h.clock.work(to+2*h.stream.open+margin) * h.share
+	n := int64(first-h.shift) - h.skip
+	commit := h.periods(n)
+	return int64(last-h.shift)-h.skip == n && (commit < first || commit > last)
+}
+
 // Next returns the first step of a background row after the given time.
 func (h *History) Next(after uint64) Step {
 	if h.stream == nil {
@@ -88,6 +102,9 @@ type Lock struct {
 // Lock returns the lock on the key at a time. An abandoned transaction's
 // locks never end here: the store records which of them readers have cleared.
 func (h *History) Lock(at uint64) (Lock, bool) {
+	if h.Quiet(at, at) {
+		return Lock{}, false
+	}
 	if h.puts == nil {
 		step := h.Next(at)
 		return Lock{Version: step.Version}, step.Holds()

@@ -117,6 +117,9 @@ func TestStepsAgreeWithVersions(t *testing.T) {
 			if step.At <= at || h.Next(step.At-1) != step || step.Holds() && open != nil && *open != v || !step.Holds() && open != nil {
 				t.Fatalf("row %d: %+v follows time %d and lock %+v", row, step, at, open)
 			}
+			if h.Quiet(step.At, step.At) || step.Holds() && h.Quiet(at+1, at+1) {
+				t.Fatalf("row %d is quiet at %+v", row, step)
+			}
 			if step.Holds() && open == nil && at != origin {
 				t.Fatalf("row %d: %+v has no prewrite", row, step)
 			}

@@ -53,14 +53,38 @@ func (n *node) advanceLocked() {
 	}
 	n.behind = now > n.frontier+tooLate
 	for n.due.dueBy(now) {
-		if s := n.due[0].what; s.dropped {
-			n.due.dropFirst()
-		} else {
-			n.due.postponeFirst(n.advanceShardLocked(s, now, lateBefore))
+		var some [32]*shard
+		shards := some[:0]
+		for ; len(shards) < len(some) && n.due.dueBy(now); n.due.dropFirst() {
+			shards = append(shards, n.due[0].what)
+		}
+		prefetch(shards)
+		for _, s := range shards {
+			if !s.dropped {
+				n.due.add(n.advanceShardLocked(s, now, lateBefore), s)
+			}
 		}
 	}
 	n.advanceTransactionsLocked(now)
 	n.frontier = now
+}
+
+// prefetch reads what advancing the shards will, in loops whose cache misses can overlap.
+//
+//go:noinline
+func prefetch(shards []*shard) (junk uint64) {
+	for _, s := range shards {
+		junk += uint64(len(s.rows)+len(s.locks)) + s.ID
+	}
+	for _, s := range shards {
+		for i := 0; i < min(len(s.rows), 16); i += 4 {
+			junk += s.rows[i].at
+		}
+		for _, reg := range s.registrations {
+			junk += reg.region + uint64(reg.phase)
+		}
+	}
+	return junk
 }
 
 // scheduleLocked spreads the first horizons, so that shards do not all look ahead at once.
@@ -84,6 +108,9 @@ func (n *node) planLocked(s *shard, horizon uint64) {
 	s.rows, s.locks, s.horizon = s.rows[:0], s.locks[:0], horizon
 	for row := s.Span.Lo; row < s.Span.Hi; row++ {
 		h := n.workload.History(row)
+		if h.Quiet(n.frontier, horizon) {
+			continue
+		}
 		step := h.Next(n.frontier)
 		if step.At <= horizon {
 			s.rows.add(step.At, row)

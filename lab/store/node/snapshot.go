@@ -29,6 +29,8 @@ type history interface {
 	version(n int64) change
 	// value is version without the timestamps.
 	value(n int64) change
+	// untouched reports cheaply that the key has no lock and no version above ts. It may miss that.
+	untouched(ts uint64) bool
 	// state returns the key's lock if any, what that would write, and the last version applied.
 	state() (lock *mvcc.Lock, locked change, latest int64)
 }
@@ -94,6 +96,10 @@ func (k *computedKey) at(ts uint64) int64     { return k.At(ts) }
 func (k *computedKey) version(n int64) change { return computedChange(k.Version(n)) }
 func (k *computedKey) value(n int64) change   { return computedChange(k.Value(n)) }
 
+func (k *computedKey) untouched(ts uint64) bool {
+	return ts >= k.snapshot.workload.BaseTS() && k.Quiet(min(ts, k.snapshot.frontier), k.snapshot.frontier)
+}
+
 func (k *computedKey) state() (*mvcc.Lock, change, int64) {
 	if lock, v := k.snapshot.data.ComputedLock(k.History, k.snapshot.frontier); lock != nil {
 		return lock, computedChange(v), v.N - 1
@@ -103,9 +109,10 @@ func (k *computedKey) state() (*mvcc.Lock, change, int64) {
 
 type storedKey struct{ mvcc.Entry }
 
-func (k *storedKey) key() []byte          { return []byte(k.Key) }
-func (k *storedKey) at(ts uint64) int64   { return int64(k.At(ts)) }
-func (k *storedKey) value(n int64) change { return k.version(n) }
+func (k *storedKey) key() []byte           { return []byte(k.Key) }
+func (k *storedKey) at(ts uint64) int64    { return int64(k.At(ts)) }
+func (k *storedKey) untouched(uint64) bool { return false }
+func (k *storedKey) value(n int64) change  { return k.version(n) }
 
 func (k *storedKey) version(n int64) change {
 	if n == 0 {
