@@ -1,0 +1,158 @@
+package consumers
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// start is where a generation is to begin.
+type start struct {
+	snapshot bool
+	// ago is 0 to leave "now" to the puller.
+	ago time.Duration
+}
+
+// drawStart returns one of the four kinds of start. A past one may be too old.
+func (s *subscription) drawStart(kind int) start {
+	from := start{snapshot: kind%2 == 0}
+	if kind%4 >= 2 {
+		from.ago = chance.Between(s.random, time.Millisecond, s.fleet.Retention*5/4)
+	}
+	return from
+}
+
+// drawSpec picks keys whose ends fall on rows, between them and beyond them, and which may overlap.
+func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) {
+	keys := s.fleet.Keys
+	spec := &fairfeedv1.SubscriptionSpec{Name: s.name, PreviousValues: s.random.IntN(2) == 0, Parts: chance.Pick[uint32](s.random, 0, 1, 1, 2, 3)}
+	add := func(count, width int) {
+		for range count {
+			i := s.random.IntN(len(keys) - width)
+			spec.Ranges = append(spec.Ranges, &fairfeedv1.KeyRange{Start: []byte(keys[i]), End: []byte(keys[i+1+s.random.IntN(width)])})
+		}
+	}
+	switch s.index % 5 {
+	case 1:
+		add(2, len(keys)/2)
+	case 3:
+		add(40, len(keys)/60)
+		for range 5 {
+			key := chance.Pick(s.random, keys...)
+			spec.Prefixes = append(spec.Prefixes, []byte(key[:min(len(key), 5)]))
+		}
+	default:
+		spec.Ranges = []*fairfeedv1.KeyRange{{}}
+	}
+	if s.random.IntN(2) == 0 {
+		spec.ScanRowsPerSecond = uint64(len(keys) / (1 + s.random.IntN(6))) // so that faults strike in mid-scan
+	}
+	ranges := rangesOf(spec.Ranges)
+	for _, prefix := range spec.Prefixes {
+		ranges = append(ranges, record.Range{Start: prefix, End: []byte(string(prefix) + "\xff")}) // keys are UTF-8, so none holds 0xff
+	}
+	return spec, ranges
+}
+
+func (s *subscription) create(ctx context.Context) error {
+	spec, keys := s.drawSpec()
+	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
+	err := s.establish(ctx, g, s.drawStart(s.index+int(s.fleet.Seed%4)), func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
+		switch spec.StartTs = ts; {
+		case g.Snapshot:
+			spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
+		case ts == 0:
+			spec.Start = fairfeedv1.SubscriptionSpec_NOW
+		default:
+			spec.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP
+		}
+		return api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+	})
+	if err != nil {
+		return fmt.Errorf("create: %w", err)
+	}
+	g.Retried = false // repeating a create changes nothing
+	s.begin(ctx, g)
+	return nil
+}
+
+func (s *subscription) seek(ctx context.Context, from start) error {
+	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "ago", from.ago)
+	for _, c := range s.active() {
+		c.retire()
+	}
+	old := s.current()
+	old.Superseded = record.Now()
+	g := &record.Generation{Subscription: s.name, Keys: old.Keys, PreviousValues: old.PreviousValues}
+	err := s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
+		return api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: s.name, Ts: ts, Snapshot: g.Snapshot})
+	})
+	if err != nil {
+		return fmt.Errorf("seek: %w", err)
+	}
+	s.begin(ctx, g)
+	return nil
+}
+
+// establish creates or seeks, and fills in g. If the history is gone, it starts from now instead.
+func (s *subscription) establish(ctx context.Context, g *record.Generation, from start, send func(fairfeedv1.FairfeedClient, uint64) (*fairfeedv1.Subscription, error)) (err error) {
+	if g.EarliestTS, err = s.fleet.Now(ctx); err != nil {
+		return err
+	}
+	var ts uint64
+	if g.Snapshot = from.snapshot; from.ago != 0 {
+		ts = g.EarliestTS - oracle.ComposeTS(from.ago.Milliseconds(), 0)
+	}
+	var answer *fairfeedv1.Subscription
+	retried, err := s.call(ctx, func(api fairfeedv1.FairfeedClient) (err error) {
+		answer, err = send(api, ts)
+		return err
+	})
+	g.Retried = g.Retried || retried
+	if status.Code(err) == codes.OutOfRange && (ts != 0 || s.fleet.HoldsLapse) {
+		if err := s.fleet.refused(ctx, s.name, ts); err != nil {
+			return err
+		}
+		return s.establish(ctx, g, start{snapshot: from.snapshot}, send)
+	}
+	if err != nil {
+		return err
+	}
+	g.Number, g.StartTS = answer.Generation, answer.StartTs
+	for _, part := range answer.Parts {
+		g.Parts = append(g.Parts, rangesOf(part.Ranges))
+	}
+	if ts != 0 {
+		g.EarliestTS, g.LatestTS = ts, ts
+		return nil
+	}
+	g.LatestTS, err = s.fleet.Now(ctx)
+	return err
+}
+
+func (s *subscription) setPaused(ctx context.Context, paused bool) error {
+	_, err := s.call(ctx, func(api fairfeedv1.FairfeedClient) error {
+		_, err := api.UpdateSubscription(ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Paused: &paused})
+		return err
+	})
+	return err
+}
+
+// call tries puller after puller while they are unavailable. It sets no
+// deadline, so that a paused puller does not act on a request long given up.
+func (s *subscription) call(ctx context.Context, send func(fairfeedv1.FairfeedClient) error) (retried bool, _ error) {
+	for turn := s.random.IntN(len(s.fleet.admin)); ; turn, retried = turn+1, true {
+		err := send(s.fleet.admin[turn%len(s.fleet.admin)])
+		if status.Code(err) != codes.Unavailable || !chance.Sleep(ctx, 100*time.Millisecond) {
+			return retried, err
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package consumers
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// habit is what a consumer does with its positions.
+type habit string
+
+const (
+	// A keeper stores a position and then acknowledges it; a truster only acknowledges.
+	keeper  habit = "keeper"
+	truster habit = "truster"
+	// An amnesiac never acknowledges, and tells a new stream nothing.
+	amnesiac habit = "amnesiac"
+	// A peeker stores positions, beside the real consumer.
+	peeker habit = "peeker"
+)
+
+// position is a checkpoint, or nothing.
+type position struct {
+	place *record.Place
+	token []byte
+}
+
+// consumer reads one part of one generation, stream after stream.
+type consumer struct {
+	*subscription
+	generation *record.Generation
+	id, part   int
+	via        record.Via
+	habit      habit
+	random     *rand.Rand
+
+	// opening is held from a Subscribe that names no session until its first
+	// event, so that the generation which it reads is certain.
+	opening sync.Mutex
+	retired atomic.Bool
+	exited  atomic.Bool
+	// crash ends the open stream.
+	crash     atomic.Pointer[context.CancelFunc]
+	stall     atomic.Int64
+	watermark atomic.Uint64
+
+	stored, latest position
+	session        uint64
+}
+
+// retire lets the consumer read on until it is cut off, but never take over again.
+func (c *consumer) retire() {
+	c.opening.Lock()
+	defer c.opening.Unlock()
+	c.retired.Store(true)
+}
+
+func (c *consumer) run(ctx context.Context) {
+	defer c.exited.Store(true)
+	for chance.Sleep(ctx, chance.Between(c.random, 0, 200*time.Millisecond)) {
+		code, more := c.read(ctx)
+		if !more {
+			return
+		}
+		if code == codes.Unavailable && c.via == record.GRPC && c.habit != amnesiac {
+			continue
+		}
+		if code == codes.Aborted || code == codes.OutOfRange {
+			c.stored = position{}
+		}
+		if code == codes.OutOfRange && c.habit != peeker && !c.retired.Load() {
+			c.lost.Store(c.generation)
+			chance.Sleep(ctx, time.Second)
+		}
+		c.latest, c.session = c.stored, 0
+	}
+}
+
+// read records one stream, and returns false if the consumer may open no more.
+func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
+	opened := func() {}
+	if c.session == 0 {
+		c.opening.Lock()
+		opened = sync.OnceFunc(c.opening.Unlock)
+		defer opened()
+		if c.retired.Load() {
+			return codes.OK, false
+		}
+	}
+	ctx, crash := context.WithCancel(run)
+	defer crash()
+	stream, index, request := c.begin()
+	var f feed
+	var err error
+	if c.via == record.GRPC {
+		f, err = openPlain(ctx, c.fleet.plain, c.random, request)
+	} else {
+		f, err = openClient(ctx, c.fleet.client, request, c.via == record.Gateway)
+	}
+	if err == nil {
+		err = c.consume(ctx, f, stream, index, func() { c.crash.Store(&crash); opened() })
+	}
+	stream.Ended, stream.Lingered = record.Now(), run.Err() != nil && c.retired.Load()
+	if ctx.Err() == nil {
+		stream.Code, stream.Error = status.Code(err), status.Convert(err).Message()
+	}
+	if stream.Code == codes.Aborted && f != nil && c.latest.place != nil && c.habit != amnesiac {
+		c.acknowledge(ctx, f, true) // this must be refused
+	}
+	return stream.Code, true
+}
+
+func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.SubscribeRequest) {
+	stream := &record.Stream{Consumer: c.id, Part: c.part, Via: c.via, Peek: c.habit == peeker, Reconnect: c.session != 0, From: c.latest.place}
+	if c.habit != amnesiac && (stream.Reconnect || c.random.IntN(3) > 0) {
+		stream.LastWatermark = c.watermark.Load()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	stream.Began = record.Now()
+	c.generation.Streams = append(c.generation.Streams, stream)
+	return stream, len(c.generation.Streams) - 1, &fairfeedv1.SubscribeRequest{
+		Name: c.name, Part: uint32(c.part), Position: c.latest.token, LastWatermark: stream.LastWatermark, Session: c.session, Peek: stream.Peek,
+	}
+}
+
+func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, index int, opened func()) error {
+	for nextAck := record.Now(); ; {
+		e, err := f.next()
+		if err != nil {
+			return err
+		}
+		e.At = record.Now()
+		stream.Events = append(stream.Events, e.Event)
+		opened()
+		switch e.Kind {
+		case record.Opened:
+			if !stream.Peek {
+				c.session = e.session
+			}
+		case record.Checkpoint:
+			c.latest = position{&record.Place{Stream: index, Event: len(stream.Events) - 1}, e.position}
+			c.watermark.Store(max(c.watermark.Load(), e.Watermark))
+			if e.At > nextAck && c.habit != amnesiac {
+				// A peeker's position is tried too, through the API whose refusal does not end the stream.
+				if c.habit != truster {
+					c.stored = c.latest
+				}
+				if c.habit != peeker || c.via == record.GRPC {
+					c.acknowledge(ctx, f, c.random.IntN(4) == 0)
+				}
+				nextAck = record.Now() + chance.Between(c.random, 200*time.Millisecond, 2*time.Second)
+			}
+		}
+		if stall := c.stall.Swap(0); stall > 0 {
+			chance.Sleep(ctx, time.Duration(stall))
+		}
+	}
+}
+
+func (c *consumer) acknowledge(ctx context.Context, f feed, wait bool) {
+	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	ack := record.Ack{Place: *c.latest.place, Began: record.Now()}
+	ack.Confirmed = f.ack(ctx, c.latest.token, wait)
+	ack.Ended = record.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.generation.Acks = append(c.generation.Acks, ack)
+}

@@ -1,0 +1,134 @@
+package consumers
+
+import (
+	"context"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// event is what a consumer needs beside the record.
+type event struct {
+	record.Event
+	position []byte
+	session  uint64
+}
+
+// feed is an open stream, by either API. It ends with the context that opened it.
+type feed interface {
+	next() (event, error)
+	// ack reports whether the position is known to be durable. It need not find out unless asked to wait.
+	ack(ctx context.Context, position []byte, wait bool) (confirmed bool)
+}
+
+// clientFeed reads through the Go client.
+type clientFeed struct {
+	ctx    context.Context
+	stream *client.Stream
+}
+
+func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway bool) (feed, error) {
+	stream, err := c.Subscribe(ctx, r.Name, client.Options{Part: r.Part, Position: r.Position, LastWatermark: r.LastWatermark, Peek: r.Peek, Gateway: gateway})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, stream.Close)
+	return &clientFeed{ctx, stream}, nil
+}
+
+var clientKinds = map[client.Kind]record.Kind{
+	client.Opened: record.Opened, client.Rows: record.Rows, client.Checkpoint: record.Checkpoint,
+	client.SnapshotFinished: record.SnapshotFinished, client.Rewind: record.Rewind, client.Heartbeat: record.Heartbeat,
+}
+
+func (f *clientFeed) next() (event, error) {
+	e, err := f.stream.Next(f.ctx)
+	got := record.Event{Kind: clientKinds[e.Kind], TS: e.TS, Watermark: e.Watermark, Snapshot: e.Snapshot, Ranges: rangesOf(e.Ranges), WaitingFor: e.WaitingFor}
+	got.Rows = rowsOf(e.Changes(), func(c client.Change) record.Row { return rowOf(c.Key, c.CommitTS, c.Op, c.Value, c.PreviousValue) })
+	return event{Event: got, position: e.Position}, err
+}
+
+func (f *clientFeed) ack(ctx context.Context, position []byte, wait bool) bool {
+	f.stream.Ack(position)
+	return wait && f.stream.Flush(ctx) == nil
+}
+
+// plainFeed reads as a consumer in another language would, following docs/consuming.md.
+type plainFeed struct {
+	name   string
+	api    func() fairfeedv1.FairfeedClient
+	stream grpc.ServerStreamingClient[fairfeedv1.SubscribeResponse]
+	cancel context.CancelFunc
+	// patience is the longest wait for an event before the stream is taken for dead.
+	patience time.Duration
+}
+
+func openPlain(ctx context.Context, pullers []fairfeedv1.FairfeedClient, random *rand.Rand, r *fairfeedv1.SubscribeRequest) (feed, error) {
+	// Opening is never given up, or the request could still take over at some later time.
+	f := &plainFeed{name: r.Name, patience: math.MaxInt64, api: func() fairfeedv1.FairfeedClient { return pullers[random.IntN(len(pullers))] }}
+	ctx, f.cancel = context.WithCancel(ctx)
+	var err error
+	f.stream, err = f.api().Subscribe(ctx, r, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	return f, err
+}
+
+func (f *plainFeed) next() (event, error) {
+	watchdog := time.AfterFunc(f.patience, f.cancel)
+	response, err := f.stream.Recv()
+	if !watchdog.Stop() {
+		err = status.Error(codes.Unavailable, "the heartbeats stopped")
+	}
+	f.patience = 3 * time.Second
+	var e event
+	switch r := response.GetEvent().(type) {
+	case *fairfeedv1.SubscribeResponse_Opened:
+		e.Kind, e.TS, e.Snapshot, e.Generation, e.session = record.Opened, r.Opened.ResumeTs, r.Opened.Snapshot, r.Opened.Generation, r.Opened.Session
+	case *fairfeedv1.SubscribeResponse_Changes:
+		e.Kind = record.Rows
+		e.Rows = rowsOf(slices.Values(r.Changes.Changes), func(c *fairfeedv1.Change) record.Row {
+			return rowOf(c.Key, c.CommitTs, c.Op, c.Value, c.PreviousValue)
+		})
+	case *fairfeedv1.SubscribeResponse_Checkpoint:
+		e.Kind, e.TS, e.Watermark, e.position = record.Checkpoint, r.Checkpoint.ResumeTs, r.Checkpoint.Watermark, r.Checkpoint.Position
+	case *fairfeedv1.SubscribeResponse_SnapshotFinished:
+		e.Kind, e.TS = record.SnapshotFinished, r.SnapshotFinished.SnapshotTs
+	case *fairfeedv1.SubscribeResponse_Rewind:
+		e.Kind, e.TS, e.Ranges = record.Rewind, r.Rewind.Ts, rangesOf(r.Rewind.Ranges)
+	case *fairfeedv1.SubscribeResponse_Heartbeat:
+		e.Kind, e.WaitingFor = record.Heartbeat, r.Heartbeat.WaitingFor
+	}
+	return e, err
+}
+
+func (f *plainFeed) ack(ctx context.Context, position []byte, _ bool) bool {
+	_, err := f.api().Ack(ctx, &fairfeedv1.AckRequest{Name: f.name, Position: position})
+	return err == nil
+}
+
+func rowsOf[T any](changes iter.Seq[T], convert func(T) record.Row) (rows []record.Row) {
+	for c := range changes {
+		rows = append(rows, convert(c))
+	}
+	return rows
+}
+
+func rowOf(key []byte, ts uint64, op fairfeedv1.Change_Op, value, previous []byte) record.Row {
+	return record.Row{Key: string(key), TS: ts, Op: record.Op(op.String()), Value: record.ValueOf(value), Previous: record.ValueOf(previous)}
+}
+
+func rangesOf(ranges []*fairfeedv1.KeyRange) (out record.Ranges) {
+	for _, r := range ranges {
+		out = append(out, record.Range{Start: r.Start, End: r.End})
+	}
+	return out
+}

@@ -1,0 +1,149 @@
+// Package consumers uses fairfeed as its documents describe, badly behaved
+// consumers and meddling operators included, and records all that it is told.
+package consumers
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// Config describes a fleet and the system that it reads.
+type Config struct {
+	Seed          uint64
+	Subscriptions int
+	// Spread is the time over which the later half of the subscriptions are created.
+	Spread time.Duration
+	// Pullers are the consumers' addresses, and AdminPullers the operators'.
+	Pullers, AdminPullers []string
+	// Keys are the store's, in order.
+	Keys       []string
+	Retention  time.Duration
+	HoldsLapse bool
+	// Now and SafePoint ask the store.
+	Now, SafePoint func(context.Context) (uint64, error)
+	// Note logs a fault.
+	Note func(kind string, args ...any)
+}
+
+// Fleet is some subscriptions and their consumers. It must be stopped.
+type Fleet struct {
+	Config
+	client        *client.Client
+	plain, admin  []fairfeedv1.FairfeedClient
+	conns         []*grpc.ClientConn
+	subscriptions []*subscription
+	cancel        context.CancelFunc
+	running       sync.WaitGroup
+
+	mu       sync.Mutex
+	refusals []record.Refusal
+	mishaps  []string
+}
+
+// Start creates and reads the subscriptions, and interferes with them until faults ends.
+func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
+	f := &Fleet{Config: config}
+	if f.plain, err = f.dial(config.Pullers); err != nil {
+		return nil, err
+	}
+	if f.admin, err = f.dial(config.AdminPullers); err != nil {
+		return nil, err
+	}
+	if f.client, err = client.New(client.Config{Addrs: config.Pullers}); err != nil {
+		return nil, err
+	}
+	ctx, f.cancel = context.WithCancel(ctx)
+	for i := range config.Subscriptions {
+		name := fmt.Sprint("s", i)
+		s := &subscription{fleet: f, index: i, name: name, random: chance.New(config.Seed, name)}
+		f.subscriptions = append(f.subscriptions, s)
+		var delay time.Duration
+		if i >= config.Subscriptions/2 {
+			delay = chance.Between(s.random, 0, config.Spread)
+		}
+		f.running.Go(func() {
+			// Stop may cut short a seek after lost history, which leaves the old generation the last.
+			if err := s.operate(ctx, faults, delay); err != nil && (ctx.Err() == nil || !s.calm.Load()) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.mishaps = append(f.mishaps, fmt.Sprintf("%s: %v", name, err))
+			}
+		})
+	}
+	return f, nil
+}
+
+func (f *Fleet) dial(addresses []string) (apis []fairfeedv1.FairfeedClient, _ error) {
+	eager := backoff.DefaultConfig
+	eager.BaseDelay, eager.MaxDelay = 100*time.Millisecond, 500*time.Millisecond
+	for _, address := range addresses {
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: eager, MinConnectTimeout: 20 * time.Second}))
+		if err != nil {
+			return nil, err
+		}
+		f.conns, apis = append(f.conns, conn), append(apis, fairfeedv1.NewFairfeedClient(conn))
+	}
+	return apis, nil
+}
+
+func (f *Fleet) refused(ctx context.Context, name string, ts uint64) error {
+	for {
+		safePoint, err := f.SafePoint(ctx)
+		if err == nil {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.refusals = append(f.refusals, record.Refusal{Subscription: name, TS: ts, SafePoint: safePoint})
+			return nil
+		}
+		if !chance.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// Progress is the state of the whole fleet.
+type Progress struct {
+	// Calm says that the last interference is over.
+	Calm bool
+	// Watermark is the lowest of any consumer.
+	Watermark uint64
+	// Lingering says that a replaced consumer has not yet been cut off.
+	Lingering bool
+}
+
+// Progress is cheap enough to poll.
+func (f *Fleet) Progress() Progress {
+	p := Progress{Calm: true, Watermark: math.MaxUint64}
+	for _, s := range f.subscriptions {
+		watermark, lingering := s.progress()
+		p = Progress{p.Calm && s.calm.Load(), min(p.Watermark, watermark), p.Lingering || lingering}
+	}
+	return p
+}
+
+// Stop ends every stream, and fills in the consumers' half of h.
+func (f *Fleet) Stop(h *record.History) {
+	f.cancel()
+	f.running.Wait()
+	_ = f.client.Close()
+	for _, conn := range f.conns {
+		_ = conn.Close()
+	}
+	for _, s := range f.subscriptions {
+		h.Generations = append(h.Generations, s.generations...)
+	}
+	h.Refusals, h.Mishaps = f.refusals, append(h.Mishaps, f.mishaps...)
+}

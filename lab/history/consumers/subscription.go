@@ -1,0 +1,137 @@
+package consumers
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+var (
+	vias   = []record.Via{record.Direct, record.Gateway, record.GRPC}
+	habits = []habit{keeper, truster, amnesiac}
+)
+
+// subscription is an operator who creates one subscription and then keeps interfering with it.
+type subscription struct {
+	fleet  *Fleet
+	index  int
+	name   string
+	random *rand.Rand
+	// lost is the last generation whose history a consumer found gone.
+	lost atomic.Pointer[record.Generation]
+	// calm is set while nothing more will be done to it.
+	calm atomic.Bool
+
+	// mu guards the slices here and in the generations. Only the operator adds generations and consumers.
+	mu          sync.Mutex
+	generations []*record.Generation
+	consumers   []*consumer
+}
+
+func (s *subscription) operate(ctx, faults context.Context, delay time.Duration) error {
+	chance.Sleep(faults, delay)
+	if err := s.create(ctx); err != nil {
+		return err
+	}
+	for due := record.Now(); chance.Sleep(ctx, 100*time.Millisecond); {
+		var err error
+		switch {
+		case s.lost.Load() == s.current():
+			err = s.seek(ctx, start{snapshot: true})
+		case faults.Err() != nil:
+			s.calm.Store(true)
+		case record.Now() > due:
+			err = s.interfere(ctx, faults)
+			due = record.Now() + chance.Between(s.random, 500*time.Millisecond, 8*time.Second)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *subscription) interfere(ctx, faults context.Context) error {
+	c, length := chance.Pick(s.random, s.active()...), chance.Between(s.random, 0, 6*time.Second)
+	note := func(kind string) { s.fleet.Note(kind, "target", s.name, "consumer", c.id) }
+	switch n := s.random.IntN(16); {
+	case n < 7:
+		if crash := c.crash.Load(); crash != nil {
+			note("crash consumer")
+			(*crash)()
+		}
+	case n < 10:
+		note("stall consumer")
+		c.stall.Store(int64(length))
+		chance.Sleep(ctx, length)
+	case n < 13 && c.habit != peeker:
+		note("take over")
+		c.retire()
+		s.startConsumer(ctx, c.part, chance.Pick(s.random, vias...), c.habit)
+	case n == 13 || n == 14:
+		note("pause subscription")
+		if err := s.setPaused(ctx, true); err != nil {
+			return err
+		}
+		chance.Sleep(faults, length)
+		return s.setPaused(ctx, false)
+	case n == 15:
+		return s.seek(ctx, s.drawStart(s.random.IntN(4)))
+	}
+	return nil
+}
+
+func (s *subscription) current() *record.Generation { return s.generations[len(s.generations)-1] }
+
+func (s *subscription) active() []*consumer {
+	return slices.DeleteFunc(slices.Clone(s.consumers), func(c *consumer) bool { return c.retired.Load() })
+}
+
+// begin starts a generation's consumers. Nine subscriptions cover every way of reading with every habit.
+func (s *subscription) begin(ctx context.Context, g *record.Generation) {
+	s.mu.Lock()
+	s.generations = append(s.generations, g)
+	s.mu.Unlock()
+	turn := s.index + int(s.fleet.Seed%9)
+	for part := range g.Parts {
+		s.startConsumer(ctx, part, vias[(turn+part)%3], habits[turn/3%3])
+	}
+	if s.random.IntN(4) == 0 {
+		s.startConsumer(ctx, 0, chance.Pick(s.random, vias...), peeker)
+	}
+}
+
+func (s *subscription) startConsumer(ctx context.Context, part int, via record.Via, habit habit) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &consumer{subscription: s, generation: s.current(), id: len(s.consumers), part: part, via: via, habit: habit}
+	c.random = chance.New(s.fleet.Seed, fmt.Sprint(s.name, " consumer ", c.id))
+	s.consumers = append(s.consumers, c)
+	s.fleet.running.Go(func() { c.run(ctx) })
+}
+
+// progress returns its consumers' lowest watermark, and whether a replaced one is still reading.
+func (s *subscription) progress() (lowest uint64, lingering bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.active()) == 0 {
+		return 0, false
+	}
+	lowest = math.MaxUint64
+	for _, c := range s.consumers {
+		if !c.retired.Load() {
+			lowest = min(lowest, c.watermark.Load())
+		} else if !c.exited.Load() {
+			lingering = true
+		}
+	}
+	return lowest, lingering
+}

@@ -1,0 +1,181 @@
+// Package history checks fairfeed against its documented promises, as a user
+// could: it records what writers and consumers send and get back while
+// processes fail, and judges that record. It shares nothing with the lab's own
+// checker, and does not ask the store what was committed. See docs/history-check.md.
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/consumers"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+	"github.com/fairfeed/fairfeed/lab/history/rig"
+	"github.com/fairfeed/fairfeed/lab/history/verify"
+	"github.com/fairfeed/fairfeed/lab/history/writers"
+)
+
+const (
+	// patience ends a wait that would otherwise never end. It is far beyond any promised time.
+	patience = 2 * time.Minute
+	freshLag = 5 * time.Second
+)
+
+// Options describes a run.
+type Options struct {
+	Seed uint64
+	// Duration is how long faults keep starting, about one in each FaultGap.
+	Duration, FaultGap time.Duration
+	PullerBin          string
+	// Dir is an empty directory for the disks, the logs and, if the check fails, the record.
+	Dir                            string
+	Shards, Writers, Subscriptions int
+}
+
+// Report is the outcome of a run.
+type Report struct {
+	verify.Result
+	// Setting describes what the seed chose for the whole run.
+	Setting string
+	Faults  map[string]int
+	// Fresh says whether every consumer's lag fell under 5 s after the last fault, and FreshAfter how soon.
+	Fresh      bool
+	FreshAfter time.Duration
+}
+
+// setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
+func (o Options) setting() rig.Config {
+	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, Shards: o.Shards, Hold: 24 * time.Hour}
+	config.ClockOffset = []time.Duration{0, 7 * time.Minute, -7 * time.Minute}[o.Seed%3]
+	if o.Seed%5 == 4 {
+		config.Hold = 4 * time.Second
+	}
+	config.PullerFlags = []string{"--scan-cap=4"}
+	if o.Seed%2 == 0 {
+		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=128MiB", "--disk-limit=64MiB"}
+	}
+	return config
+}
+
+// Run plays one seed. An error means that there is no verdict. The program must call rig.ServeIfChild first.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	log, err := os.Create(filepath.Join(o.Dir, "faults.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	setting := o.setting()
+	r := &run{Options: o, setting: setting, log: slog.New(slog.NewTextHandler(log, nil))}
+	r.report = Report{Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags)}
+	r.history.HoldsLapse = setting.Hold < time.Minute
+	if err := r.play(ctx); err != nil {
+		return nil, err
+	}
+	if r.report.Result = verify.Check(&r.history); len(r.report.Violations) == 0 {
+		return &r.report, nil
+	}
+	text, err := json.Marshal(&r.history)
+	if err != nil {
+		return nil, err
+	}
+	return &r.report, os.WriteFile(filepath.Join(o.Dir, "history.json"), text, 0o600)
+}
+
+type run struct {
+	Options
+	setting rig.Config
+	log     *slog.Logger
+	rig     *rig.Rig
+	store   *writers.Store
+	history record.History
+
+	mu     sync.Mutex // guards report.Faults
+	report Report
+}
+
+func (r *run) play(ctx context.Context) (err error) {
+	starting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if r.rig, err = rig.Start(starting, r.setting); err != nil {
+		return err
+	}
+	defer func() { r.history.Mishaps = append(r.history.Mishaps, r.rig.Close()...) }()
+	if r.store, err = writers.Open(starting, r.rig.Placement); err != nil {
+		return err
+	}
+	defer r.store.Close()
+	if err := r.load(ctx); err != nil {
+		return err
+	}
+	settling, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return r.store.Settle(settling, &r.history)
+}
+
+// load writes and reads through the faults and the recovery, and then reads to the end.
+func (r *run) load(ctx context.Context) error {
+	faults, endFaults := context.WithTimeout(ctx, r.Duration)
+	defer endFaults()
+	fleet, err := consumers.Start(ctx, faults, consumers.Config{
+		Seed: r.Seed, Subscriptions: r.Subscriptions, Spread: r.Duration * 3 / 4, Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
+		Keys: r.store.Keys, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
+	})
+	if err != nil {
+		return err
+	}
+	defer fleet.Stop(&r.history)
+	writing, stopWriting := context.WithCancel(ctx)
+	var writers sync.WaitGroup
+	writers.Go(func() { r.store.Write(writing, r.Seed, r.Writers) })
+
+	recovery, cancel := context.WithTimeout(ctx, r.Duration+patience)
+	defer cancel()
+	r.rig.Disturb(recovery, faults, r.FaultGap, r.note)
+	r.await(recovery, func() bool { return fleet.Progress().Calm })
+	r.log.Info("the last fault is over", "at", record.Now())
+	calm := time.Now()
+	r.report.Fresh = r.await(recovery, func() bool {
+		storeTime := time.Now().Add(r.setting.ClockOffset)
+		return storeTime.Sub(oracle.GetTimeFromTS(fleet.Progress().Watermark)) < freshLag
+	})
+	r.report.FreshAfter = time.Since(calm)
+	stopWriting()
+	writers.Wait()
+
+	draining, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if r.history.EndTS, err = r.store.Now(draining); err != nil {
+		return fmt.Errorf("the store did not recover: %w", err)
+	}
+	r.await(draining, func() bool {
+		p := fleet.Progress()
+		return p.Watermark >= r.history.EndTS && !p.Lingering
+	})
+	return ctx.Err()
+}
+
+// await reports whether a condition came to hold. It gives up if a process has died for good.
+func (r *run) await(ctx context.Context, holds func() bool) bool {
+	for !holds() {
+		if len(r.rig.Mishaps()) > 0 || !chance.Sleep(ctx, 50*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *run) note(kind string, args ...any) {
+	r.log.Info(kind, append(args, "at", record.Now().Round(time.Millisecond))...)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Faults[kind]++
+}

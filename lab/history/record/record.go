@@ -1,0 +1,190 @@
+// Package record is what writers and consumers sent and got back during a run.
+// It is plain data that can be saved as JSON, and holds no opinion on it.
+package record
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+)
+
+// History is the record of one run.
+type History struct {
+	// Initial and Final are the store's rows, read before the first write and after the last.
+	Initial, Final map[string]Value
+	// Accounts are the keys between which money moves. Their balances start at 0.
+	Accounts     []string
+	Transactions []Transaction
+	// Generations are in order within each subscription.
+	Generations []*Generation
+	Refusals    []Refusal
+	// HoldsLapse says that the store honours a hold on its history only briefly.
+	HoldsLapse bool
+	// EndTS was issued after the writers stopped.
+	EndTS uint64
+	// Mishaps are processes that exited unasked, and valid calls that failed for good.
+	Mishaps []string
+}
+
+// Time counts from the start of the recording process.
+type Time = time.Duration
+
+var epoch = time.Now()
+
+// Now reads the monotonic clock that orders the record.
+func Now() Time { return time.Since(epoch) }
+
+// Value is a short value itself, or the size and hash of a long one. A row that does not exist has "".
+type Value string
+
+// ValueOf returns the Value of some bytes.
+func ValueOf(b []byte) Value {
+	const short = 32
+	if len(b) <= short {
+		return Value(b)
+	}
+	hash := sha256.Sum256(b)
+	return Value(fmt.Sprintf("%d bytes %x", len(b), hash[:10]))
+}
+
+// Transaction is one attempt to write.
+type Transaction struct {
+	// Ending says how its writer meant to end it.
+	Ending  string
+	StartTS uint64
+	// CommitTS is 0 if it did not commit.
+	CommitTS uint64
+	// Writes has "" for a delete.
+	Writes map[string]Value
+}
+
+// Range is the keys from Start up to End. An empty End is unbounded.
+type Range struct{ Start, End []byte }
+
+// Ranges is a union of ranges, in any order.
+type Ranges []Range
+
+// Contain reports whether key is in any of the ranges.
+func (rs Ranges) Contain(key string) bool {
+	return slices.ContainsFunc(rs, func(r Range) bool {
+		return string(r.Start) <= key && (len(r.End) == 0 || key < string(r.End))
+	})
+}
+
+// Refusal is a create or seek that was told that its history is gone.
+type Refusal struct {
+	Subscription string
+	// SafePoint was read from the store after the refusal.
+	TS, SafePoint uint64
+}
+
+// Generation is a subscription from its creation, or a seek, until the next seek.
+type Generation struct {
+	Subscription string
+	// Keys, Snapshot and PreviousValues are what was asked for.
+	Keys                     Ranges
+	Snapshot, PreviousValues bool
+	// EarliestTS and LatestTS bound the start that was asked for.
+	EarliestTS, LatestTS uint64
+
+	// Number, StartTS and Parts are the answer.
+	Number, StartTS uint64
+	Parts           []Ranges
+	// Retried says that a seek got no answer, so it may take effect once more, later.
+	Retried bool
+	// Superseded is when the next seek was sent, or 0.
+	Superseded Time
+
+	Streams []*Stream
+	Acks    []Ack
+}
+
+// Via is a way to read a subscription.
+type Via string
+
+// The ways to read.
+const (
+	Direct  Via = "direct"
+	Gateway Via = "gateway"
+	GRPC    Via = "grpc"
+)
+
+// Place names a checkpoint, and so its position, by its indexes in Streams and Events.
+type Place struct{ Stream, Event int }
+
+// Stream is one Subscribe call.
+type Stream struct {
+	// Consumer is unique in the generation. A consumer has one stream at a time.
+	Consumer int
+	Part     int
+	Via      Via
+	Peek     bool
+	// Reconnect says that it named its consumer's session, and so did not take over.
+	Reconnect bool
+	// From is the position that it gave, if any.
+	From          *Place
+	LastWatermark uint64
+
+	Began, Ended Time
+	Events       []Event
+	// Code is OK if the consumer closed it.
+	Code  codes.Code
+	Error string
+	// Lingered says that the run ended with it open, although its consumer had been replaced.
+	Lingered bool
+}
+
+// Kind says which fields of an Event are set.
+type Kind string
+
+// The kinds of event, as in the API.
+const (
+	Opened           Kind = "opened"
+	Rows             Kind = "rows"
+	Checkpoint       Kind = "checkpoint"
+	SnapshotFinished Kind = "snapshot finished"
+	Rewind           Kind = "rewind"
+	Heartbeat        Kind = "heartbeat"
+)
+
+// Event is one step of a stream.
+type Event struct {
+	Kind      Kind
+	At        Time
+	TS        uint64 `json:",omitempty"`
+	Watermark uint64 `json:",omitempty"`
+	// Generation is 0 from the Go client, which does not tell.
+	Generation uint64 `json:",omitempty"`
+	Snapshot   bool   `json:",omitempty"`
+	Rows       []Row  `json:",omitempty"`
+	Ranges     Ranges `json:",omitempty"`
+	WaitingFor string `json:",omitempty"`
+}
+
+// Op is the name of a row's operation in the API.
+type Op string
+
+// The operations.
+const (
+	Put      Op = "PUT"
+	Delete   Op = "DELETE"
+	Snapshot Op = "SNAPSHOT"
+)
+
+// Row is a delivered change or snapshot row.
+type Row struct {
+	Key             string
+	TS              uint64
+	Op              Op
+	Value, Previous Value `json:",omitempty"`
+}
+
+// Ack is one attempt to acknowledge. Unless Confirmed, it may take effect at any later time, or never.
+type Ack struct {
+	Place
+	Began, Ended Time
+	Confirmed    bool
+}

@@ -1,0 +1,280 @@
+// Package rig runs a store and three pullers as processes, with a proxy on
+// every link of a puller, and makes them fail by seed.
+package rig
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/lab/proxy"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+)
+
+const (
+	nodes   = 3
+	pullers = 3
+	// Retention is how long the store keeps history that nobody holds.
+	Retention = 8 * time.Second
+)
+
+// The store's own rows never change, so that every change is a writer's. They give shards somewhere to split.
+const storeScenario = `
+seed: %d
+duration_s: 1
+store:
+  nodes: %d
+  shards: %[3]d
+  data: [{range: [0, %[3]d], rows_per_shard: 16, value_bytes: [[20, 0.8], [600, 0.2]]}]
+  resolved_interval_ms: 100
+  scan_slots_per_node: 4
+  initial_setup_ms: 20
+  catchup_setup_ms: 5
+  history_retention_s: %g
+  history_hold_s: %g
+  handoff_ms: 30
+  failover_s: 1.5
+  routing_stale_ms: 150
+subscriptions: [{id: unused, range: [0, 1]}]
+pass: [{check: safety, basis: promise}]
+`
+
+// Config describes a rig.
+type Config struct {
+	Seed uint64
+	// Dir takes the processes' disks and logs.
+	Dir         string
+	PullerBin   string
+	PullerFlags []string
+	Shards      int
+	// ClockOffset is how far the store's clock is ahead of the pullers'.
+	ClockOffset time.Duration
+	// Hold is the most history beyond Retention that the store keeps on request.
+	Hold time.Duration
+}
+
+// Rig is a running system. It must be closed.
+type Rig struct {
+	// Placement is the store's address for writers.
+	Placement string
+	// Pullers are the advertised addresses, which partitions cut; Uncut are the same pullers' own.
+	Pullers, Uncut []string
+
+	config    Config
+	control   *control.Client
+	network   *proxy.Network
+	placement *member
+	nodes     []*member
+	pullers   []*member
+
+	mu      sync.Mutex
+	mishaps []string
+}
+
+// member is a process across its restarts.
+type member struct {
+	name, dir string
+	command   func() (*exec.Cmd, error)
+	process   atomic.Pointer[proc.Process]
+	// faulty is held for the length of a fault.
+	faulty sync.Mutex
+}
+
+var lastPort atomic.Int32
+
+// newAddress returns an address that nothing else takes while its server is
+// down: the loopback host is this process's own, and the port is not ephemeral.
+func newAddress() string {
+	pid := os.Getpid()
+	return fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, pid>>8&255, pid&255, 12000+lastPort.Add(1))
+}
+
+// Start returns once the store and every puller are ready.
+func Start(ctx context.Context, config Config) (*Rig, error) {
+	r := &Rig{config: config, network: proxy.NewNetwork()}
+	for _, step := range []func(context.Context) error{r.startStore, r.awaitPullers} {
+		if err := step(ctx); err != nil {
+			return nil, fmt.Errorf("%w; processes that failed: %q", err, r.Close())
+		}
+	}
+	return r, nil
+}
+
+func (r *Rig) startStore(ctx context.Context) error {
+	s, err := scenario.Parse(fmt.Appendf(nil, storeScenario, r.config.Seed, nodes, r.config.Shards, Retention.Seconds(), r.config.Hold.Seconds()))
+	if err != nil {
+		return err
+	}
+	placement := store.Config{Scenario: s, Dir: filepath.Join(r.config.Dir, "placement"), ClockOffset: r.config.ClockOffset}
+	if placement.Endpoints, err = r.storeEndpoints(proxy.Endpoint{Kind: proxy.Placement}); err != nil {
+		return err
+	}
+	r.Placement, r.placement = placement.Endpoints[0].Listen, r.startStoreProcess("placement", placement)
+	for i := range nodes {
+		node := store.Config{Scenario: s, Node: i, Placement: r.Placement}
+		if node.Endpoints, err = r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: i}); err != nil {
+			return err
+		}
+		r.nodes = append(r.nodes, r.startStoreProcess(fmt.Sprintf("node-%d", i), node))
+	}
+	if r.control, err = control.Dial(r.Placement); err != nil {
+		return err
+	}
+	if _, err := r.control.WaitReady(ctx); err != nil {
+		return fmt.Errorf("wait for the store: %w", err)
+	}
+	return r.startPullers(placement.Endpoints[1:])
+}
+
+func (r *Rig) storeEndpoints(server proxy.Endpoint) ([]store.Endpoint, error) {
+	endpoints := []store.Endpoint{{Listen: newAddress()}}
+	for i := range pullers {
+		endpoint, err := r.proxied(server, func(net.Conn) proxy.Endpoint { return proxy.Endpoint{Kind: proxy.Puller, Index: i} })
+		if err != nil {
+			return nil, err
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	return endpoints, nil
+}
+
+func (r *Rig) proxied(server proxy.Endpoint, caller func(net.Conn) proxy.Endpoint) (store.Endpoint, error) {
+	endpoint := store.Endpoint{Listen: newAddress(), Advertise: newAddress()}
+	listener, err := net.Listen("tcp", endpoint.Advertise)
+	if err == nil {
+		r.network.Forward(listener, endpoint.Listen, server, caller)
+	}
+	return endpoint, err
+}
+
+func (r *Rig) startStoreProcess(name string, config store.Config) *member {
+	m := &member{name: name, command: func() (*exec.Cmd, error) { return storeCommand(config) }}
+	r.start(m)
+	return m
+}
+
+func (r *Rig) startPullers(placements []store.Endpoint) error {
+	for i := range pullers {
+		name := fmt.Sprintf("puller-%d", i)
+		r.pullers = append(r.pullers, &member{name: name, dir: filepath.Join(r.config.Dir, name)})
+	}
+	for i, m := range r.pullers {
+		endpoint, err := r.proxied(proxy.Endpoint{Kind: proxy.Puller, Index: i}, r.caller)
+		if err != nil {
+			return err
+		}
+		r.Pullers, r.Uncut = append(r.Pullers, endpoint.Advertise), append(r.Uncut, endpoint.Listen)
+		args := []string{"serve", "--pd", placements[i].Advertise, "--listen", endpoint.Listen, "--advertise-addr", endpoint.Advertise, "--data-dir", m.dir}
+		m.command = func() (*exec.Cmd, error) {
+			cmd := exec.Command(r.config.PullerBin, append(args, r.config.PullerFlags...)...)
+			cmd.Env = []string{"GOMAXPROCS=2"}
+			return cmd, nil
+		}
+		r.start(m)
+	}
+	return nil
+}
+
+// caller tells a puller's connection to a peer from a consumer's.
+func (r *Rig) caller(conn net.Conn) proxy.Endpoint {
+	var processes []*proc.Process
+	for _, m := range r.pullers {
+		processes = append(processes, m.process.Load())
+	}
+	if i := proc.Caller(conn, processes); i >= 0 {
+		return proxy.Endpoint{Kind: proxy.Puller, Index: i}
+	}
+	return proxy.Endpoint{Kind: proxy.Consumer}
+}
+
+func (r *Rig) awaitPullers(ctx context.Context) error {
+	for _, address := range r.Uncut {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
+		if err != nil {
+			return err
+		}
+		for !succeeds(request) {
+			if ctx.Err() != nil || len(r.Mishaps()) > 0 {
+				return fmt.Errorf("the puller at %s did not become ready", address)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func succeeds(request *http.Request) bool {
+	response, err := new(http.Transport).RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func (r *Rig) start(m *member) {
+	log := filepath.Join(r.config.Dir, m.name+".log")
+	cmd, err := m.command()
+	var p *proc.Process
+	if err == nil {
+		p, err = proc.StartLogged(cmd, log)
+	}
+	if err != nil {
+		r.mishap(fmt.Errorf("start %s: %w", m.name, err))
+		return
+	}
+	m.process.Store(p)
+	go func() {
+		<-p.Done()
+		if err := p.Unprompted(); err != nil {
+			r.mishap(fmt.Errorf("%s exited unasked (%w); see %s", m.name, err, log))
+		}
+	}()
+}
+
+func (r *Rig) mishap(err error) {
+	if err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.mishaps = append(r.mishaps, err.Error())
+	}
+}
+
+// Mishaps lists the processes that failed to start or exited unasked.
+func (r *Rig) Mishaps() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return append([]string(nil), r.mishaps...)
+}
+
+// SafePoint returns the timestamp before which the store's history is gone.
+func (r *Rig) SafePoint(ctx context.Context) (uint64, error) {
+	status, err := r.control.Status(ctx)
+	return status.SafePoint, err
+}
+
+// Close kills every process, and returns Mishaps.
+func (r *Rig) Close() []string {
+	for _, members := range [][]*member{r.pullers, r.nodes, {r.placement}} {
+		for _, m := range members {
+			if m != nil && m.process.Load() != nil {
+				m.process.Load().Kill()
+			}
+		}
+	}
+	r.network.Close()
+	if r.control != nil {
+		_ = r.control.Close()
+	}
+	return r.Mishaps()
+}

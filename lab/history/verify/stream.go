@@ -1,0 +1,233 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"sort"
+
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// stream plays a consumer that keeps nothing across an Opened event but what its position covers.
+type stream struct {
+	*record.Stream
+	g     *generation
+	index int
+	part  *part
+	// takeover is the stream that began this one's session; often itself.
+	takeover *stream
+	failed   map[Promise]bool
+	// current is the index of the event being checked.
+	current int
+
+	// place is the position that a reconnection must resume from, if any.
+	place     *record.Place
+	watermark uint64
+	// scanned holds the numbers of the keys whose snapshot rows the consumer has.
+	scanned big.Int
+
+	// The rest starts afresh at each Opened.
+	scanning bool
+	// settled is the timestamp at or below which nothing more may come, and owed the changes above it.
+	settled uint64
+	owed    []change
+	// buffered holds the changes above settled that have arrived.
+	buffered map[change]record.Value
+	lastTS   map[string]uint64
+	balances map[string]int
+}
+
+func (s *stream) fail(p Promise, format string, args ...any) {
+	if !s.failed[p] {
+		s.failed[p] = true
+		where := fmt.Sprintf("%s, stream %d (%s, part %d), event %d", s.g.name, s.index, s.Via, s.Part, s.current)
+		s.g.result.add(p, where, format, args...)
+	}
+}
+
+func (s *stream) receive(index int) {
+	s.current = index
+	e := &s.Events[index]
+	if s.Events[0].Kind != record.Opened {
+		s.fail(Resume, "the stream began with %s", s.Events[0].Kind)
+		return
+	}
+	switch e.Kind {
+	case record.Opened:
+		s.open(e)
+	case record.Rows:
+		for _, row := range e.Rows {
+			s.row(row)
+		}
+	case record.Checkpoint:
+		s.checkpoint(e)
+	case record.SnapshotFinished:
+		if !s.g.Snapshot || e.TS != s.g.StartTS {
+			s.fail(Snapshot, "a snapshot at %d finished, which nobody asked for", e.TS)
+		}
+		s.endSnapshot("the snapshot's end")
+	case record.Rewind:
+		s.rewind(e)
+	}
+}
+
+func (s *stream) open(e *record.Event) {
+	s.checkResume(e)
+	s.scanning, s.settled = true, e.TS
+	s.owed = s.part.changes[sort.Search(len(s.part.changes), func(i int) bool { return s.part.changes[i].ts > e.TS }):]
+	s.buffered, s.lastTS, s.balances = map[change]record.Value{}, map[string]uint64{}, map[string]int{}
+	for _, key := range s.part.accounts {
+		if !s.lacksSnapshotRow(key) {
+			s.balances[key] = balance(s.g.truth.at(key, e.TS).value)
+		}
+	}
+	if !e.Snapshot {
+		s.endSnapshot("a stream without snapshot rows")
+	}
+}
+
+func (s *stream) lacksSnapshotRow(key string) bool {
+	number := s.g.truth.numbers[key]
+	return s.part.snapshot.Bit(number) > s.scanned.Bit(number)
+}
+
+func (s *stream) endSnapshot(by string) {
+	s.scanning = false
+	if missing := new(big.Int).AndNot(&s.part.snapshot, &s.scanned); missing.Sign() != 0 {
+		s.fail(Snapshot, "the row of %q at %d did not come before %s", s.g.truth.keys[missing.TrailingZeroBits()], s.g.StartTS, by)
+	}
+}
+
+func (s *stream) row(row record.Row) {
+	s.g.result.Counts.Rows++
+	if !s.part.keys[row.Key] {
+		s.fail(Genuine, "%q at %d was never written, or is not one of this part's keys", row.Key, row.TS)
+		return
+	}
+	switch last := s.lastTS[row.Key]; {
+	case row.TS < last:
+		s.fail(Ordered, "%s of %q at %d came after %d", row.Op, row.Key, row.TS, last)
+	case row.TS == last:
+		s.fail(Replay, "%s of %q at %d came again with no rewind", row.Op, row.Key, row.TS)
+	}
+	s.lastTS[row.Key] = row.TS
+	if row.Op == record.Snapshot {
+		s.snapshotRow(row)
+	} else {
+		s.change(row)
+	}
+}
+
+func (s *stream) snapshotRow(row record.Row) {
+	s.g.result.Counts.SnapshotRows++
+	if !s.scanning || !s.g.Snapshot {
+		s.fail(Snapshot, "a snapshot row of %q came outside a snapshot", row.Key)
+	}
+	want := record.Row{Key: row.Key, TS: s.g.StartTS, Op: record.Snapshot, Value: s.g.truth.at(row.Key, s.g.StartTS).value}
+	if row != want || want.Value == "" {
+		s.fail(Genuine, "got %+v, want %+v", row, want)
+	}
+	s.scanned.SetBit(&s.scanned, s.g.truth.numbers[row.Key], 1)
+	s.book(row.Key, row.Value)
+}
+
+func (s *stream) change(row record.Row) {
+	written, op := s.g.truth.at(row.Key, row.TS), record.Put
+	if written.value == "" {
+		op = record.Delete
+	}
+	if written.ts != row.TS || written.value != row.Value || op != row.Op {
+		s.fail(Genuine, "got %+v, but the last commit by then was %s %q at %d", row, op, written.value, written.ts)
+	}
+	var previous record.Value
+	if s.g.PreviousValues {
+		previous = s.g.truth.at(row.Key, row.TS-1).value
+	}
+	if row.Previous != previous {
+		s.fail(Previous, "got %+v, want the previous value %q", row, previous)
+	}
+	if s.lacksSnapshotRow(row.Key) {
+		s.fail(Ordered, "%q changed at %d before its snapshot row came", row.Key, row.TS)
+	}
+	if row.TS <= s.settled {
+		s.fail(Replay, "%q at %d came after the stream had passed %d", row.Key, row.TS, s.settled)
+	}
+	s.buffered[change{row.Key, row.TS}] = row.Value
+}
+
+func (s *stream) rewind(e *record.Event) {
+	s.g.result.Counts.Rewinds++
+	if e.TS < s.settled {
+		s.fail(Replay, "a rewind to %d came after the stream had passed %d", e.TS, s.settled)
+	}
+	maps.DeleteFunc(s.buffered, func(c change, _ record.Value) bool { return c.ts > e.TS && e.Ranges.Contain(c.key) })
+	for key, ts := range s.lastTS {
+		if ts > e.TS && e.Ranges.Contain(key) {
+			s.lastTS[key] = e.TS
+		}
+	}
+}
+
+func (s *stream) checkpoint(e *record.Event) {
+	s.place = &record.Place{Stream: s.index, Event: s.current}
+	s.g.scanned[*s.place] = new(big.Int).Set(&s.scanned)
+	for s.settled = max(s.settled, e.TS, e.Watermark); len(s.owed) > 0 && s.owed[0].ts <= s.settled; s.owed = s.owed[1:] {
+		c := s.owed[0]
+		if value, arrived := s.buffered[c]; arrived {
+			s.book(c.key, value)
+			delete(s.buffered, c)
+		} else {
+			s.fail(Complete, "%q at %d did not come before the checkpoint at %d", c.key, c.ts, s.settled)
+		}
+	}
+	if e.Watermark != 0 {
+		s.g.result.Counts.Watermarks++
+		s.endSnapshot("a watermark")
+		s.checkWatermark(e)
+		s.checkBank(e.Watermark)
+	}
+}
+
+func (s *stream) book(key string, value record.Value) {
+	if s.g.truth.accounts[key] {
+		s.balances[key] = balance(value)
+	}
+}
+
+// checkBank adds up the consumer's own copy. The whole bank always holds 0; a part of it holds what the writers say.
+func (s *stream) checkBank(watermark uint64) {
+	got, want, whole := 0, 0, len(s.part.accounts) == len(s.g.truth.accounts)
+	for _, key := range s.part.accounts {
+		got += s.balances[key]
+		if !whole {
+			want += balance(s.g.truth.at(key, watermark).value)
+		}
+	}
+	if whole {
+		s.g.result.Counts.BankTotals++
+	}
+	if got != want {
+		s.fail(Bank, "at watermark %d its %d accounts hold %d, not %d", watermark, len(s.part.accounts), got, want)
+	}
+}
+
+func (s *stream) checkWatermark(e *record.Event) {
+	floor, highest := max(s.watermark, s.LastWatermark), uint64(0)
+	// A stream that says nothing of the past must pass whatever anyone had received.
+	for _, r := range s.part.watermarks {
+		if highest = r.watermark; s.LastWatermark == 0 && r.at < s.Began {
+			floor = max(floor, r.watermark)
+		}
+	}
+	if e.Watermark < floor {
+		s.fail(Monotonic, "watermark %d came after %d", e.Watermark, floor)
+	}
+	if e.Watermark != e.TS {
+		s.fail(Resume, "watermark %d came with a position at %d", e.Watermark, e.TS)
+	}
+	if e.Watermark > highest {
+		s.part.watermarks = append(s.part.watermarks, receipt{e.At, e.Watermark})
+	}
+	s.watermark = max(s.watermark, e.Watermark)
+}

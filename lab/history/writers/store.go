@@ -1,0 +1,128 @@
+// Package writers loads the store through its official client, and records
+// what became of each transaction.
+package writers
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/log"
+	"github.com/tikv/client-go/v2/txnkv"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+const (
+	accountCount = 48
+	hotCount     = 4
+	retryGap     = 100 * time.Millisecond
+)
+
+// The client logs every retry, and a run is full of them.
+func init() { log.SetLevel(zapcore.FatalLevel) }
+
+// Store is the writers' view of the store.
+type Store struct {
+	// Keys are sorted, and hold all that have a row or may get one.
+	Keys []string
+
+	client               *txnkv.Client
+	initial              map[string]record.Value
+	accounts, hot, plain []string
+
+	mu sync.Mutex
+	// inDoubt are the transactions whose writers never learnt the outcome.
+	decided, inDoubt []record.Transaction
+}
+
+// Open reads the store's rows and picks keys between them, which spreads the keys over its shards.
+func Open(ctx context.Context, placement string) (*Store, error) {
+	client, err := txnkv.NewClient([]string{placement})
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{client: client}
+	if s.initial, err = s.read(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	rows := slices.Sorted(maps.Keys(s.initial))
+	s.plain = []string{"\x00", "a", "z", "\U0010ffff"}
+	for i, row := range rows {
+		s.plain = append(s.plain, row+[]string{"/", "/\x00", "/\x00\x00\x00\x00\x00\x00\x00\x00", "/\U0010ffff"}[i%4])
+	}
+	for i := range accountCount {
+		s.accounts = append(s.accounts, fmt.Sprintf("%s/account%d", rows[i*len(rows)/accountCount], i))
+	}
+	for i := range hotCount {
+		s.hot = append(s.hot, rows[(2*i+1)*len(rows)/(2*hotCount)]+"/hot")
+	}
+	s.Keys = slices.Sorted(slices.Values(slices.Concat(rows, s.plain, s.accounts, s.hot)))
+	return s, nil
+}
+
+// Close ends the client.
+func (s *Store) Close() { _ = s.client.Close() }
+
+// Now returns a fresh timestamp, waiting out failures while ctx lasts.
+func (s *Store) Now(ctx context.Context) (uint64, error) {
+	for {
+		ts, err := s.client.GetTimestamp(ctx)
+		if err == nil || !chance.Sleep(ctx, retryGap) {
+			return ts, err
+		}
+	}
+}
+
+// read returns every row as it is now. It resolves the locks in its way.
+func (s *Store) read(ctx context.Context) (map[string]record.Value, error) {
+	now, err := s.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows := map[string]record.Value{}
+	it, err := s.client.GetSnapshot(now).Iter(nil, nil)
+	for ; err == nil && it.Valid(); err = it.Next() {
+		rows[string(it.Key())] = record.ValueOf(it.Value())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the store: %w", err)
+	}
+	return rows, nil
+}
+
+// Settle asks the store how each transaction in doubt ended, and fills in the
+// writers' half of h. It comes after the consumers have finished, so that it
+// clears no abandoned lock for the pullers.
+func (s *Store) Settle(ctx context.Context, h *record.History) (err error) {
+	if _, err := s.read(ctx); err != nil {
+		return err
+	}
+	for i := range s.inDoubt {
+		if s.inDoubt[i].CommitTS, err = s.outcome(ctx, s.inDoubt[i]); err != nil {
+			return err
+		}
+	}
+	h.Initial, h.Accounts, h.Transactions = s.initial, s.accounts, slices.Concat(s.decided, s.inDoubt)
+	h.Final, err = s.read(ctx)
+	return err
+}
+
+func (s *Store) outcome(ctx context.Context, txn record.Transaction) (commitTS uint64, _ error) {
+	primary := slices.Min(slices.Collect(maps.Keys(txn.Writes)))
+	for {
+		status, err := s.client.GetLockResolver().GetTxnStatus(txn.StartTS, 0, []byte(primary))
+		if err != nil || status.IsStatusDetermined() {
+			return status.CommitTS(), err
+		}
+		if !chance.Sleep(ctx, retryGap) {
+			return 0, fmt.Errorf("transaction %d never ended", txn.StartTS)
+		}
+	}
+}
