@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/scratch"
@@ -34,13 +33,7 @@ func (j *Job) readHistory(ctx context.Context, t *task, from uint64, maxBytes in
 		if delivered || !wanted.Contains(string(row.Key)) {
 			return true
 		}
-		c := change.Change{Key: row.Key, CommitTS: row.CommitTS, Op: fairfeedv1.Change_DELETE}
-		if !row.Delete {
-			c.Op, c.Value = fairfeedv1.Change_PUT, row.Value
-		}
-		if h.PreviousValues {
-			c.PreviousValue = row.OldValue
-		}
+		c := row.Change(h.PreviousValues)
 		return p.add(&c)
 	})
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
 	"github.com/fairfeed/fairfeed/internal/budget"
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/sched"
@@ -29,9 +31,19 @@ const (
 	retryPoll      = 50 * time.Millisecond
 )
 
+// Store is the part of source.Store that jobs use.
+type Store interface {
+	Lookup(ctx context.Context, set keys.Set, limit int) (routes []source.Route, rest keys.Set, err error)
+	ReadPage(ctx context.Context, request source.PageRequest) (source.Page, error)
+	ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.LockInfo, known source.Bypass) (_ source.Bypass, blocked bool, _ error)
+	History(ctx context.Context, route source.Route, span keys.Range, from, to uint64, heard func(), visit func(*source.Row) bool) error
+	Safepoint(ctx context.Context) (uint64, error)
+	Now(ctx context.Context) (uint64, error)
+}
+
 // Pool is what the jobs of one puller share.
 type Pool struct {
-	Store  *source.Store
+	Store  Store
 	Slots  *slots.Broker
 	Memory *budget.Bytes
 	Disk   *scratch.Disk
@@ -206,6 +218,7 @@ func (j *Job) sent(ctx context.Context) {
 	j.unsent = slices.Delete(j.unsent, 0, 1)
 	t := r.task
 	t.advance(r.page.Step, j.request.TS)
+	t.span = j.request.Ranges.Clip(t.span).Span()
 	j.mu.Lock()
 	j.holdLocked(-r.bytes)
 	j.mu.unsentBytes -= r.bytes

@@ -162,7 +162,7 @@ func (j *Job) resubmit(ctx context.Context) {
 	n := 0
 	for ; n < len(j.waiting); n++ {
 		_, bytes := j.mu.sizes.limits(j.waiting[n])
-		if need += int64(bytes); !j.hasRoomLocked(need) {
+		if need += int64(bytes); !j.hasRoomLocked(need) || n > 0 && need > j.pool.Memory.Free()/2 {
 			break
 		}
 	}
@@ -183,7 +183,7 @@ func (j *Job) hasRoomLocked(bytes int64) bool {
 	switch {
 	case j.mu.unsentBytes > maxUnsentBytes:
 		return false
-	case j.mu.heldBytes == 0 && (bytes <= minPageBytes || bytes <= free):
+	case j.mu.heldBytes == 0:
 		return true
 	}
 	return j.mu.heldBytes+bytes <= free-bytes

@@ -9,8 +9,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
 
-// batchBytes is where a cursor that is behind stops gathering blocks.
-const batchBytes = 256 << 10
+// A cursor that is behind gathers blocks up to either of these.
+const (
+	batchBytes  = 256 << 10
+	batchBlocks = 256
+)
 
 // Cursor reads some key ranges of the log. The log keeps what it has yet to read, as far as its limits allow.
 type Cursor struct {
@@ -42,10 +45,21 @@ func (l *Log) Seek(ranges keys.Set, ts uint64) (*Cursor, error) {
 	if ts < l.mu.floor {
 		return nil, ErrTruncated
 	}
+	return l.seekLocked(ranges, ts), nil
+}
+
+// Pin keeps the changes above ts, or as many of them as are left, until the cursor is closed.
+func (l *Log) Pin(ts uint64) *Cursor {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.seekLocked(nil, ts)
+}
+
+func (l *Log) seekLocked(ranges keys.Set, ts uint64) *Cursor {
 	c := &Cursor{log: l, ranges: ranges}
 	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
 	l.mu.cursors[c] = struct{}{}
-	return c, nil
+	return c
 }
 
 // Close lets the log drop what the cursor has not read.
@@ -61,7 +75,7 @@ func (c *Cursor) Passed() uint64 { return c.next.Load() }
 // Read returns the next changes without waiting for any. After an error the cursor is of no use.
 func (c *Cursor) Read() (Batch, error) {
 	batch := Batch{LowTS: math.MaxUint64}
-	for len(batch.Changes) < batchBytes {
+	for blocks := 0; len(batch.Changes) < batchBytes && blocks < batchBlocks; blocks++ {
 		b, found, err := c.peek()
 		if err != nil || !found {
 			return batch, err

@@ -66,8 +66,11 @@ func (l *Log) dropUnwanted() {
 	defer l.mu.Unlock()
 	n := uint64(l.searchLocked(l.mu.keep))
 	for c := range l.mu.cursors {
-		if next := c.next.Load(); next >= l.mu.first {
+		switch next := c.next.Load(); {
+		case next >= l.mu.first:
 			n = min(n, next-l.mu.first)
+		case c.ranges == nil:
+			n = 0 // a pin that has fallen off still wants the rest
 		}
 	}
 	l.dropLocked(int(n))

@@ -11,8 +11,9 @@
 // Whatever the feed cannot do in bounded memory or in order, it does not do. It
 // declares a gap instead, and the readers of that range fetch it from the store.
 //
-// One mutex guards all of the state. Goroutines bring events to it: one pair per
-// storage node, a router, a watchdog, a verifier, a lock resolver and a publisher.
+// Each storage node has a mutex for the rows of the shards registered there, so
+// nodes work in parallel. The feed's own mutex guards everything else, and is
+// taken second. Moving a shard on or off a node takes both.
 package feed
 
 import (
@@ -54,8 +55,9 @@ type Feed struct {
 	metrics     *metrics
 
 	// now is the store's time, at most a watchdog interval ago.
-	now  atomic.Uint64
-	tick atomic.Pointer[chan struct{}]
+	now     atomic.Uint64
+	tick    atomic.Pointer[chan struct{}]
+	history historyChecks
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context
@@ -69,15 +71,17 @@ type Feed struct {
 	nodes   map[uint64]*node
 	retries retryQueue
 	random  *rand.Rand
-	locks   lockTable
-	watches map[*Watch]struct{}
+	// nodeList only grows.
+	nodeList []*node
+	watches  map[*Watch]struct{}
 	// standby is the keys that are followed only in case their owner fails.
 	standby     keys.Set
 	memoryBytes int64
 	output      output
-	history     historyCheck
-	// blocked lists the shards whose locks the resolver is to look at next.
-	blocked []*shard
+	// forgottenTS is the highest timestamp that may be in the log for keys that are no longer followed.
+	forgottenTS uint64
+	// blocked holds the shards whose locks the resolver is to look at next, by transaction.
+	blocked map[uint64]map[uint64]source.Route
 }
 
 // New returns a feed that follows nothing yet.
@@ -89,12 +93,12 @@ func New(config Config) *Feed {
 		table:   newTable(),
 		nodes:   make(map[uint64]*node),
 		random:  rand.New(rand.NewPCG(config.Now, 0)),
-		locks:   lockTable{open: make(map[lockID]*lock)},
 		watches: make(map[*Watch]struct{}),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.output.drained.L = &f.mu
 	f.now.Store(config.Now)
+	f.history.finished.Store(new(historyCheck))
 	f.tick.Store(new(make(chan struct{})))
 	return f
 }

@@ -15,31 +15,32 @@ func heldBytes(row *source.Row) int64 {
 	return heldOverheadBytes + int64(len(row.Key)+len(row.Value)+len(row.OldValue))
 }
 
-func (f *Feed) chargeLocked(s *shard, bytes int64) {
+func (n *node) chargeLocked(s *shard, bytes int64) {
 	s.bytes += bytes
-	f.memoryBytes += bytes
+	n.effects.memoryBytes += bytes
 }
 
-// recountLocked follows a wholesale change to what s holds. s must hold no catch-up.
+// recountLocked follows a wholesale change to s, which holds no locks and no catch-up.
 func (f *Feed) recountLocked(s *shard) {
 	bytes := int64(s.seen.Len()) * seen.EntryBytes
-	for l := s.locks; l != nil; l = l.next {
-		bytes += l.bytes()
-	}
-	f.chargeLocked(s, bytes-s.bytes)
+	f.memoryBytes += bytes - s.bytes
+	s.bytes = bytes
 }
 
-// forgetLocked frees everything that s holds.
+// forgetLocked frees what s remembers of the log.
 func (f *Feed) forgetLocked(s *shard) {
 	s.seen = seen.Set{}
-	f.locks.dropAll(s)
-	f.chargeLocked(s, -s.bytes)
+	f.recountLocked(s)
 }
 
-// shedLocked frees half of the memory, from the shards that hold most. They stay
+// shed frees half of the memory, from the shards that hold most. They stay
 // registered, and their changes come from the store once the transaction is over.
 // Spilling them to disk would only move the limit, and flood the log at commit.
-func (f *Feed) shedLocked() {
+func (f *Feed) shed() {
+	defer f.lockEverything()()
+	if f.memoryBytes <= f.memoryLimit {
+		return
+	}
 	var holders []*shard
 	for _, c := range f.table.chunks {
 		for _, s := range c.shards {
@@ -68,6 +69,9 @@ func (f *Feed) shedLocked() {
 				}
 			}
 			s.attempt.held = nil
+		}
+		if s.registered() {
+			f.nodes[s.route.Node].locks.dropAll(s)
 		}
 		f.forgetLocked(s)
 	}

@@ -3,10 +3,12 @@ package feed
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
@@ -16,11 +18,34 @@ const (
 	retriesPerSecond = 5000
 )
 
-// node is a storage node on which shards are followed.
+// node is a storage node on which shards are followed, over one stream.
 type node struct {
-	id uint64
-	// stream is nil while the node is down.
-	stream *stream
+	id   uint64
+	feed *Feed
+
+	// granted is how the scheduler hands over slots without waiting for either mutex.
+	granted struct {
+		sync.Mutex
+		grants []grant
+	}
+	wakeSender, wakeDialer signal
+
+	// mu guards these, and the rows of the shards registered here.
+	mu     sync.Mutex
+	conn   *source.Stream // nil until connected
+	cancel context.CancelCauseFunc
+	shards map[uint64]*shard
+	// retired holds the registrations that were ended from here and whose last
+	// event is still to come. A successor must not take their name.
+	retired map[registration]struct{}
+	outbox  []source.Request
+	locks   lockTable
+	pulse   pulse
+	effects effects
+
+	// Feed.mu guards these.
+	down          bool
+	registrations int
 	// parked lists shards that wait for it to come back or fail over; some may have moved on.
 	parked []*shard
 	// failingOver says that a look-up found one of its shards led elsewhere.
@@ -28,176 +53,188 @@ type node struct {
 	retries     *rate.Limiter
 }
 
-// stream is one connection's registrations.
-type stream struct {
-	shards map[uint64]*shard
-	// retired holds the registrations that were ended from here and whose last
-	// event is still to come. A successor must not take their name.
-	retired map[registration]struct{}
-	outbox  []source.Request
-	pending signal
-	cancel  context.CancelCauseFunc
-	pulse   pulse
+type grant struct {
+	shard  *shard
+	ticket *slots.Ticket
 }
 
 type registration struct{ group, shard uint64 }
 
-func newStream() *stream {
-	return &stream{
-		shards: make(map[uint64]*shard), retired: make(map[registration]struct{}),
-		pending: newSignal(), pulse: pulse{roundTicks: defaultRoundTicks},
-	}
-}
-
-func (st *stream) register(s *shard) {
-	for {
-		if _, taken := st.retired[registration{s.group, s.route.Shard}]; !taken {
-			break
-		}
-		s.group++
-	}
-	st.shards[s.route.Shard] = s
-	st.send(source.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved()})
-}
-
-// deregister does nothing for a registration that the store has already ended.
-func (st *stream) deregister(s *shard) {
-	if st.shards[s.route.Shard] == s {
-		delete(st.shards, s.route.Shard)
-		st.retired[registration{s.group, s.route.Shard}] = struct{}{}
-		st.send(source.Request{Group: s.group, Route: s.route, Deregister: true})
-	}
-}
-
-func (st *stream) send(r source.Request) {
-	st.outbox = append(st.outbox, r)
-	st.pending.raise()
-}
-
-// parkIfDownLocked parks s if its node is down, and connects to a node that is new.
-func (f *Feed) parkIfDownLocked(s *shard) bool {
-	n := f.nodes[s.route.Node]
+// nodeLocked returns a node, connecting to it if it is new.
+func (f *Feed) nodeLocked(id uint64) *node {
+	n := f.nodes[id]
 	if n == nil {
-		n = &node{id: s.route.Node, stream: newStream(), retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond)}
-		f.nodes[n.id] = n
+		n = &node{
+			id: id, feed: f, wakeSender: newSignal(), wakeDialer: newSignal(),
+			shards: make(map[uint64]*shard), retired: make(map[registration]struct{}),
+			locks: lockTable{open: make(map[lockID]*lock)}, pulse: newPulse(),
+			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
+		}
+		f.nodes[id], f.nodeList = n, append(f.nodeList, n)
 		if f.life.Err() == nil {
-			f.workers.Go(func() { f.serveNode(f.life, n) })
+			f.workers.Go(func() { n.receive(f.life) })
+			f.workers.Go(func() { n.send(f.life) })
 		}
 	}
-	if n.stream != nil {
-		return false
-	}
-	s.attempt.ticket = nil
-	s.setState(parked)
-	n.parked = append(n.parked, s)
-	return true
+	return n
 }
 
-// unparkLocked sends the first count parked shards to look up their routes.
-func (f *Feed) unparkLocked(n *node, count int) {
-	now := time.Now()
-	count = min(count, len(n.parked))
-	for _, s := range n.parked[:count] {
-		if s.state == parked && s.route.Node == n.id {
-			f.backOffLocked(s, now)
-		}
-	}
-	clear(n.parked[:count])
-	n.parked = n.parked[count:]
+// allNodes returns the nodes in the order in which their mutexes are taken.
+func (f *Feed) allNodes() []*node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.nodeList
 }
 
-// serveNode keeps a stream open to n. While n is down this is all that dials it, whatever its number of shards.
-func (f *Feed) serveNode(ctx context.Context, n *node) {
+// lockEverything takes every node's mutex and then the feed's, for the rare work that spans nodes.
+func (f *Feed) lockEverything() (unlock func()) {
 	for {
-		err := f.serveStream(ctx, n)
+		nodes := f.allNodes()
+		for _, n := range nodes {
+			n.mu.Lock()
+		}
+		f.mu.Lock()
+		unlock = func() {
+			f.mu.Unlock()
+			for _, n := range nodes {
+				n.mu.Unlock()
+			}
+		}
+		if len(nodes) == len(f.nodes) {
+			return unlock
+		}
+		unlock()
+	}
+}
+
+// lock takes the node's mutex and the feed's.
+func (n *node) lock() {
+	n.mu.Lock()
+	n.feed.mu.Lock()
+}
+
+func (n *node) unlock() {
+	n.feed.mu.Unlock()
+	n.mu.Unlock()
+}
+
+// receive keeps a stream open. While the node is down this is all that dials it, whatever its number of shards.
+func (n *node) receive(ctx context.Context) {
+	for {
+		err := n.serveStream(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		f.markDown(n, err)
-		if !sleep(ctx, redialDelay) || f.retireIfUnused(n) {
+		n.markDown(err)
+		if !sleep(ctx, redialDelay) || !n.wakeDialer.wait(ctx) {
 			return
 		}
 	}
 }
 
-func (f *Feed) serveStream(ctx context.Context, n *node) error {
+func (n *node) serveStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	conn, err := f.store.OpenStream(ctx, n.id)
+	conn, err := n.feed.store.OpenStream(ctx, n.id)
 	if err != nil {
 		return err
 	}
-	st := f.markUp(n, cancel)
-	f.workers.Go(func() { f.sendRequests(ctx, st, conn) })
+	n.markUp(conn, cancel)
 	for {
 		batch, err := conn.Recv()
 		if err != nil {
 			cancel(err)
 			return context.Cause(ctx)
 		}
-		if err := f.apply(st, batch); err != nil {
+		if err := n.apply(batch); err != nil {
 			return err
 		}
 	}
 }
 
-func (f *Feed) sendRequests(ctx context.Context, st *stream, conn *source.Stream) {
-	for st.pending.wait(ctx) {
-		f.mu.Lock()
-		requests := st.outbox
-		st.outbox = nil
-		f.mu.Unlock()
+func (n *node) grant(s *shard, ticket *slots.Ticket) {
+	n.granted.Lock()
+	n.granted.grants = append(n.granted.grants, grant{s, ticket})
+	n.granted.Unlock()
+	n.wakeSender.raise()
+}
+
+// send turns slots into registrations, and sends those and any other requests.
+func (n *node) send(ctx context.Context) {
+	for n.wakeSender.wait(ctx) {
+		conn, requests := n.takeRequests()
 		for _, r := range requests {
 			if conn.Send(r) != nil {
-				return // Recv has the reason
+				break // Recv has the reason
 			}
 		}
 	}
 }
 
-func (f *Feed) markUp(n *node, cancel context.CancelCauseFunc) *stream {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if n.stream == nil {
-		n.stream = newStream()
-		f.logger.Info("storage node is back", "node", n.id)
+func (n *node) takeRequests() (conn *source.Stream, requests []source.Request) {
+	n.lock()
+	defer n.unlock()
+	n.granted.Lock()
+	grants := n.granted.grants
+	n.granted.grants = nil
+	n.granted.Unlock()
+	for _, g := range grants {
+		n.registerLocked(g.shard, g.ticket)
 	}
-	n.stream.cancel = cancel
-	f.unparkLocked(n, len(n.parked))
-	return n.stream
+	if n.conn != nil {
+		requests, n.outbox = n.outbox, nil
+	}
+	return n.conn, requests
 }
 
-// markDown parks all of n's shards at once. The watchdog finds out when they have new leaders.
-func (f *Feed) markDown(n *node, cause error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	st := n.stream
-	if st == nil {
+func (n *node) markUp(conn *source.Stream, cancel context.CancelCauseFunc) {
+	n.lock()
+	defer n.unlock()
+	if n.down {
+		n.feed.logger.Info("storage node is back", "node", n.id)
+	}
+	n.conn, n.cancel, n.down = conn, cancel, false
+	n.unparkLocked(len(n.parked))
+	n.wakeSender.raise()
+}
+
+// markDown parks all of the node's shards at once. The watchdog finds out when they have new leaders.
+func (n *node) markDown(cause error) {
+	n.lock()
+	defer n.unlock()
+	if n.down {
 		return
 	}
-	f.logger.Warn("lost a storage node", "node", n.id, "shards", len(st.shards), "error", cause)
-	f.metrics.retries.WithLabelValues("node_down").Add(float64(len(st.shards)))
+	f := n.feed
+	f.logger.Warn("lost a storage node", "node", n.id, "shards", len(n.shards), "error", cause)
+	f.metrics.retries.WithLabelValues("node_down").Add(float64(len(n.shards)))
 	f.store.Disconnect(n.id)
-	shards := st.shards
-	st.shards = nil
-	for _, s := range shards {
-		f.interruptLocked(s)
-	}
-	n.stream, n.failingOver = nil, false
+	n.down, n.failingOver = true, false
 	why := fmt.Sprintf("node %d went down", n.id)
-	for _, s := range shards {
+	for _, s := range n.shards {
+		f.interruptLocked(s)
 		s.attempt.cause = why
-		f.parkIfDownLocked(s)
+		n.parkLocked(s)
 	}
+	clear(n.retired)
+	n.conn, n.cancel, n.outbox, n.pulse = nil, nil, nil, newPulse()
 }
 
-// retireIfUnused forgets a node that is down and that no shard waits for.
-func (f *Feed) retireIfUnused(n *node) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(n.parked) > 0 {
-		return false
+func (n *node) parkLocked(s *shard) {
+	s.attempt.ticket = nil
+	s.setState(parked)
+	n.parked = append(n.parked, s)
+}
+
+// unparkLocked sends the first count parked shards to look up their routes.
+func (n *node) unparkLocked(count int) {
+	now := time.Now()
+	count = min(count, len(n.parked))
+	for _, s := range n.parked[:count] {
+		if s.state == parked && s.route.Node == n.id {
+			n.feed.backOffLocked(s, now)
+		}
 	}
-	delete(f.nodes, n.id)
-	return true
+	clear(n.parked[:count])
+	n.parked = n.parked[count:]
 }

@@ -3,15 +3,17 @@ package feed
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
 
 const (
-	// PublishInterval is how long a change may wait for its block.
-	PublishInterval = 10 * time.Millisecond
+	// publishInterval is how long a change may wait for its block.
+	publishInterval = 15 * time.Millisecond
+	// TickAfterglow is how long ticks go on after the last news, for readers that skip some.
+	TickAfterglow = 250 * time.Millisecond
 	// maxOutputBytes is where the streams wait for the publisher.
 	maxOutputBytes = 8 << 20
 	// blocksPerStamp is how often a block says how far the whole feed is resolved.
@@ -30,15 +32,20 @@ type output struct {
 	advanced bool
 	drained  sync.Cond
 	highTS   uint64
-	// Changes above previousSince carry their previous values, if previousValues.
-	previousValues bool
+	// previousValues says whether to log them. Changes above previousSince have them.
+	previousValues atomic.Bool
 	previousSince  uint64
 }
 
-func (o *output) add(c *change.Change) {
-	o.encoded = change.Append(o.encoded, c)
-	o.changes++
-	o.highTS = max(o.highTS, c.CommitTS)
+func (f *Feed) appendLocked(e *effects) {
+	o := &f.output
+	o.encoded, o.changes, o.highTS = append(o.encoded, e.encoded...), o.changes+e.changes, max(o.highTS, e.highTS)
+	if e.changes > 0 && !e.previousValues {
+		o.previousSince = max(o.previousSince, e.highTS)
+		if o.previousValues.Load() { // they were asked for a moment too late
+			f.warnLocked(e.highTS, func(w *Watch) bool { return w.previousValues })
+		}
+	}
 }
 
 // end returns how many blocks a cursor must pass to have read every change so far.
@@ -65,21 +72,15 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 	for w := range f.watches {
 		wanted = wanted || w.previousValues
 	}
-	f.logPreviousValuesLocked(wanted)
-}
-
-func (f *Feed) logPreviousValuesLocked(wanted bool) {
-	if !f.output.previousValues {
-		f.output.previousSince = f.output.highTS
-	}
-	f.output.previousValues = wanted
+	f.output.previousValues.Store(wanted)
 }
 
 // publish cuts the output into blocks, which the log sorts outside the feed's mutex.
 func (f *Feed) publish(ctx context.Context) {
-	ticker := time.NewTicker(PublishInterval)
+	ticker := time.NewTicker(publishInterval)
 	defer ticker.Stop()
 	var spare []byte
+	var lastNews time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -93,6 +94,9 @@ func (f *Feed) publish(ctx context.Context) {
 			f.stamp()
 		}
 		if changes > 0 || advanced {
+			lastNews = time.Now()
+		}
+		if time.Since(lastNews) <= TickAfterglow+publishInterval {
 			close(*f.tick.Swap(new(make(chan struct{}))))
 		}
 		if spare = encoded; cap(spare) > 2*maxOutputBytes {

@@ -36,7 +36,9 @@ const (
 // enqueueLocked asks the scheduler for a slot in which to register s.
 func (f *Feed) enqueueLocked(s *shard) {
 	s.attempt.hinted = false
-	if f.parkIfDownLocked(s) {
+	n := f.nodeLocked(s.route.Node)
+	if n.down {
+		n.parkLocked(s)
 		return
 	}
 	task := slots.Task{Node: s.route.Node, Class: sched.Recovery, Since: s.attempt.began, Due: time.Now()}
@@ -46,41 +48,66 @@ func (f *Feed) enqueueLocked(s *shard) {
 	case s.attempt.cause == "":
 		task.Class, task.Due = sched.Start, task.Due.Add(startDelay)
 	}
-	if tso.Sub(f.Now(), s.recoveredAt) < flapWindow {
+	if s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow {
 		task.Owner = flappingShards
 	}
-	task.Start = func(ticket *slots.Ticket) { f.register(s, ticket) }
+	task.Start = func(ticket *slots.Ticket) { n.grant(s, ticket) }
 	s.setState(queued)
 	s.attempt.ticket = f.slots.Submit(task)
 }
 
-// register runs when s is given a slot, which it keeps until it is initialized or interrupted.
-func (f *Feed) register(s *shard, ticket *slots.Ticket) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if s.state != queued || s.attempt.ticket != ticket || f.parkIfDownLocked(s) {
+// registerLocked uses a slot that s was given, and keeps it until s is initialized or interrupted.
+func (n *node) registerLocked(s *shard, ticket *slots.Ticket) {
+	switch {
+	case s.state != queued || s.attempt.ticket != ticket:
 		ticket.Release()
 		return
-	}
-	stream := f.nodes[s.route.Node].stream
-	if twin := stream.shards[s.route.Shard]; twin != nil {
-		// One of the two has a stale route, and the store says which.
-		f.failLocked(s, "another range is registered under its shard id")
+	case n.down:
+		ticket.Release()
+		n.parkLocked(s)
+		return
+	case n.shards[s.route.Shard] != nil:
+		// One of the two has a stale route, and the store will say which.
+		n.feed.failLocked(s, "another range is registered under its shard id")
 		return
 	}
-	if s.group < s.resolved() {
+	if s.group < s.resolved {
 		s.group = sharedGroup
+	}
+	for n.isRetiredLocked(s) {
+		s.group++
 	}
 	s.setState(catchingUp)
 	s.attempt.quietTicks = 0
-	stream.register(s)
+	n.shards[s.route.Shard] = s
+	n.registrations++
+	n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})
 }
 
-// interruptLocked takes s off its stream and out of the scheduler, and drops
-// what the next registration will bring again. The caller gives it a new state.
+func (n *node) isRetiredLocked(s *shard) bool {
+	_, retired := n.retired[registration{s.group, s.route.Shard}]
+	return retired
+}
+
+// deregisterLocked tells the store, unless it was the store that ended the registration.
+func (n *node) deregisterLocked(s *shard) {
+	if n.shards[s.route.Shard] == s {
+		delete(n.shards, s.route.Shard)
+		n.retired[registration{s.group, s.route.Shard}] = struct{}{}
+		n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Deregister: true})
+		n.wakeSender.raise()
+	}
+	n.registrations--
+	n.locks.dropAll(s)
+	s.initialized = false
+}
+
+// interruptLocked takes s off its node and out of the scheduler, and drops what
+// the next registration will bring again. The caller holds the node's mutex too
+// if s is registered, and gives s a new state.
 func (f *Feed) interruptLocked(s *shard) {
 	if s.registered() {
-		f.nodes[s.route.Node].stream.deregister(s)
+		f.nodes[s.route.Node].deregisterLocked(s)
 	}
 	if s.state != unfollowed && s.attempt == nil {
 		s.attempt = &attempt{began: time.Now()}
@@ -92,7 +119,6 @@ func (f *Feed) interruptLocked(s *shard) {
 		a.ticket, a.held, a.hinted = nil, nil, false
 		s.setState(lookingUp)
 	}
-	f.locks.dropAll(s)
 	f.recountLocked(s)
 }
 
@@ -126,11 +152,10 @@ func (f *Feed) rejectedLocked(s *shard, failure *source.ShardError) {
 		s.route.Node, s.route.Peer, s.attempt.hinted = failure.LeaderNode, failure.LeaderPeer, true
 	}
 	// A split's children start on their parent's node, long before the placement server knows of them.
-	for _, route := range failure.Current {
+	for _, route := range failure.Current(old.Node) {
 		if route.Version <= old.Version || route.Range.Intersect(old.Range).Empty() {
 			continue
 		}
-		route.Node, route.Peer = old.Node, old.Peer
 		if child := f.adoptLocked(route); child != nil {
 			child.attempt.hinted = true
 			f.backOffLocked(child, due)

@@ -3,6 +3,7 @@ package feed
 import (
 	"container/heap"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
@@ -51,8 +52,8 @@ func (f *Feed) backOffLocked(s *shard, due time.Time) {
 // route finds routes for the shards whose back-off is over, many to a look-up.
 func (f *Feed) route(ctx context.Context) {
 	for ctx.Err() == nil {
-		asked, idle := f.takeDue(time.Now())
-		if len(asked) == 0 {
+		recoveries, starts, idle := f.takeDue(time.Now())
+		if len(recoveries)+len(starts) == 0 {
 			select {
 			case <-ctx.Done():
 			case <-f.wakeRouter:
@@ -60,43 +61,51 @@ func (f *Feed) route(ctx context.Context) {
 			}
 			continue
 		}
-		routes, rest, err := f.store.Lookup(ctx, asked, source.MaxLookup)
-		if err != nil && ctx.Err() == nil {
-			f.logger.Warn("cannot look up shards", "error", err)
-			rest = nil
-		}
-		for len(routes) > 0 {
-			n := min(len(routes), routesPerLock)
-			f.useRoutes(routes[:n])
-			routes = routes[n:]
-		}
-		f.retryUnrouted(asked, rest)
-		if len(rest) == 0 {
+		// A look-up answers in key order, so one new range could crowd out every recovery behind it.
+		unanswered := len(f.lookUp(ctx, recoveries)) + len(f.lookUp(ctx, starts))
+		if unanswered == 0 {
 			sleep(ctx, lookupSpacing)
 		}
 	}
 }
 
-// takeDue returns the ranges to look up now, and how long it is until there are more.
-func (f *Feed) takeDue(now time.Time) (keys.Set, time.Duration) {
+func (f *Feed) lookUp(ctx context.Context, asked keys.Set) (unanswered keys.Set) {
+	routes, unanswered, err := f.store.Lookup(ctx, asked, source.MaxLookup)
+	if err != nil && ctx.Err() == nil {
+		f.logger.Warn("cannot look up shards", "error", err)
+		unanswered = nil
+	}
+	for some := range slices.Chunk(routes, routesPerLock) {
+		f.useRoutes(some)
+	}
+	f.retryUnrouted(asked, unanswered)
+	return unanswered
+}
+
+// takeDue returns the ranges to look up now, recoveries and then new ones, and how long it is until there are more.
+func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var ranges []keys.Range
-	for len(f.retries) > 0 && len(ranges) < source.MaxLookup {
-		if wait := f.retries[0].due.Sub(now); wait > 0 {
-			return keys.NewSet(ranges...), wait
-		}
+	var recoveries, starts []keys.Range
+	for len(f.retries) > 0 && len(recoveries)+len(starts) < source.MaxLookup && !f.retries[0].due.After(now) {
 		r := heap.Pop(&f.retries).(retry)
 		switch s := r.shard; {
 		case s.state != backingOff || !s.attempt.due.Equal(r.due):
 		case s.attempt.hinted:
 			f.enqueueLocked(s)
+		case s.attempt.cause != "":
+			s.setState(lookingUp)
+			recoveries = append(recoveries, s.span())
 		default:
 			s.setState(lookingUp)
-			ranges = append(ranges, s.span())
+			starts = append(starts, s.span())
 		}
 	}
-	return keys.NewSet(ranges...), time.Hour
+	idle = time.Hour
+	if len(f.retries) > 0 {
+		idle = f.retries[0].due.Sub(now)
+	}
+	return keys.NewSet(recoveries...), keys.NewSet(starts...), idle
 }
 
 // useRoutes queues the shards for which routes bring news.

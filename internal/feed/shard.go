@@ -29,26 +29,28 @@ const never = math.MaxUint64
 
 // shard is one entry of the table: a shard of the store, or a range for which
 // no route is known. There are millions, so what a healthy one does not need
-// hangs off two pointers.
+// hangs off two pointers, and what each resolved round touches fits a cache line.
 type shard struct {
-	// Its resolved timestamp is chunk.resolved[slot].
-	chunk *chunk
-	slot  int32
-	// round is the stream's round in which it was last resolved.
-	round uint32
-	group uint64
-	state state
-	// verifiedBy, unless 0, is the history check that its catch-up awaits.
-	verifiedBy uint32
-	// recoveredAt is when it last came back from an error.
-	recoveredAt uint64
-	// seen is its logged changes above its resolved timestamp.
+	// While it is registered, its node's mutex guards resolved, oddity, round,
+	// initialized, seen, locks and bytes, and other fields change under both mutexes.
+	resolved uint64 // published as chunk.resolved[slot]
+	group    uint64
+	oddity   *oddity
+	chunk    *chunk
+	slot     uint16
+	// round is the stream's round in which it was last listed.
+	round       uint16
+	state       state
+	initialized bool
+	// recovered says that it last went live, at liveAt, after an error.
+	recovered bool
+	// seen is its logged changes above resolved.
 	seen    seen.Set
-	oddity  *oddity
 	locks   *lock
 	attempt *attempt // nil while live or unfollowed
 	// bytes is its share of Feed.memoryBytes.
-	bytes int64
+	bytes  int64
+	liveAt uint64
 	// since is the timestamp above which the log was given all of its changes.
 	since uint64
 	// route has a Shard of 0 if only the range is known, and perhaps a Version below which routes are stale.
@@ -68,13 +70,15 @@ type attempt struct {
 	retrySameAt time.Time
 	ticket      *slots.Ticket
 	// quietTicks counts watchdog ticks since its catch-up last brought a row.
-	quietTicks int
+	quietTicks, stalls int
 	// held is the commits and rollbacks that arrived before it was initialized.
 	held []source.Row
 }
 
 // oddity is what only a few shards carry, for a short time.
 type oddity struct {
+	// verifiedBy, unless 0, is the history check that its catch-up awaits.
+	verifiedBy uint64
 	// floors says where changes above the resolved timestamp are to be dropped all the same:
 	// in the further half of a merge, and in a gap.
 	floors keys.Timeline
@@ -85,13 +89,13 @@ type oddity struct {
 	shedLockTS, shedCommitTS uint64
 }
 
-func (s *shard) span() keys.Range { return s.route.Range }
-func (s *shard) resolved() uint64 { return s.chunk.resolved[s.slot] }
-func (s *shard) registered() bool { return s.state == catchingUp || s.state == live }
-func (s *shard) shedding() bool   { return s.oddity != nil && s.oddity.shedding }
+func (s *shard) span() keys.Range  { return s.route.Range }
+func (s *shard) published() uint64 { return s.chunk.resolved[s.slot] }
+func (s *shard) registered() bool  { return s.state == catchingUp || s.state == live }
+func (s *shard) shedding() bool    { return s.oddity != nil && s.oddity.shedding }
 
 func (s *shard) setResolved(ts uint64) {
-	s.chunk.resolved[s.slot] = ts
+	s.resolved, s.chunk.resolved[s.slot] = ts, ts
 	s.chunk.lowestKnown = false
 }
 

@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
@@ -27,34 +29,62 @@ func (f *Feed) Count(set keys.Set) *fairfeedv1.ShardCounts {
 
 // Slowest describes the n least resolved shards that overlap set.
 func (f *Feed) Slowest(set keys.Set, n int) []*fairfeedv1.ShardStatus {
+	var statuses []*fairfeedv1.ShardStatus
+	for s, node := range f.findSlowest(set, n) {
+		if status := f.describe(s, node); status != nil {
+			statuses = append(statuses, status)
+		}
+	}
+	slices.SortFunc(statuses, func(a, b *fairfeedv1.ShardStatus) int {
+		return cmp.Or(cmp.Compare(a.ResolvedTs, b.ResolvedTs), bytes.Compare(a.Range.Start, b.Range.Start))
+	})
+	return statuses
+}
+
+// findSlowest returns shards with the nodes that they are routed to, or nil.
+func (f *Feed) findSlowest(set keys.Set, n int) map[*shard]*node {
 	if n == 0 {
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// Of equals, the one with a lock is the cause and the others are its group.
-	slower := func(a, b *shard) int {
-		return cmp.Or(cmp.Compare(a.resolved(), b.resolved()), cmp.Compare(b.bytes, a.bytes))
-	}
 	var slowest []*shard
+	bar := uint64(never)
 	for c, ranges := range f.table.overlapping(set) {
-		if len(slowest) == n && c.lowestResolved() > slowest[n-1].resolved() {
+		if c.lowestResolved() >= bar {
 			continue
 		}
 		for s := range c.within(ranges) {
-			if at, _ := slices.BinarySearchFunc(slowest, s, slower); at < n && s.state != unfollowed {
-				slowest = slices.Insert(slowest[:min(len(slowest), n-1)], at, s)
+			if s.published() < bar {
+				at := sort.Search(len(slowest), func(i int) bool { return slowest[i].published() > s.published() })
+				if slowest = slices.Insert(slowest[:min(len(slowest), n-1)], at, s); len(slowest) == n {
+					bar = slowest[n-1].published()
+				}
 			}
 		}
 	}
-	statuses := make([]*fairfeedv1.ShardStatus, len(slowest))
-	for i, s := range slowest {
-		statuses[i] = &fairfeedv1.ShardStatus{
-			ShardId: s.route.Shard, Range: s.span().Proto(), ResolvedTs: s.resolved(), WaitingFor: f.waitingForLocked(s),
-			NodeId: s.route.Node, NodeAddress: f.store.Address(s.route.Node),
-		}
+	found := make(map[*shard]*node, len(slowest))
+	for _, s := range slowest {
+		found[s] = f.nodes[s.route.Node]
 	}
-	return statuses
+	return found
+}
+
+// describe returns nil if s has since moved on.
+func (f *Feed) describe(s *shard, n *node) *fairfeedv1.ShardStatus {
+	if n != nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if s.state == unfollowed || s.state == replaced || f.nodes[s.route.Node] != n {
+		return nil
+	}
+	return &fairfeedv1.ShardStatus{
+		ShardId: s.route.Shard, Range: s.span().Proto(), ResolvedTs: s.resolved, WaitingFor: f.waitingForLocked(s),
+		NodeId: s.route.Node, NodeAddress: f.store.Address(s.route.Node),
+	}
 }
 
 func (f *Feed) waitingForLocked(s *shard) string {
@@ -64,7 +94,7 @@ func (f *Feed) waitingForLocked(s *shard) string {
 		if startTS := s.oldestLock(); startTS != never && tso.Sub(f.Now(), startTS) >= regroupAfter {
 			return fmt.Sprintf("transaction %d, open for %s", startTS, tso.Sub(f.Now(), startTS).Round(time.Second))
 		}
-		if s.verifiedBy > f.history.finished {
+		if s.oddity != nil && s.oddity.verifiedBy > f.history.finished.Load().number {
 			return "the placement server to confirm that its history was whole"
 		}
 		return "the node's next resolved timestamp"
@@ -90,13 +120,13 @@ func (f *Feed) Nodes(self string) []*fairfeedv1.NodeStatus {
 	defer f.mu.Unlock()
 	var statuses []*fairfeedv1.NodeStatus
 	for _, n := range f.nodes {
-		status := &fairfeedv1.NodeStatus{Id: n.id, Address: f.store.Address(n.id)}
-		if n.stream != nil {
-			status.Registrations = uint64(len(n.stream.shards))
-		} else {
+		status := &fairfeedv1.NodeStatus{Id: n.id, Address: f.store.Address(n.id), Registrations: uint64(n.registrations)}
+		if n.down && len(n.parked) > 0 {
 			status.UnreachableFrom = []string{self}
 		}
-		statuses = append(statuses, status)
+		if !n.down || len(n.parked) > 0 {
+			statuses = append(statuses, status)
+		}
 	}
 	return statuses
 }

@@ -57,7 +57,7 @@ func newTable() table {
 // renumber follows any change to c.shards from slot on.
 func (c *chunk) renumber(slot int) {
 	for ; slot < len(c.shards); slot++ {
-		c.shards[slot].chunk, c.shards[slot].slot = c, int32(slot)
+		c.shards[slot].chunk, c.shards[slot].slot = c, uint16(slot)
 	}
 	c.span = keys.Range{Start: c.shards[0].span().Start, End: c.shards[len(c.shards)-1].span().End}
 	c.lowestKnown, c.summaryKnown = false, false
@@ -152,7 +152,7 @@ func (t *table) lowestResolved(set keys.Set) uint64 {
 			lowest = c.lowest
 		default:
 			for s := range c.within(ranges) {
-				if lowest = min(lowest, s.resolved()); lowest == c.lowest {
+				if lowest = min(lowest, s.published()); lowest == c.lowest {
 					break
 				}
 			}
@@ -176,11 +176,11 @@ func (t *table) summarize(set keys.Set) (total summary) {
 
 // split ends s at key, and returns a new entry for the rest of its range, resolved as far.
 func (t *table) split(s *shard, key string) *shard {
-	right := &shard{route: source.Route{Range: keys.Range{Start: key, End: s.span().End}}}
+	right := &shard{resolved: s.resolved, route: source.Route{Range: keys.Range{Start: key, End: s.span().End}}}
 	s.route.Range.End = key
 	c, slot := s.chunk, int(s.slot)+1
 	c.shards = slices.Insert(c.shards, slot, right)
-	c.resolved = slices.Insert(c.resolved, slot, s.resolved())
+	c.resolved = slices.Insert(c.resolved, slot, s.resolved)
 	c.renumber(slot)
 
 	if len(c.shards) > maxChunkShards {

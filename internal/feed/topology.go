@@ -17,7 +17,7 @@ func (f *Feed) Follow(set keys.Set, ts uint64) {
 }
 
 func (f *Feed) followLocked(set keys.Set, ts uint64) {
-	ts = min(max(ts, f.log.Floor()), f.Now())
+	ts = max(min(ts, f.Now()), f.log.Floor(), f.forgottenTS)
 	var holes keys.Set
 	for _, s := range f.table.find(set, func(c *chunk) bool { return c.summarize().states[unfollowed] > 0 }) {
 		if s.state == unfollowed {
@@ -40,20 +40,18 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 // Retain stops following the shards that overlap neither set nor a watch.
 func (f *Feed) Retain(set keys.Set) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	wanted := slices.Clone(set)
-	for w := range f.watches {
-		wanted = append(wanted, w.ranges...)
+	unwanted := len(f.unwantedLocked(set))
+	f.mu.Unlock()
+	if unwanted == 0 {
+		return
 	}
-	wanted = keys.NewSet(wanted...)
-
+	defer f.lockEverything()()
+	f.forgottenTS = f.output.highTS
 	var freed []keys.Range
-	for _, s := range f.table.find(keys.Set{keys.Everything}.Subtract(wanted), nil) {
-		if !wanted.Overlaps(s.span()) {
-			f.interruptLocked(s)
-			f.forgetLocked(s)
-			freed = append(freed, s.span())
-		}
+	for _, s := range f.unwantedLocked(set) {
+		f.interruptLocked(s)
+		f.forgetLocked(s)
+		freed = append(freed, s.span())
 	}
 	for _, r := range keys.NewSet(freed...) {
 		s := f.table.at(r.Start)
@@ -61,6 +59,19 @@ func (f *Feed) Retain(set keys.Set) {
 		*s = shard{chunk: s.chunk, slot: s.slot, since: never, route: source.Route{Range: r}}
 		s.setResolved(never)
 	}
+}
+
+func (f *Feed) unwantedLocked(set keys.Set) []*shard {
+	wanted := slices.Clone(set)
+	for w := range f.watches {
+		wanted = append(wanted, w.ranges...)
+	}
+	wanted = keys.NewSet(wanted...)
+	unwanted := slices.DeleteFunc(f.table.find(keys.Set{keys.Everything}.Subtract(wanted), nil), func(s *shard) bool { return wanted.Overlaps(s.span()) })
+	if !slices.ContainsFunc(unwanted, func(s *shard) bool { return s.state != unfollowed }) {
+		return nil
+	}
+	return unwanted
 }
 
 // SetStandby says which keys' recovery yields to all others'.
@@ -71,12 +82,12 @@ func (f *Feed) SetStandby(set keys.Set) {
 }
 
 // adoptLocked makes route one entry of the table and returns it, unregistered.
-// It returns nil if the table knows better.
+// It returns nil if the table knows better, or until the store has ended every registration in the way.
 func (f *Feed) adoptLocked(route source.Route) *shard {
 	overlapped := f.table.find(keys.Set{route.Range}, nil)
 	wanted := false
 	for _, s := range overlapped {
-		if s.route.Version > route.Version || s.route.Version == route.Version && s.state >= queued {
+		if s.registered() || s.route.Version > route.Version || s.route.Version == route.Version && s.state == queued {
 			return nil
 		}
 		wanted = wanted || s.state != unfollowed
@@ -86,7 +97,7 @@ func (f *Feed) adoptLocked(route source.Route) *shard {
 	}
 	for _, s := range overlapped {
 		if s.state != unfollowed && s.state != lookingUp {
-			// The store will end this one too; what lies outside route must find its own.
+			// What lies outside route must find its own.
 			f.interruptLocked(s)
 			f.backOffLocked(s, time.Now())
 		}
@@ -135,16 +146,17 @@ func (f *Feed) mergeLocked(parts []*shard) *shard {
 	var floors keys.Timeline
 	resolved, since := uint64(never), uint64(0)
 	for _, part := range parts {
-		resolved = min(resolved, part.resolved())
+		resolved = min(resolved, part.resolved)
 	}
 	for _, part := range parts {
 		if part.state == unfollowed {
-			since = max(since, resolved)
+			since = max(since, resolved, f.forgottenTS)
+			floors.Raise(part.span(), f.forgottenTS)
 			continue
 		}
 		since = max(since, part.since)
-		if part.resolved() > resolved {
-			floors.Raise(part.span(), part.resolved())
+		if part.resolved > resolved {
+			floors.Raise(part.span(), part.resolved)
 		}
 		if s.attempt == nil || part.attempt.began.Before(s.attempt.began) {
 			s.attempt = part.attempt

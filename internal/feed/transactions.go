@@ -2,6 +2,8 @@ package feed
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +16,8 @@ const (
 	// regroupAfter is the age at which a transaction's shards stop holding back their group.
 	regroupAfter = time.Second
 	// resolveAfter is the age at which a transaction may be dead: the store's shortest lock lifetime.
-	resolveAfter = 3 * time.Second
+	resolveAfter    = 3 * time.Second
+	hiddenLockAfter = 30 * time.Second
 	// A live transaction is asked after again within these bounds.
 	minLivenessCheck, maxLivenessCheck = time.Second, 5 * time.Second
 
@@ -26,26 +29,42 @@ const (
 
 // examineLocksLocked moves a shard that a long transaction holds into a group
 // named after that transaction, as the store gives a whole group the minimum of
-// its shards. It reports whether the transaction is old enough to be dead.
-func (f *Feed) examineLocksLocked(s *shard) bool {
-	startTS := s.oldestLock()
+// its shards. If the transaction is old enough to be dead, it tells the resolver.
+func (n *node) examineLocksLocked(s *shard) {
+	f, startTS := n.feed, s.oldestLock()
 	if startTS == never {
-		return false
+		// The store hides the prewrites of some transactions, but not their hold.
+		if tso.Sub(n.pulse.highTS, s.resolved) >= hiddenLockAfter {
+			f.blockLocked(s, s.resolved)
+		}
+		return
 	}
+	// Old locks prove little on a stream that is itself behind.
 	age := tso.Sub(f.Now(), startTS)
-	// Old locks prove nothing on a stream that is itself behind.
-	stream := f.nodes[s.route.Node].stream
-	if age < regroupAfter || tso.Sub(stream.pulse.highTS, startTS) < regroupAfter && age < resolveAfter {
-		return false
+	if age < resolveAfter && tso.Sub(n.pulse.highTS, startTS) < regroupAfter {
+		return
 	}
-	if s.group > groupSlack && tso.Sub(startTS, s.group) < maxLivenessCheck {
-		return age >= resolveAfter // moved not long ago
+	if s.group > groupSlack && tso.Sub(startTS, s.group) < maxLivenessCheck || tso.Sub(f.Now(), s.liveAt) < regroupAfter {
+		if age >= resolveAfter {
+			f.blockLocked(s, startTS)
+		}
+		return
 	}
 	f.metrics.retries.WithLabelValues("long_transaction").Inc()
 	f.interruptLocked(s)
-	s.group, s.attempt.cause = max(startTS, s.resolved()), "a long transaction holds it"
+	s.group, s.attempt.cause = max(startTS, s.resolved), "a long transaction holds it"
 	f.enqueueLocked(s)
-	return false
+}
+
+func (f *Feed) blockLocked(s *shard, startTS uint64) {
+	if f.blocked == nil {
+		f.blocked = make(map[uint64]map[uint64]source.Route)
+	}
+	if f.blocked[startTS] == nil {
+		f.blocked[startTS] = make(map[uint64]source.Route)
+	}
+	f.blocked[startTS][s.route.Shard] = s.route
+	f.wakeResolver.raise()
 }
 
 // resolveLocks clears the locks of dead transactions from the blocked shards.
@@ -59,22 +78,16 @@ func (f *Feed) resolveLocks(ctx context.Context) {
 		}
 		for startTS, routes := range f.takeBlocked() {
 			if _, known := aliveUntil[startTS]; !known {
-				aliveUntil[startTS] = time.Now().Add(f.resolveTransaction(ctx, startTS, routes))
+				aliveUntil[startTS] = time.Now().Add(f.resolveTransaction(ctx, startTS, slices.Collect(maps.Values(routes))))
 			}
 		}
 	}
 }
 
-// takeBlocked returns the blocked shards by the transaction that holds them.
-func (f *Feed) takeBlocked() map[uint64][]source.Route {
+func (f *Feed) takeBlocked() map[uint64]map[uint64]source.Route {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	blocked := make(map[uint64][]source.Route)
-	for _, s := range f.blocked {
-		if startTS := s.oldestLock(); s.state == live && startTS != never {
-			blocked[startTS] = append(blocked[startTS], s.route)
-		}
-	}
+	blocked := f.blocked
 	f.blocked = nil
 	return blocked
 }

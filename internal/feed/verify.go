@@ -2,50 +2,38 @@ package feed
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
 const verifyRetryDelay = 100 * time.Millisecond
 
-// historyCheck guards against the store's one silent loss: a catch-up from below
+// historyChecks guards against the store's one silent loss: a catch-up from below
 // the GC safepoint just lacks the collected versions. So a shard that has caught
 // up advances only after a read of the safepoint that began later.
-type historyCheck struct {
-	// Reads are numbered from 1.
-	started, finished uint32
-	safepoint         uint64
+type historyChecks struct {
+	started  atomic.Uint64
+	finished atomic.Pointer[historyCheck]
 }
 
-func (f *Feed) awaitVerificationLocked(s *shard) {
-	s.verifiedBy = f.history.started + 1
-	f.wakeVerifier.raise()
-}
+// historyCheck is one read of the safepoint. They are numbered from 1.
+type historyCheck struct{ number, safepoint uint64 }
 
-func (f *Feed) verifiedLocked(s *shard) bool {
-	if f.history.finished < s.verifiedBy {
-		return false
-	}
-	s.verifiedBy = 0
-	if s.resolved() < f.history.safepoint {
-		f.gapLocked(s, f.history.safepoint, "history_collected")
-	}
-	return true
+// awaitVerification asks for a check, and returns its number.
+func (f *Feed) awaitVerification() uint64 {
+	defer f.wakeVerifier.raise()
+	return f.history.started.Load() + 1
 }
 
 func (f *Feed) verifyHistory(ctx context.Context) {
 	for f.wakeVerifier.wait(ctx) {
-		f.mu.Lock()
-		f.history.started++
-		f.mu.Unlock()
-
+		number := f.history.started.Add(1)
 		safepoint, err := f.store.Safepoint(ctx)
 		if err != nil {
 			sleep(ctx, verifyRetryDelay)
 			f.wakeVerifier.raise()
 			continue
 		}
-		f.mu.Lock()
-		f.history.finished, f.history.safepoint = f.history.started, safepoint
-		f.mu.Unlock()
+		f.history.finished.Store(&historyCheck{number, safepoint})
 	}
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
@@ -16,7 +17,11 @@ type Watch struct {
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
 // of the watch at or below TS, unless the watch has a gap.
-type Mark struct{ Blocks, TS uint64 }
+type Mark struct {
+	Blocks, TS uint64
+	// Cost is how long it took to compute.
+	Cost time.Duration
+}
 
 // Watch follows ranges, from ts where they are not followed yet.
 func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
@@ -25,7 +30,7 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	w := &Watch{feed: f, ranges: ranges, previousValues: previousValues}
 	f.watches[w] = struct{}{}
 	if previousValues {
-		f.logPreviousValuesLocked(true)
+		f.output.previousValues.Store(true)
 	}
 	f.followLocked(ranges, ts)
 	return w
@@ -42,7 +47,8 @@ func (w *Watch) Close() {
 func (w *Watch) Mark() Mark {
 	w.feed.mu.Lock()
 	defer w.feed.mu.Unlock()
-	return Mark{Blocks: w.feed.output.end(), TS: w.feed.table.lowestResolved(w.ranges)}
+	began := time.Now()
+	return Mark{Blocks: w.feed.output.end(), TS: w.feed.table.lowestResolved(w.ranges), Cost: time.Since(began)}
 }
 
 // GapTS returns the timestamp at or below which the log has lost some of the
@@ -80,7 +86,7 @@ func (f *Feed) floorLocked(previousValues bool) uint64 {
 	switch floor := f.log.Floor(); {
 	case !previousValues:
 		return floor
-	case f.output.previousValues:
+	case f.output.previousValues.Load():
 		return max(floor, f.output.previousSince)
 	default:
 		return never

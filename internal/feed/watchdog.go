@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
@@ -21,17 +20,16 @@ const (
 	defaultRoundTicks = ticksPerSecond
 	// A node that still sends rows gets longer to resolve them, as it may be in the midst of a huge transaction.
 	unresolvedTicks = 5 * ticksPerSecond
-	// catchUpTicks is how long a registration may bring nothing; it may be waiting in the node's own queue.
+	// catchUpTicks is how long a registration may bring nothing. It may be waiting
+	// in the node's own queue, so this doubles each time that it runs out.
 	catchUpTicks = 10 * ticksPerSecond
 	// Nodes cannot resolve without the placement server, and get this long to find it again.
 	placementGraceTicks = 2 * ticksPerSecond
 
-	ticksPerSweep  = 3
+	ticksPerSweep  = 4
 	ticksPerSample = 5 * ticksPerSecond
 	// parkedProbes is how many of a dead node's shards are looked up in each tick.
 	parkedProbes = 16
-	// staleAfter is how far behind a chunk must be for its shards to be looked at.
-	staleAfter = 700 * time.Millisecond
 )
 
 var (
@@ -42,81 +40,33 @@ var (
 // pulse is a stream's signs of life.
 type pulse struct {
 	// round counts resolved intervals without a clock: one has passed when a shard is listed again.
-	round uint32
+	round uint16
 	// roundTicks is the longest recent round; ticksInRound is the current one so far.
 	roundTicks, ticksInRound int
 	// The ticks since any message, and since a resolved timestamp.
 	quietTicks, unresolvedTicks int
 	highTS                      uint64
+	current, last               roundSummary
 }
 
-func (p *pulse) list(s *shard) {
+type roundSummary struct {
+	listed int
+	lowTS  uint64
+}
+
+func newPulse() pulse { return pulse{roundTicks: defaultRoundTicks} }
+
+func (p *pulse) heard(ts uint64) { p.unresolvedTicks, p.highTS = 0, max(p.highTS, ts) }
+
+func (p *pulse) list(s *shard, ts uint64) {
 	if s.round == p.round {
 		p.round++
 		p.roundTicks, p.ticksInRound = max(min(p.ticksInRound, 2*p.roundTicks+1), p.roundTicks-1, 1), 0
+		p.last, p.current = p.current, roundSummary{lowTS: ts}
 	}
 	s.round = p.round
-}
-
-// guard notices the failures that raise no error.
-func (f *Feed) guard(ctx context.Context) {
-	var placementUp atomic.Bool
-	f.workers.Go(func() { f.readClock(ctx, &placementUp) })
-	placementTicks := placementGraceTicks
-	for tick := 1; sleep(ctx, tickInterval); tick++ {
-		if placementTicks++; !placementUp.Load() {
-			placementTicks = 0
-		}
-		f.checkNodes(placementTicks >= placementGraceTicks)
-		if tick%ticksPerSweep == 0 {
-			f.sweep()
-		}
-		if tick%ticksPerSample == 0 {
-			f.sampleLoad(time.Duration(ticksPerSample) * tickInterval)
-		}
-	}
-}
-
-func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
-	for {
-		late := time.AfterFunc(silentRounds*tickInterval, func() { up.Store(false) })
-		now, err := f.store.Now(ctx)
-		late.Stop()
-		if up.Store(err == nil); err == nil {
-			f.now.Store(now)
-		}
-		if !sleep(ctx, tickInterval) {
-			return
-		}
-	}
-}
-
-// checkNodes drops the streams that have gone quiet, and looks for the new leaders of dead nodes' shards.
-func (f *Feed) checkNodes(placementSteady bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, n := range f.nodes {
-		switch st := n.stream; {
-		case st == nil && n.failingOver:
-			n.failingOver = false
-			f.unparkLocked(n, len(n.parked))
-		case st == nil:
-			f.unparkLocked(n, parkedProbes)
-		case st.cancel != nil:
-			if err := st.pulse.tick(placementSteady && st.anyLive()); err != nil {
-				st.cancel(err)
-			}
-		}
-	}
-}
-
-func (st *stream) anyLive() bool {
-	for _, s := range st.shards {
-		if s.state == live {
-			return true
-		}
-	}
-	return false
+	p.current.listed++
+	p.current.lowTS = min(p.current.lowTS, ts)
 }
 
 // tick returns why the stream should be given up, if resolved timestamps are expected of it.
@@ -138,43 +88,114 @@ func (p *pulse) tick(expected bool) error {
 	return nil
 }
 
-// sweep examines the shards that are behind, releasing the mutex between chunks.
-func (f *Feed) sweep() {
-	stale := tso.Add(f.Now(), -staleAfter)
-	var blocked []*shard
-	for key := ""; key != keys.Infinity; {
-		f.mu.Lock()
-		c := f.table.chunks[f.table.chunkAt(key)]
-		if key = c.span.End; c.lowestResolved() < stale {
-			for slot, resolved := range c.resolved {
-				if resolved < stale && f.examineLocked(c.shards[slot]) {
-					blocked = append(blocked, c.shards[slot])
-				}
-			}
+// guard notices the failures that raise no error.
+func (f *Feed) guard(ctx context.Context) {
+	var placementUp atomic.Bool
+	f.workers.Go(func() { f.readClock(ctx, &placementUp) })
+	placementTicks := placementGraceTicks
+	for tick := 1; sleep(ctx, tickInterval); tick++ {
+		if placementTicks++; !placementUp.Load() {
+			placementTicks = 0
 		}
-		f.mu.Unlock()
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.blocked = blocked; len(blocked) > 0 {
-		f.wakeResolver.raise()
+		for _, n := range f.allNodes() {
+			n.check(placementTicks >= placementGraceTicks, (tick+int(n.id%ticksPerSweep))%ticksPerSweep == 0)
+		}
+		if tick%ticksPerSample == 0 {
+			f.sampleLoad(time.Duration(ticksPerSample) * tickInterval)
+		}
 	}
 }
 
-// examineLocked registers s again if it is silent, and reports whether old locks hold it.
-func (f *Feed) examineLocked(s *shard) (blocked bool) {
-	switch {
-	case s.state == catchingUp:
-		if s.attempt.quietTicks += ticksPerSweep; s.attempt.quietTicks > catchUpTicks {
-			f.metrics.retries.WithLabelValues("catch_up_stalled").Inc()
-			f.failLocked(s, "its catch-up stalled")
+func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
+	for {
+		late := time.AfterFunc(silentRounds*tickInterval, func() { up.Store(false) })
+		now, err := f.store.Now(ctx)
+		late.Stop()
+		if up.Store(err == nil); err == nil {
+			f.now.Store(now)
 		}
-	case s.state != live:
-	case f.nodes[s.route.Node].stream.pulse.round-s.round > silentRounds:
-		f.metrics.retries.WithLabelValues("silent").Inc()
-		f.failLocked(s, "it went silent")
-	case s.locks != nil || s.shedding():
-		return f.examineLocksLocked(s)
+		if !sleep(ctx, tickInterval) {
+			return
+		}
+	}
+}
+
+// check drops the stream if it has gone quiet, or looks for the new leaders of a dead node's shards.
+func (n *node) check(placementSteady, sweep bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conn == nil {
+		n.probeParked()
+		return
+	}
+	if err := n.pulse.tick(placementSteady && n.anyInitializedLocked()); err != nil {
+		n.cancel(err)
+	}
+	// If the last round listed every shard, and none far behind, there is nothing to find.
+	if last := n.pulse.last; sweep && (last.listed != len(n.shards) || tso.Sub(n.feed.Now(), last.lowTS) >= regroupAfter) {
+		n.sweepLocked()
+	}
+}
+
+func (n *node) probeParked() {
+	n.feed.mu.Lock()
+	defer n.feed.mu.Unlock()
+	if len(n.parked) > 0 {
+		n.wakeDialer.raise()
+	}
+	if n.failingOver {
+		n.failingOver = false
+		n.unparkLocked(len(n.parked))
+	}
+	n.unparkLocked(parkedProbes)
+}
+
+func (n *node) anyInitializedLocked() bool {
+	for _, s := range n.shards {
+		if s.initialized {
+			return true
+		}
 	}
 	return false
+}
+
+// sweepLocked finds the shards that are silent or held back.
+func (n *node) sweepLocked() {
+	var stalled, silent, held []*shard
+	behind := tso.Add(n.feed.Now(), -regroupAfter)
+	for _, s := range n.shards {
+		switch {
+		case !s.initialized:
+			if s.attempt.quietTicks += ticksPerSweep; s.attempt.quietTicks > catchUpTicks<<min(s.attempt.stalls, 5) {
+				stalled = append(stalled, s)
+			}
+		case s.resolved >= behind:
+		case n.pulse.round-s.round <= silentRounds:
+			held = append(held, s)
+		case n.pulse.highTS <= s.liveAt:
+			// Its catch-up overtook a backlog of rounds that were cut before it existed.
+			s.round = n.pulse.round - 1
+		default:
+			silent = append(silent, s)
+		}
+	}
+	if len(stalled)+len(silent)+len(held) == 0 {
+		return
+	}
+
+	f := n.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range stalled {
+		f.metrics.retries.WithLabelValues("catch_up_stalled").Inc()
+		f.failLocked(s, "its catch-up stalled")
+		s.attempt.stalls++
+	}
+	for _, s := range silent {
+		f.metrics.retries.WithLabelValues("silent").Inc()
+		f.failLocked(s, "it went silent")
+	}
+	for _, s := range held {
+		n.examineLocksLocked(s)
+	}
 }

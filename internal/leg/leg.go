@@ -18,6 +18,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/changelog"
 	"github.com/fairfeed/fairfeed/internal/feed"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/source"
 	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
@@ -73,25 +74,37 @@ func (l *leg) run(ctx context.Context) error {
 	l.heartbeat = time.NewTicker(heartbeatInterval)
 	defer l.heartbeat.Stop()
 
+	cursor, err := l.catchUp(ctx)
+	if err != nil {
+		return err
+	}
+	defer cursor.Close()
+	return l.tail(ctx, cursor)
+}
+
+// catchUp reads from the store until the log can take over.
+func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
+	log := l.service.config.Log
+	// The log keeps what will be read next, as far as it can. The store has the rest.
+	defer log.Pin(l.ts).Close()
+
 	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
 		window := time.Duration(l.request.ScanWindowMs) * time.Millisecond
 		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Window: window}); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for {
 		l.raiseTS(l.ahead.Min(l.ranges))
 		if err := l.send(ctx, &pullerv1.ReadResponse{ResolvedTs: l.ts}); err != nil {
-			return err
+			return nil, err
 		}
-		missing, upTo := l.watch.Missing(l.ts, l.ahead)
-		if len(missing) > 0 {
-			if err := l.fetchHistory(ctx, missing, upTo); err != nil {
-				return err
+		if missing, upTo := l.watch.Missing(l.ts, l.ahead); len(missing) > 0 {
+			if err := l.fetchMissing(ctx, missing, upTo); err != nil {
+				return nil, err
 			}
-		} else if cursor, err := config.Log.Seek(l.ranges, l.ts); err == nil {
-			defer cursor.Close()
-			return l.tail(ctx, cursor)
+		} else if cursor, err := log.Seek(l.ranges.Subtract(source.Unfed), l.ts); err == nil {
+			return cursor, nil
 		}
 	}
 }
@@ -103,16 +116,16 @@ func (l *leg) raiseTS(ts uint64) {
 	}
 }
 
-// fetchHistory brings missing up to at least upTo. It stops at a timestamp that
-// the shared feed has resolved, so the store's answer is final and the log takes over exactly there.
-func (l *leg) fetchHistory(ctx context.Context, missing keys.Set, upTo uint64) error {
+// fetchMissing brings missing past upTo. It stops at a timestamp that the store
+// has resolved, so the store's answer is final and the log takes over exactly there.
+func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) error {
 	l.progress.enter(peerv1.LegReport_HISTORY, nil)
-	shared := l.service.config.Feed
+	config := &l.service.config
 	for {
-		tick := shared.Tick()
-		if _, resolved := shared.Coverage(missing, false); resolved >= upTo {
-			history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.PreviousValues}
-			return l.fetch(ctx, backfill.Request{Ranges: missing, TS: resolved, History: history, Window: historyWindow})
+		tick := config.Feed.Tick()
+		// A feed starts at upTo by decree; only the store moves it further.
+		if _, resolved := config.Feed.Coverage(missing, false); resolved > upTo {
+			return l.fetchHistory(ctx, missing, resolved, historyWindow)
 		}
 		if _, _, err := await(ctx, l, tick); err != nil {
 			return err
@@ -120,13 +133,14 @@ func (l *leg) fetchHistory(ctx context.Context, missing keys.Set, upTo uint64) e
 	}
 }
 
+func (l *leg) fetchHistory(ctx context.Context, ranges keys.Set, ts uint64, window time.Duration) error {
+	history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.PreviousValues}
+	return l.fetch(ctx, backfill.Request{Ranges: ranges, TS: ts, History: history, Window: window})
+}
+
 // fetch sends the pages of one backfill.
 func (l *leg) fetch(ctx context.Context, request backfill.Request) error {
 	config := &l.service.config
-	// Ask the log to keep what will be read next. If it cannot, the store has it.
-	if pin, err := config.Log.Seek(nil, request.TS); err == nil {
-		defer pin.Close()
-	}
 	request.Owner = l.sub.ID
 	request.Shards = func() int { return int(config.Feed.Count(request.Ranges).Total) }
 	ctx, cancel := context.WithCancel(ctx)

@@ -9,13 +9,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/changelog"
 	"github.com/fairfeed/fairfeed/internal/feed"
+	"github.com/fairfeed/fairfeed/internal/source"
 )
 
 const (
-	// markInterval is the least time between marks; a leg whose marks are slow to compute takes fewer.
-	markInterval     = 15 * time.Millisecond
+	// A leg whose marks are slow to compute takes them this many times their cost apart.
 	markCostMultiple = 20
-	maxMarkInterval  = 250 * time.Millisecond
+	// pollInterval is how often the keys that no feed carries are read from the store.
+	pollInterval = 200 * time.Millisecond
 	// maxMarks bounds the marks that wait for a slow consumer.
 	maxMarks = 1024
 )
@@ -26,14 +27,14 @@ type marks struct {
 	next  time.Time
 }
 
-// take notes where the feed is now, and reports false if it is too early for that.
-func (m *marks) take(watch *feed.Watch) bool {
+// take notes where the feed is now, unless it did so too recently.
+func (m *marks) take(watch *feed.Watch) {
 	began := time.Now()
 	if began.Before(m.next) {
-		return false
+		return
 	}
 	mark := watch.Mark()
-	m.next = began.Add(min(max(markInterval, markCostMultiple*time.Since(began)), maxMarkInterval))
+	m.next = began.Add(min(markCostMultiple*mark.Cost, feed.TickAfterglow))
 	if len(m.queue) == maxMarks {
 		for i := range maxMarks / 2 {
 			m.queue[i] = m.queue[2*i]
@@ -41,7 +42,6 @@ func (m *marks) take(watch *feed.Watch) bool {
 		m.queue = m.queue[:maxMarks/2]
 	}
 	m.queue = append(m.queue, mark)
-	return true
 }
 
 // reached returns the highest timestamp of the marks within the first blocks, or 0.
@@ -58,10 +58,12 @@ func (m *marks) reached(blocks uint64) (ts uint64) {
 func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	l.progress.enter(peerv1.LegReport_LOG, nil)
 	var marks marks
-	highestAhead := l.ahead.Max()
+	var polled time.Time
+	var resolved uint64
+	highestAhead, unfed := l.ahead.Max(), l.ranges.Intersect(source.Unfed)
 	for {
-		tick := l.service.config.Feed.Tick()
-		marked := marks.take(l.watch)
+		wake := l.service.config.Feed.Tick()
+		marks.take(l.watch)
 		batch, err := cursor.Read()
 		if err != nil {
 			return errFellBehind
@@ -74,7 +76,15 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 		if batch.LowTS <= max(l.ts, highestAhead) || batch.HasPrevious && !l.sub.PreviousValues {
 			message.Changes = l.trim(batch.Changes)
 		}
-		if resolved := max(batch.Resolved, marks.reached(cursor.Passed())); resolved > l.ts {
+		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
+		if resolved > l.ts && (len(unfed) == 0 || time.Since(polled) >= pollInterval) {
+			if len(unfed) > 0 {
+				if err := l.fetchHistory(ctx, unfed, resolved, 0); err != nil {
+					return err
+				}
+				l.progress.enter(peerv1.LegReport_LOG, nil)
+				polled = time.Now()
+			}
 			l.raiseTS(resolved)
 			message.ResolvedTs = resolved
 		}
@@ -83,20 +93,21 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 				return err
 			}
 		}
-		switch {
-		case batch.More:
-			err = ctx.Err()
-		case marked:
-			_, _, err = await(ctx, l, tick)
-		default:
-			// The feed may have advanced for the last time in a while.
-			_, _, err = await(ctx, l, time.After(min(time.Until(marks.next), feed.PublishInterval)))
+		if batch.More {
+			wake = immediately
 		}
-		if err != nil {
+		if _, _, err := await(ctx, l, wake); err != nil {
 			return err
 		}
 	}
 }
+
+// immediately is always ready.
+var immediately = func() <-chan struct{} {
+	ready := make(chan struct{})
+	close(ready)
+	return ready
+}()
 
 // trim drops what the consumer already has, and the previous values that it did not ask for.
 func (l *leg) trim(encoded []byte) []byte {

@@ -15,7 +15,7 @@ import (
 
 const (
 	monitorInterval = 150 * time.Millisecond
-	// A leg's pullers are compared when it has made no progress for stallAfter, and every compareInterval anyway.
+	// A leg's pullers are compared when it has made no progress for stallAfter, less often as that goes on, and every compareInterval anyway.
 	stallAfter      = 500 * time.Millisecond
 	compareInterval = 2 * time.Second
 	probeTimeout    = 400 * time.Millisecond
@@ -77,7 +77,7 @@ func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 		case delivering && silent > monitorInterval:
 		case silent > deadAfter:
 			return errSilent
-		case stalled > stallAfter || time.Since(compared) > compareInterval:
+		case stalled > stallAfter && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
 			compared = time.Now()
 			if best := p.choose(ctx, ts); best != p.puller {
 				return &betterPuller{best}

@@ -18,36 +18,31 @@ var errInverted = errors.New("a change arrived after a later one of its key")
 type delivered struct {
 	memory  *budget.Bytes
 	charged int64
-	changes seen.Set
-	// forgetAt is the size at which changes is next trimmed, so that trimming costs little per change.
+	// current came through this leg, and earlier before it.
+	current, earlier seen.Set
+	// forgetAt is the size at which current is next trimmed, so that trimming costs little per change.
 	forgetAt int
 	// lostTS is the highest timestamp that it had no room for, or could not keep in order.
 	lostTS uint64
-	// replayTS is the highest that was delivered before the current leg.
-	replayTS uint64
 }
 
 // beginReplay prepares for a leg that starts above ts. If it reports false,
 // the replay cannot be hidden, and the consumer must be told.
 func (d *delivered) beginReplay(ts uint64) bool {
-	d.forget(ts)
-	d.replayTS = 0
-	if d.changes.Len() > 0 {
-		d.replayTS = d.changes.MaxTS()
-	}
+	d.earlier.AddAll(&d.current)
+	d.earlier.Forget(ts)
+	d.current = seen.Set{}
+	d.recharge()
 	return d.lostTS <= ts
 }
 
 // strip returns encoded without the changes that were delivered before.
 func (d *delivered) strip(encoded []byte) (fresh []byte, err error) {
-	if d.replayTS == 0 {
+	if d.earlier.Len() == 0 {
 		return encoded, nil
 	}
 	fresh = change.Filter(make([]byte, 0, len(encoded)), encoded, func(c *change.Change) bool {
-		if c.CommitTS > d.replayTS {
-			return true
-		}
-		verdict := d.changes.Check(seen.Hash(c.Key), c.CommitTS)
+		verdict := d.earlier.Check(seen.Hash(c.Key), c.CommitTS)
 		if verdict == seen.Inverted {
 			d.lostTS, err = math.MaxUint64, errInverted
 		}
@@ -61,35 +56,35 @@ func (d *delivered) add(encoded []byte, progress *progress) {
 	var c change.Change
 	for n := change.Next(encoded, &c); n > 0; n = change.Next(encoded, &c) {
 		if c.CommitTS > progress.ts && (len(progress.ahead) == 0 || c.CommitTS > progress.ahead.At(c.Key)) {
-			d.changes.Add(seen.Hash(c.Key), c.CommitTS)
+			d.current.Add(seen.Hash(c.Key), c.CommitTS)
 		}
 		encoded = encoded[n:]
 	}
-	if progress.ts >= d.replayTS {
-		d.replayTS = 0
+	if progress.ts >= d.earlier.MaxTS() {
+		d.earlier = seen.Set{}
 	}
-	if d.changes.Len() < d.forgetAt {
+	if d.current.Len() < d.forgetAt {
 		return
 	}
-	d.forget(progress.ts)
+	d.current.Forget(progress.ts)
+	d.recharge()
 	// Whoever holds more than is left gives way, so one held-back stream cannot cost the others their memory.
-	if d.charged > d.memory.Free() && d.replayTS == 0 {
-		lostTS := max(d.lostTS, d.changes.MaxTS())
-		d.release()
-		d.lostTS = lostTS
+	if d.charged > d.memory.Free() {
+		d.lostTS, d.current = max(d.lostTS, d.current.MaxTS()), seen.Set{}
+		d.recharge()
 	}
 }
 
-func (d *delivered) forget(ts uint64) {
-	d.changes.Forget(ts)
-	d.forgetAt = d.changes.Len()*3/2 + 64
-	charge := int64(d.forgetAt) * bytesPerChange
+func (d *delivered) recharge() {
+	d.forgetAt = d.current.Len()*3/2 + 64
+	charge := int64(d.forgetAt+d.earlier.Len()) * bytesPerChange
 	d.memory.Add(charge - d.charged)
 	d.charged = charge
 }
 
 func (d *delivered) absorb(other *delivered) {
-	d.changes.AddAll(&other.changes)
+	d.earlier.AddAll(&other.earlier)
+	d.earlier.AddAll(&other.current)
 	d.lostTS = max(d.lostTS, other.lostTS)
 }
 

@@ -140,6 +140,9 @@ func (w *layoutWatcher) heardOf(version uint64) {
 
 // sleep reports false once ctx has ended.
 func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return true

@@ -8,6 +8,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/change"
 )
 
 // RowKind is the step of a transaction that a row reports.
@@ -28,6 +31,18 @@ type Row struct {
 	Delete                        bool
 	StartTS, CommitTS, Generation uint64
 	Key, Value, OldValue          []byte
+}
+
+// Change returns the change that a committed row with its values makes.
+func (r *Row) Change(previousValue bool) change.Change {
+	c := change.Change{Key: r.Key, CommitTS: r.CommitTS, Op: fairfeedv1.Change_DELETE}
+	if !r.Delete {
+		c.Op, c.Value = fairfeedv1.Change_PUT, r.Value
+	}
+	if previousValue {
+		c.PreviousValue = r.OldValue
+	}
+	return c
 }
 
 // Event is some rows of one registration, or the error that ends it.

@@ -3,6 +3,7 @@ package source
 import (
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 )
 
 // Reason is why a storage node refused or ended work on a shard.
@@ -25,8 +26,20 @@ type ShardError struct {
 	Reason Reason
 	// LeaderNode and LeaderPeer, unless 0, name the new leader.
 	LeaderNode, LeaderPeer uint64
-	// Current lists the shards that a split made, without their leaders.
-	Current []Route
+	current                []*metapb.Region
+}
+
+// Current returns the shards that a split made, as they would be routed if node led them.
+func (e *ShardError) Current(node uint64) []Route {
+	var routes []Route
+	for _, region := range e.current {
+		for _, peer := range region.Peers {
+			if route, err := newRoute(region, peer); err == nil && route.Node == node {
+				routes = append(routes, route)
+			}
+		}
+	}
+	return routes
 }
 
 func (e *ShardError) Error() string { return string(e.Reason) }
@@ -51,13 +64,7 @@ func regionError(e *errorpb.Error) *ShardError {
 		leader := e.NotLeader.GetLeader()
 		return &ShardError{Reason: NotLeader, LeaderNode: leader.GetStoreId(), LeaderPeer: leader.GetId()}
 	case e.EpochNotMatch != nil:
-		failure := &ShardError{Reason: EpochNotMatch}
-		for _, region := range e.EpochNotMatch.CurrentRegions {
-			if route, err := newRoute(region, nil); err == nil {
-				failure.Current = append(failure.Current, route)
-			}
-		}
-		return failure
+		return &ShardError{Reason: EpochNotMatch, current: e.EpochNotMatch.CurrentRegions}
 	case e.ServerIsBusy != nil:
 		return &ShardError{Reason: Busy}
 	}

@@ -15,6 +15,10 @@ import (
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
 const protocolVersion = "8.5.0"
 
+// Unfed is the keys whose live writes the store leaves out of every feed, because
+// it takes them for raw keys. Snapshots and catch-ups do have them.
+var Unfed = keys.Set{keys.Prefix([]byte("r"))}
+
 // Request registers a shard on a stream, or ends that registration.
 type Request struct {
 	// Group is the protocol's request id. A registration is named by its group and

@@ -2,9 +2,12 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
 )
 
 // safepointSpacing bounds the calls to the placement server, however many readers ask.
@@ -34,6 +37,25 @@ func (s *Store) Safepoint(ctx context.Context) (uint64, error) {
 		return 0, fmt.Errorf("asking the placement server for the GC safepoint: %w", round.err)
 	}
 	return round.ts, nil
+}
+
+// readSafepoint makes the one call that the placement client has no method for.
+func (s *Store) readSafepoint(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	discovery := s.pd.GetServiceDiscovery()
+	conn := discovery.GetServingEndpointClientConn()
+	if conn == nil {
+		return 0, errors.New("it has no leader")
+	}
+	response, err := pdpb.NewPDClient(conn).GetGCSafePoint(ctx, &pdpb.GetGCSafePointRequest{Header: &pdpb.RequestHeader{ClusterId: s.clusterID}})
+	if refusal := response.GetHeader().GetError(); refusal != nil {
+		err = errors.New(refusal.String())
+	}
+	if err != nil {
+		discovery.ScheduleCheckMemberChanged()
+	}
+	return response.GetSafePoint(), err
 }
 
 // safepointReader lets callers share a read that has not begun yet. Sharing one

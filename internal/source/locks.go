@@ -62,8 +62,11 @@ func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive
 		if response.RegionError != nil {
 			return 0, regionError(response.RegionError)
 		}
-		// A caller timestamp of 0 leaves live transactions undisturbed.
-		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, newLocks(response.Locks))
+		// Only puts and deletes hold a feed. A caller timestamp of 0 leaves live transactions undisturbed.
+		holding := slices.DeleteFunc(newLocks(response.Locks), func(l *txnlock.Lock) bool {
+			return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del
+		})
+		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
 		if err != nil || aliveMS > 0 || len(response.Locks) < locksPerScan {
 			return time.Duration(aliveMS) * time.Millisecond, err
 		}

@@ -3,9 +3,11 @@ package source
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 )
 
 const (
@@ -110,6 +112,7 @@ func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, er
 func (s *Store) dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address, Reconnect,
 		grpc.WithTransportCredentials(s.credentials),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(16*windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
 }

@@ -95,8 +95,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	s.stop = stop
 	s.clusterID = s.pd.GetClusterID(ctx)
 	s.mu.nodes = make(map[uint64]*nodeClient)
-	// A safepoint never moves back, so proposing 0 only reads it.
-	s.safepoints.read = func() (uint64, error) { return s.pd.UpdateGCSafePoint(life, 0) }
+	s.safepoints.read = func() (uint64, error) { return s.readSafepoint(life) }
 	return s, nil
 }
 
