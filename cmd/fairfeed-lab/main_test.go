@@ -128,6 +128,9 @@ func TestNoProcessOutlivesAnInterruptedLab(t *testing.T) {
 	if out := lab(t, 0, "put", "--pd", pd, "order/1", "paid") + lab(t, 0, "delete", "--pd", pd, "order/1"); strings.Count(out, "committed at") != 2 {
 		t.Error(out)
 	}
+	if out := lab(t, 2, "run", "testdata/tiny.yaml", "--role", "placement", "--pd", pd); !strings.Contains(out, "address already in use") {
+		t.Errorf("a second lab on the same port said %q", out)
+	}
 	process.Terminate()
 	<-process.Done()
 	for _, address := range []string{pd, puller} {
@@ -146,7 +149,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"run testdata/tiny.yaml --report missing/r.json":      "cannot write missing/r.json",
 		"run testdata/tiny.yaml --puller-bin missing":         "give --puller-bin",
 		"run testdata/tiny.yaml --role chef --pd 127.0.0.1:1": `--role "chef"`,
-		"run testdata/every-event.yaml --bare-reader":         "NOT RUN",
+		"run testdata/tiny.yaml --bare-reader":                "measures a steady store",
 		"run testdata/tiny.yaml --set pullers.flags=[--no]":   "unknown flag: --no",
 		"campaign --seeds 9-1":                                "rising",
 	} {

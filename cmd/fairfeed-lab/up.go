@@ -2,10 +2,12 @@ package main
 
 import (
 	_ "embed"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,7 +47,10 @@ three standing subscriptions stay fresh while a large new one scans.`,
 		fmt.Printf("Starting %d storage nodes with %d shards, and %d pullers...\n", s.Store.Nodes, s.Store.Shards, s.Pullers.Count)
 		options.Progress, options.ProgressEvery = os.Stdout, 2*time.Second
 		options.Ready = func(pd string, pullers []string) { suggest(options, pd, pullers) }
-		if _, err := run.Run(cmd.Context(), s, *options); cmd.Context().Err() == nil {
+		_, err = run.Run(cmd.Context(), s, *options)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return fmt.Errorf("%w; stop what is using it, or add --free-ports", err)
+		} else if cmd.Context().Err() == nil {
 			return err
 		}
 		fmt.Println("Stopped.")

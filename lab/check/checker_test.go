@@ -219,6 +219,9 @@ func TestSnapshotRowsAfterTheLastCheckpointMustComeAgain(t *testing.T) {
 // Only the second is limited to one core.
 func BenchmarkChecker(b *testing.B) {
 	w := newWorld(b, "store.shards=100000", "store.data.0.range=[0,100000]", "writes.0.range=[0,100000]", "writes.0.changes_per_s=400000")
+	for i, c := range w.changes { // side by side in memory, as in a stream
+		w.changes[i].Key, w.changes[i].Value = slices.Clone(c.Key), slices.Clone(c.Value)
+	}
 	var verify, receive, rows int64
 	for b.Loop() {
 		s := w.open()

@@ -145,6 +145,11 @@ func (c *Consumer) consume(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
+	return c.read(ctx, s)
+}
+
+// read passes events to the checker in order, until the source fails.
+func (c *Consumer) read(ctx context.Context, s source) error {
 	var workers sync.WaitGroup
 	var lastRows atomic.Int64
 	arrivals := make(chan arrival, readAhead)

@@ -71,7 +71,7 @@ func (m *machine) everCut(server proxy.Endpoint, clients ...proxy.Endpoint) bool
 // the timeline cuts it off from any of its clients, a proxy takes the address.
 func (m *machine) expose(address string, server proxy.Endpoint, caller func(net.Conn) proxy.Endpoint, clients ...proxy.Endpoint) (string, error) {
 	if !m.everCut(server, clients...) {
-		return listenAddress(address), nil
+		return listenAddress(address), vacant(address)
 	}
 	behind, err := m.ports.free()
 	if err != nil {

@@ -101,6 +101,15 @@ func (p *ports) release() {
 	}
 }
 
+// vacant returns an error if something already listens at an address of this machine.
+func vacant(address string) error {
+	listener, err := net.Listen("tcp", listenAddress(address))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // OnLoopback reports whether a HOST:PORT can be reached from this machine alone.

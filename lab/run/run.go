@@ -199,6 +199,12 @@ func (m *machine) prepare() (err error) {
 	if m.PD, err = m.ports.placement(0); err != nil {
 		return err
 	}
+	if m.plays(Placement) {
+		// Otherwise this run's nodes and pullers would join another's store.
+		if err := vacant(m.PD); err != nil {
+			return err
+		}
+	}
 	if m.Role == "" {
 		m.board = &memoryBoard{}
 		return nil
