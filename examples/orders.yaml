@@ -1,8 +1,8 @@
 # fairfeed subscription create --file examples/orders.yaml
-name: orders-and-refunds
+name: orders-and-payments
 prefixes:
   - order/
-  - refund/
+  - payment/
 ranges:
   - invoice/2025..invoice/2026
 previous_values: true

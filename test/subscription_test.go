@@ -70,7 +70,7 @@ func TestServeRefusesAnotherStoresSubscriptions(t *testing.T) {
 	}
 	defer other.stop()
 	sh.fails(`fairfeed serve --listen 127.0.0.1:0 --data-dir data --pd `+other.pd+` --etcd `+demo.pd, "cluster id")
-	sh.equals(`fairfeed cluster status | grep -c serving`, "3")
+	sh.equals(`fairfeed cluster status --json | grep -c '"draining"'`, "3")
 }
 
 func TestWaitAsksForAConsumerAndEndsWithTheSnapshot(t *testing.T) {

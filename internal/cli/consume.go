@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,9 @@ import (
 // settleTime bounds the wait, after the last row of --num, for a position that covers it.
 const settleTime = 3 * time.Second
 
-// consumer prints one stream. Each event is written out before the next is
-// read, so a position never covers a row that is still in a buffer.
+// consumer prints one stream. Rows start on their way out as soon as they are
+// formatted, and every other event waits until they are written, so no position
+// is acknowledged while a row that it covers is still in a buffer.
 type consumer struct {
 	ack, watermarks bool
 	rowsLeft        uint64
@@ -101,7 +103,8 @@ func (c *consumer) open(s *session, name string) error {
 
 func (c *consumer) run(timeout time.Duration) error {
 	ctx := c.cmd.Context()
-	switch err := c.print(ctx); {
+	err := c.print(ctx)
+	switch err = cmp.Or(c.printer.Flush(), err); {
 	case errors.Is(err, syscall.EPIPE):
 		// The reader has gone, perhaps without reading the last rows: leave them unacknowledged.
 		return nil
@@ -128,7 +131,11 @@ func (c *consumer) print(ctx context.Context) error {
 			return err
 		}
 		c.handle(event)
-		if err := c.printer.Flush(); err != nil {
+		write := c.printer.Flush
+		if event.Kind == client.Rows {
+			write = c.printer.Send
+		}
+		if err := write(); err != nil {
 			return err
 		}
 		if c.ack && event.Kind == client.Checkpoint {

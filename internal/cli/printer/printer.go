@@ -4,16 +4,14 @@ package printer
 
 import (
 	"io"
-	"strconv"
+	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/cli/notation"
-	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
-// flushBytes is the size of a pipe's buffer.
-const flushBytes = 64 << 10
+// sendBytes bounds a buffer, but for its last row.
+const sendBytes = 1 << 20
 
 // Format says how lines look.
 type Format struct {
@@ -22,16 +20,17 @@ type Format struct {
 	PreviousValues bool
 }
 
-// Printer buffers lines. Flush reports the first failure to write.
+// Printer formats into one buffer while the other is being written. End with Flush.
 type Printer struct {
 	out    io.Writer
 	format Format
 	buffer []byte
-	err    error
+	stamp  stamp
 
-	// The last timestamp's text: a snapshot's rows share one, and busy streams share its millisecond.
-	ts            uint64
-	raw, readable []byte
+	// These belong to the write in progress, if there is one.
+	writing sync.WaitGroup
+	sent    []byte
+	err     error
 }
 
 // New returns a Printer that writes to out.
@@ -78,32 +77,36 @@ func (p *Printer) Rewind(ranges []*fairfeedv1.KeyRange, ts uint64) {
 	}
 }
 
-// Flush writes the buffered lines. If it returns nil, every line so far has been written.
-func (p *Printer) Flush() error {
-	if p.err == nil && len(p.buffer) > 0 {
-		_, p.err = p.out.Write(p.buffer)
+// Send starts to write the buffered lines, and returns any earlier failure to write.
+func (p *Printer) Send() error {
+	p.writing.Wait()
+	p.buffer, p.sent = p.sent[:0], p.buffer
+	if p.err != nil || len(p.sent) == 0 {
+		return p.err
 	}
-	p.buffer = p.buffer[:0]
+	p.writing.Go(func() { _, p.err = p.out.Write(p.sent) })
+	return nil
+}
+
+// Flush returns nil once every line so far has been written.
+func (p *Printer) Flush() error {
+	_ = p.Send()
+	p.writing.Wait()
 	return p.err
 }
 
 func (p *Printer) begin(kind string, ts uint64) {
-	if ts != p.ts || p.raw == nil {
-		if tso.Sub(ts, p.ts) != 0 || p.raw == nil {
-			p.readable = tso.Time(ts).UTC().AppendFormat(p.readable[:0], notation.TimeLayout)
-		}
-		p.ts, p.raw = ts, strconv.AppendUint(p.raw[:0], ts, 10)
-	}
+	p.stamp.set(ts)
 	b := p.buffer
 	if p.format.JSON {
 		b = append(append(b, `{"type":"`...), kind...)
-		b = append(append(b, `","ts":"`...), p.raw...)
-		b = append(append(b, `","time":"`...), p.readable...)
+		b = append(append(b, `","ts":"`...), p.stamp.raw...)
+		b = append(append(b, `","time":"`...), p.stamp.readable...)
 		p.buffer = append(b, '"')
 		return
 	}
-	b = append(append(b, p.readable...), '\t')
-	b = append(append(b, p.raw...), '\t')
+	b = append(append(b, p.stamp.readable...), '\t')
+	b = append(append(b, p.stamp.raw...), '\t')
 	p.buffer = append(b, kind...)
 }
 
@@ -120,7 +123,7 @@ func (p *Printer) end() {
 		p.buffer = append(p.buffer, '}')
 	}
 	p.buffer = append(p.buffer, '\n')
-	if len(p.buffer) >= flushBytes {
-		_ = p.Flush() // The caller's Flush reports it.
+	if len(p.buffer) >= sendBytes {
+		_ = p.Send() // A failure is kept for the caller.
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -43,6 +44,17 @@ func TestLines(t *testing.T) {
 	}
 }
 
+func TestStampFollowsTimestampsInAnyOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var s stamp
+	for range 1000 {
+		at := ts + random.Uint64N(2000<<18)
+		if s.set(at); string(s.readable) != notation.Time(at) || string(s.raw) != strconv.FormatUint(at, 10) {
+			t.Fatalf("%d printed as %s and %s", at, s.raw, s.readable)
+		}
+	}
+}
+
 func randomBytes(n int) []byte {
 	raw := make([]byte, n)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(raw)
@@ -54,6 +66,9 @@ func TestTextInJSONKeepsEveryByteOfAHugeRow(t *testing.T) {
 	value := randomBytes(8 << 20)
 	p := New(&out, Format{JSON: true, Encoding: Text})
 	p.Change(&client.Change{Op: client.Put, CommitTS: ts, Key: []byte(`"é"`), Value: value})
+	if err := p.Flush(); err != nil {
+		t.Fatal(err)
+	}
 	var row struct{ Key, Value string }
 	if err := json.Unmarshal(out.Bytes(), &row); err != nil {
 		t.Fatal(err)
@@ -70,7 +85,7 @@ func BenchmarkChange(b *testing.B) {
 			p := New(io.Discard, format)
 			row := &client.Change{Op: client.Put, CommitTS: ts, Key: []byte("orders/0000012345"), Value: randomBytes(200)}
 			for b.Loop() {
-				row.CommitTS += 1000
+				row.CommitTS += 1 << 18
 				p.Change(row)
 			}
 		})
