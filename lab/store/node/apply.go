@@ -16,7 +16,7 @@ const (
 	// stepGap is how often computed data is applied, so rows leave half of it late on average.
 	// Each step costs a write to every stream, and those are half of a node's CPU.
 	stepGap = 8 * time.Millisecond
-	idleGap = 25 * time.Millisecond
+	idleGap = 50 * time.Millisecond
 	// lookAhead trades the memory of a shard's agenda against how often all its rows are examined.
 	lookAhead = 24 * workload.Second
 	// tooLate is the delay past which a change counts as not achieved.

@@ -112,6 +112,7 @@ func (h *holds) oldest(s *shard, keys *keyRange) uint64 {
 func (n *node) publishLocked() {
 	round := link.Round{At: n.clock.now(), TS: n.tick.TS}
 	holds := n.holdsLocked(nil, nil)
+	idle := n.recorder.Registrations+len(n.due)+len(holds.stored)+len(holds.runs) == 0
 	n.shards.Scan(func(_ workload.Row, s *shard) bool {
 		whole := min(round.TS, holds.oldest(s, nil))
 		if whole < round.TS {
@@ -134,7 +135,7 @@ func (n *node) publishLocked() {
 				reg.group.free = append(reg.group.free, s.ID)
 			}
 		}
-		return true
+		return !idle
 	})
 	for st := range n.streams {
 		for id, r := range st.requests {

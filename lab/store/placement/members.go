@@ -81,10 +81,11 @@ func (s *server) amendLocked(m *member, change func(*membership)) {
 
 // ledByLocked returns a node's shards in key order.
 func (s *server) ledByLocked(m *member) (shards []topology.Shard) {
+	shards = make([]topology.Shard, 0, len(m.starts))
 	slices.Sort(m.starts)
 	m.starts = slices.DeleteFunc(slices.Compact(m.starts), func(start workload.Row) bool {
-		shard, _ := s.shards.At(start)
-		led := shard.Leader == m.Node && shard.Span.Lo == start
+		shard, ok := s.shards.StartingAt(start)
+		led := ok && shard.Leader == m.Node
 		if led {
 			shards = append(shards, shard)
 		}
@@ -96,7 +97,9 @@ func (s *server) ledByLocked(m *member) (shards []topology.Shard) {
 // grantLocked adds a shard and its client data to an update.
 func (s *server) grantLocked(u *link.Update, shard topology.Shard) {
 	u.Grants = append(u.Grants, shard)
-	u.Entries = slices.AppendSeq(u.Entries, s.data.Entries(s.workload.Bounds(shard.Span)))
+	if s.data.Len() > 0 {
+		u.Entries = slices.AppendSeq(u.Entries, s.data.Entries(s.workload.Bounds(shard.Span)))
+	}
 	for _, run := range s.workload.Runs() {
 		if run.Abandoned() {
 			lo, hi := run.Over(shard.Span)
@@ -176,7 +179,9 @@ func (s *server) join(hello *link.Hello, current *session) (*member, error) {
 	})
 	m.session, m.lastSeen = current, now
 	u := &link.Update{Origin: s.workload.Origin(), Zero: s.workload.Zero()}
-	for _, shard := range s.ledByLocked(m) {
+	led := s.ledByLocked(m)
+	u.Grants = make([]topology.Shard, 0, len(led))
+	for _, shard := range led {
 		s.grantLocked(u, shard)
 	}
 	u.Tick = s.tickLocked()

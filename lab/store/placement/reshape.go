@@ -223,4 +223,5 @@ func (s *server) takeBackLocked(m *member, h control.Handover) {
 		}
 	}
 	s.reshapeLocked(scenario.ChangeLeaders, swaps, s.afterHandoff())
+	s.adoptStrandedLocked(s.oracle.now())
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/util/codec"
 
@@ -135,26 +134,9 @@ func (p *pd) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 	})
 }
 
-func (p *pd) regions(shards []topology.Shard) []*pdpb.Region {
-	regions, list := make([]pdpb.Region, len(shards)), make([]*pdpb.Region, len(shards))
-	for i := range shards {
-		regions[i].Region, regions[i].Leader = shards[i].Describe(p.workload.Layout)
-		list[i] = &regions[i]
-	}
-	return list
-}
-
-// ScanRegions lists each region twice, for old clients and for new ones, as PD does.
 func (p *pd) ScanRegions(_ context.Context, r *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
-	regions := p.regions(p.routes.scan(nil, p.span(r.StartKey, r.EndKey), int(r.Limit)))
-	reply := &pdpb.ScanRegionsResponse{
-		Header: p.header(), Regions: regions,
-		RegionMetas: make([]*metapb.Region, len(regions)), Leaders: make([]*metapb.Peer, len(regions)),
-	}
-	for i, region := range regions {
-		reply.RegionMetas[i], reply.Leaders[i] = region.Region, region.Leader
-	}
-	return reply, p.checkCluster(r.Header)
+	shards := p.routes.scan(nil, p.span(r.StartKey, r.EndKey), int(r.Limit))
+	return &pdpb.ScanRegionsResponse{Header: p.header(), XXX_unrecognized: encodeScan(p.workload.Layout, shards)}, p.checkCluster(r.Header)
 }
 
 func (p *pd) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
@@ -175,5 +157,5 @@ func (p *pd) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest
 			return &pdpb.BatchScanRegionsResponse{Header: p.failure(pdpb.ErrorType_REGIONS_NOT_CONTAIN_ALL_KEY_RANGE, "found a hole in the key range")}, nil
 		}
 	}
-	return &pdpb.BatchScanRegionsResponse{Header: p.header(), Regions: p.regions(shards)}, p.checkCluster(r.Header)
+	return &pdpb.BatchScanRegionsResponse{Header: p.header(), XXX_unrecognized: encodeBatchScan(p.workload.Layout, shards)}, p.checkCluster(r.Header)
 }

@@ -89,6 +89,9 @@ func (s *Store) Snapshot() *Store {
 	return &Store{entries: *s.entries.Copy(), locked: *s.locked.Copy(), Cleared: s.Cleared}
 }
 
+// Len returns the number of keys.
+func (s *Store) Len() int { return s.entries.Len() }
+
 // Get returns a key's entry, which is empty if it was never written.
 func (s *Store) Get(key []byte) Entry {
 	e, _ := s.entries.Get(string(key))

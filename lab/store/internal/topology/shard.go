@@ -35,35 +35,20 @@ func Peer(shard uint64, node Node) metapb.Peer {
 	return metapb.Peer{Id: shard<<16 | node.StoreID(), StoreId: node.StoreID()}
 }
 
-// description lets a region be built in one allocation.
-type description struct {
-	region metapb.Region
-	epoch  metapb.RegionEpoch
-	peers  [3]metapb.Peer
-	list   [3]*metapb.Peer
-	keys   [64]byte
-}
-
 // Describe returns the shard and its leader in TiKV's protocol.
 func (s *Shard) Describe(l *workload.Layout) (region *metapb.Region, leader *metapb.Peer) {
-	d := &description{epoch: metapb.RegionEpoch{Version: uint64(s.Version), ConfVer: uint64(s.ConfVer)}}
-	d.region = metapb.Region{Id: s.ID, RegionEpoch: &d.epoch, Peers: d.list[:0]}
-	var key [48]byte
-	if s.Span.Lo > 0 {
-		d.region.StartKey = codec.EncodeBytes(d.keys[:0:32], l.AppendKey(key[:0], s.Span.Lo))
+	region = &metapb.Region{Id: s.ID, RegionEpoch: &metapb.RegionEpoch{Version: uint64(s.Version), ConfVer: uint64(s.ConfVer)}}
+	start, end := l.Bounds(s.Span)
+	if start != nil {
+		region.StartKey = codec.EncodeBytes(nil, start)
 	}
-	if s.Span.Hi < l.Rows() {
-		d.region.EndKey = codec.EncodeBytes(d.keys[32:32], l.AppendKey(key[:0], s.Span.Hi))
+	if end != nil {
+		region.EndKey = codec.EncodeBytes(nil, end)
 	}
-	for i, node := range s.Peers {
-		if node == NoNode {
-			continue
-		}
-		d.peers[i] = Peer(s.ID, node)
-		d.region.Peers = append(d.region.Peers, &d.peers[i])
-		if node == s.Leader {
-			leader = &d.peers[i]
+	for _, node := range s.Peers {
+		if node != NoNode {
+			region.Peers = append(region.Peers, new(Peer(s.ID, node)))
 		}
 	}
-	return &d.region, leader
+	return region, new(Peer(s.ID, s.Leader))
 }

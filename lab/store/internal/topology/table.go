@@ -67,6 +67,9 @@ func (t *Table) At(row workload.Row) (Shard, bool) {
 	return Shard{}, false
 }
 
+// StartingAt returns the shard whose first row is row.
+func (t *Table) StartingAt(row workload.Row) (Shard, bool) { return t.shards.Get(row) }
+
 // ByID returns the shard with an id.
 func (t *Table) ByID(id uint64) (Shard, bool) {
 	start, ok := t.starts[id]
