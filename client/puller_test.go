@@ -1,0 +1,139 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/position"
+)
+
+const session = 7
+
+// fakeCluster is pullers on loopback that serve the subscription "orders": one key, which
+// changes at timestamps 2, 3 and so on. Each change is resolved only with the next.
+type fakeCluster struct {
+	pullerv1.UnimplementedPullerServer
+	fairfeedv1.UnimplementedFairfeedServer
+	addrs   []string
+	servers []*grpc.Server
+
+	mu sync.Mutex
+	// ackErrors are the answers to the next acks.
+	ackErrors  []error
+	acked      []string
+	subscribes []*fairfeedv1.SubscribeRequest
+	tokens     []string
+	reading    int
+}
+
+func startCluster(pullers int) *fakeCluster {
+	c := new(fakeCluster)
+	for range pullers {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			panic(err)
+		}
+		server := grpc.NewServer()
+		pullerv1.RegisterPullerServer(server, c)
+		fairfeedv1.RegisterFairfeedServer(server, c)
+		c.addrs, c.servers = append(c.addrs, listener.Addr().String()), append(c.servers, server)
+		go func() { _ = server.Serve(listener) }()
+	}
+	return c
+}
+
+func (c *fakeCluster) stop() {
+	for _, server := range c.servers {
+		server.Stop()
+	}
+}
+
+func (c *fakeCluster) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+func (c *fakeCluster) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*pullerv1.Layout, error) {
+	return &pullerv1.Layout{Version: 1, Slices: []*fairfeedv1.Slice{{Range: keys.Everything.Proto(), Pullers: c.addrs}}}, nil
+}
+
+func (c *fakeCluster) Probe(context.Context, *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	return new(pullerv1.ProbeResponse), nil
+}
+
+func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+	c.locked(func() { c.tokens = metadata.ValueFromIncomingContext(ctx, "authorization") })
+	if request.Name != "orders" {
+		return nil, status.Error(codes.NotFound, "no such subscription")
+	}
+	_, at, _ := position.Decode(request.Position)
+	layout, err := c.GetLayout(ctx, nil)
+	return &pullerv1.Plan{
+		Reader: &pullerv1.Reader{Name: request.Name, Session: session}, Ranges: keys.Set{keys.Everything}.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
+	}, err
+}
+
+// each calls send with every timestamp above from.
+func (c *fakeCluster) each(from uint64, send func(ts uint64) error) (err error) {
+	c.locked(func() { c.reading++ })
+	defer c.locked(func() { c.reading-- })
+	for ts := from + 1; err == nil; ts++ {
+		err = send(ts)
+		time.Sleep(time.Millisecond)
+	}
+	return err
+}
+
+func (c *fakeCluster) Read(request *pullerv1.ReadRequest, stream pullerv1.Puller_ReadServer) error {
+	return c.each(request.ResumeTs, func(ts uint64) error {
+		encoded := change.Append(nil, &change.Change{Key: []byte("order/1"), Value: []byte("paid"), CommitTS: ts, Op: client.Put})
+		return stream.Send(&pullerv1.ReadResponse{Changes: encoded, ResolvedTs: ts - 1})
+	})
+}
+
+func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
+	c.locked(func() { c.subscribes = append(c.subscribes, request) })
+	plan, err := c.Open(stream.Context(), request)
+	if err != nil {
+		return err
+	}
+	// If one send fails, so does the last of its round.
+	_ = stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: &fairfeedv1.Opened{ResumeTs: plan.ResumeTs}}})
+	return c.each(plan.ResumeTs, func(ts uint64) error {
+		changes := &fairfeedv1.Changes{Changes: []*fairfeedv1.Change{{Key: []byte("order/1"), Value: []byte("paid"), CommitTs: ts, Op: client.Put}}}
+		_ = stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
+		token, _ := position.Encode(plan.Reader, position.Position{TS: ts - 1})
+		checkpoint := &fairfeedv1.Checkpoint{Position: token, ResumeTs: ts - 1, Watermark: ts - 1}
+		return stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: checkpoint}})
+	})
+}
+
+func (c *fakeCluster) Ack(_ context.Context, request *fairfeedv1.AckRequest) (_ *fairfeedv1.AckResponse, err error) {
+	c.locked(func() {
+		if len(c.ackErrors) > 0 {
+			err, c.ackErrors = c.ackErrors[0], c.ackErrors[1:]
+		} else {
+			c.acked = append(c.acked, string(request.Position))
+		}
+	})
+	return new(fairfeedv1.AckResponse), err
+}
+
+func (c *fakeCluster) acks() (acked []string) {
+	c.locked(func() { acked = slices.Clone(c.acked) })
+	return acked
+}
