@@ -1,7 +1,7 @@
 // Package history checks fairfeed against its documented promises, as a user
 // could: it records what writers and consumers send and get back while
 // processes fail, and judges that record. It shares nothing with the lab's own
-// checker, and does not ask the store what was committed. See docs/history-check.md.
+// checker, and learns the truth through the store's official client. See docs/history-check.md.
 package history
 
 import (
@@ -44,6 +44,7 @@ type Options struct {
 // Report is the outcome of a run.
 type Report struct {
 	verify.Result
+	History *record.History
 	// Setting describes what the seed chose for the whole run.
 	Setting string
 	Faults  map[string]int
@@ -75,8 +76,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	defer log.Close()
 	setting := o.setting()
 	r := &run{Options: o, setting: setting, log: slog.New(slog.NewTextHandler(log, nil))}
-	r.report = Report{Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags)}
-	r.history.HoldsLapse = setting.Hold < time.Minute
+	r.report = Report{History: &r.history, Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags)}
+	r.history.HoldsLapse = setting.HoldsLapse()
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
@@ -113,7 +114,10 @@ func (r *run) play(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.store.Close()
-	if err := r.load(ctx); err != nil {
+	stopWitness := background(ctx, func(ctx context.Context) { r.store.Witness(ctx, r.setting.BusyRows()) })
+	err = r.load(ctx)
+	stopWitness()
+	if err != nil {
 		return err
 	}
 	settling, cancel := context.WithTimeout(ctx, patience)
@@ -127,46 +131,55 @@ func (r *run) load(ctx context.Context) error {
 	defer endFaults()
 	fleet, err := consumers.Start(ctx, faults, consumers.Config{
 		Seed: r.Seed, Subscriptions: r.Subscriptions, Spread: r.Duration * 3 / 4, Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
-		Keys: r.store.Keys, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
+		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse,
+		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
 	})
 	if err != nil {
 		return err
 	}
 	defer fleet.Stop(&r.history)
-	writing, stopWriting := context.WithCancel(ctx)
-	var writers sync.WaitGroup
-	writers.Go(func() { r.store.Write(writing, r.Seed, r.Writers) })
+	stopWriting := background(ctx, func(ctx context.Context) { r.store.Write(ctx, r.Seed, r.Writers) })
 
 	recovery, cancel := context.WithTimeout(ctx, r.Duration+patience)
 	defer cancel()
 	r.rig.Disturb(recovery, faults, r.FaultGap, r.note)
-	r.await(recovery, func() bool { return fleet.Progress().Calm })
+	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())
 	calm := time.Now()
-	r.report.Fresh = r.await(recovery, func() bool {
+	r.report.Fresh = await(recovery, func() bool {
 		storeTime := time.Now().Add(r.setting.ClockOffset)
 		return storeTime.Sub(oracle.GetTimeFromTS(fleet.Progress().Watermark)) < freshLag
 	})
 	r.report.FreshAfter = time.Since(calm)
 	stopWriting()
-	writers.Wait()
 
 	draining, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if r.history.EndTS, err = r.store.Now(draining); err != nil {
 		return fmt.Errorf("the store did not recover: %w", err)
 	}
-	r.await(draining, func() bool {
+	await(draining, func() bool {
 		p := fleet.Progress()
 		return p.Watermark >= r.history.EndTS && !p.Lingering
 	})
 	return ctx.Err()
 }
 
-// await reports whether a condition came to hold. It gives up if a process has died for good.
-func (r *run) await(ctx context.Context, holds func() bool) bool {
+// background starts work, and returns what cancels and awaits it.
+func background(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// await reports whether a condition came to hold.
+func await(ctx context.Context, holds func() bool) bool {
 	for !holds() {
-		if len(r.rig.Mishaps()) > 0 || !chance.Sleep(ctx, 50*time.Millisecond) {
+		if !chance.Sleep(ctx, 50*time.Millisecond) {
 			return false
 		}
 	}

@@ -109,7 +109,7 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 	}
 	var ts uint64
 	if g.Snapshot = from.snapshot; from.ago != 0 {
-		ts = g.EarliestTS - oracle.ComposeTS(from.ago.Milliseconds(), 0)
+		ts = max(g.EarliestTS-oracle.ComposeTS(from.ago.Milliseconds(), 0), s.fleet.FirstTS)
 	}
 	var answer *fairfeedv1.Subscription
 	retried, err := s.call(ctx, func(api fairfeedv1.FairfeedClient) (err error) {

@@ -28,7 +28,9 @@ type Config struct {
 	// Pullers are the consumers' addresses, and AdminPullers the operators'.
 	Pullers, AdminPullers []string
 	// Keys are the store's, in order.
-	Keys       []string
+	Keys []string
+	// FirstTS is where the record begins, and so the earliest start that can be checked.
+	FirstTS    uint64
 	Retention  time.Duration
 	HoldsLapse bool
 	// Now and SafePoint ask the store.

@@ -52,7 +52,7 @@ func (r *Rig) Disturb(ctx, faults context.Context, gap time.Duration, note func(
 
 func (r *Rig) draw(random *rand.Rand) fault {
 	puller, node := chance.Pick(random, r.pullers...), random.IntN(nodes)
-	switch n := random.IntN(24); {
+	switch n := random.IntN(27); {
 	case n < 4:
 		return r.restart(puller, chance.Pick(random, keptDisk, oldDisk, emptyDisk))
 	case n < 6:
@@ -71,8 +71,10 @@ func (r *Rig) draw(random *rand.Rand) fault {
 		return pause("pause placement", r.placement)
 	case n < 18:
 		return r.partition(random)
+	case n < 21 && r.config.BusyRows() > 0:
+		return r.change(random, scenario.RepeatCommit, scenario.InvertCommits, scenario.InvertCommits)
 	default:
-		return r.reshape(random)
+		return r.change(random, scenario.Split, scenario.Split, scenario.Merge, scenario.Merge, scenario.ChangeLeaders, scenario.Move, scenario.SilenceShards)
 	}
 }
 
@@ -173,12 +175,15 @@ func (r *Rig) partition(random *rand.Rand) fault {
 	}}
 }
 
-func (r *Rig) reshape(random *rand.Rand) fault {
+func (r *Rig) change(random *rand.Rand, kinds ...string) fault {
 	change := control.Change{
-		Do:     chance.Pick(random, scenario.Split, scenario.Split, scenario.Merge, scenario.Merge, scenario.ChangeLeaders, scenario.Move, scenario.SilenceShards),
+		Do:     chance.Pick(random, kinds...),
 		Range:  scenario.Range{0, float64(r.config.Shards)},
 		Shards: 3 + random.IntN(r.config.Shards/2),
 		Parts:  2 + random.IntN(2),
+	}
+	if change.Do == scenario.RepeatCommit || change.Do == scenario.InvertCommits {
+		change.Shards = 2
 	}
 	return fault{change.Do, fmt.Sprintf("%d shards", change.Shards), nil, func(ctx context.Context, length time.Duration) {
 		// A silence has no end: the pullers must notice it. A kill of placement may cut any change short.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,7 @@ const (
 	Retention = 8 * time.Second
 )
 
-// The store's own rows never change, so that every change is a writer's. They give shards somewhere to split.
+// The store's own rows give shards somewhere to split. Only those of the first two shards can change.
 const storeScenario = `
 seed: %d
 duration_s: 1
@@ -49,6 +50,11 @@ subscriptions: [{id: unused, range: [0, 1]}]
 pass: [{check: safety, basis: promise}]
 `
 
+const (
+	busyWrites = "writes: [{id: busy, range: [0, 2], changes_per_s: 50, zipf_s: 0, txn_ms: 20}]\n"
+	busyRows   = 2 * 16
+)
+
 // Config describes a rig.
 type Config struct {
 	Seed uint64
@@ -61,6 +67,17 @@ type Config struct {
 	ClockOffset time.Duration
 	// Hold is the most history beyond Retention that the store keeps on request.
 	Hold time.Duration
+}
+
+// HoldsLapse reports whether a consumer can outlive its history within a run.
+func (c Config) HoldsLapse() bool { return c.Hold < time.Hour }
+
+// BusyRows is how many of its first rows the store keeps rewriting. Where holds lapse nobody could witness that.
+func (c Config) BusyRows() int {
+	if c.HoldsLapse() {
+		return 0
+	}
+	return busyRows
 }
 
 // Rig is a running system. It must be closed.
@@ -76,6 +93,7 @@ type Rig struct {
 	placement *member
 	nodes     []*member
 	pullers   []*member
+	closed    atomic.Bool
 
 	mu      sync.Mutex
 	mishaps []string
@@ -111,7 +129,11 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 }
 
 func (r *Rig) startStore(ctx context.Context) error {
-	s, err := scenario.Parse(fmt.Appendf(nil, storeScenario, r.config.Seed, nodes, r.config.Shards, Retention.Seconds(), r.config.Hold.Seconds()))
+	text := fmt.Sprintf(storeScenario, r.config.Seed, nodes, r.config.Shards, Retention.Seconds(), r.config.Hold.Seconds())
+	if r.config.BusyRows() > 0 {
+		text += busyWrites
+	}
+	s, err := scenario.Parse([]byte(text))
 	if err != nil {
 		return err
 	}
@@ -204,7 +226,7 @@ func (r *Rig) awaitPullers(ctx context.Context) error {
 			return err
 		}
 		for !succeeds(request) {
-			if ctx.Err() != nil || len(r.Mishaps()) > 0 {
+			if ctx.Err() != nil || len(r.mishapsSoFar()) > 0 {
 				return fmt.Errorf("the puller at %s did not become ready", address)
 			}
 			time.Sleep(50 * time.Millisecond)
@@ -234,12 +256,23 @@ func (r *Rig) start(m *member) {
 		return
 	}
 	m.process.Store(p)
-	go func() {
-		<-p.Done()
-		if err := p.Unprompted(); err != nil {
-			r.mishap(fmt.Errorf("%s exited unasked (%w); see %s", m.name, err, log))
-		}
-	}()
+	go r.supervise(m, p)
+}
+
+// supervise reports an exit that nobody asked for, and restarts the process so that the rest is still checked.
+func (r *Rig) supervise(m *member, p *proc.Process) {
+	<-p.Done()
+	err := p.Unprompted()
+	if err == nil {
+		return
+	}
+	r.mishap(fmt.Errorf("%s exited unasked (%w); see its log before %s", m.name, err, time.Now().Format(time.TimeOnly)))
+	time.Sleep(2 * time.Second)
+	m.faulty.Lock()
+	defer m.faulty.Unlock()
+	if !r.closed.Load() && m.process.Load() == p {
+		r.start(m)
+	}
 }
 
 func (r *Rig) mishap(err error) {
@@ -250,11 +283,10 @@ func (r *Rig) mishap(err error) {
 	}
 }
 
-// Mishaps lists the processes that failed to start or exited unasked.
-func (r *Rig) Mishaps() []string {
+func (r *Rig) mishapsSoFar() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return append([]string(nil), r.mishaps...)
+	return slices.Clone(r.mishaps)
 }
 
 // SafePoint returns the timestamp before which the store's history is gone.
@@ -263,18 +295,22 @@ func (r *Rig) SafePoint(ctx context.Context) (uint64, error) {
 	return status.SafePoint, err
 }
 
-// Close kills every process, and returns Mishaps.
+// Close kills every process, and lists those that failed to start or exited unasked.
 func (r *Rig) Close() []string {
-	for _, members := range [][]*member{r.pullers, r.nodes, {r.placement}} {
-		for _, m := range members {
-			if m != nil && m.process.Load() != nil {
-				m.process.Load().Kill()
-			}
+	r.closed.Store(true)
+	for _, m := range slices.Concat(r.pullers, r.nodes, []*member{r.placement}) {
+		if m == nil {
+			continue
 		}
+		m.faulty.Lock()
+		if p := m.process.Load(); p != nil {
+			p.Kill()
+		}
+		m.faulty.Unlock()
 	}
 	r.network.Close()
 	if r.control != nil {
 		_ = r.control.Close()
 	}
-	return r.Mishaps()
+	return r.mishapsSoFar()
 }

@@ -31,10 +31,15 @@ func init() { log.SetLevel(zapcore.FatalLevel) }
 type Store struct {
 	// Keys are sorted, and hold all that have a row or may get one.
 	Keys []string
+	// FirstTS is where the record begins.
+	FirstTS uint64
 
 	client               *txnkv.Client
 	initial              map[string]record.Value
 	accounts, hot, plain []string
+	// Every change of the busy rows up to witnessed is among the decided.
+	busy      []string
+	witnessed uint64
 
 	mu sync.Mutex
 	// inDoubt are the transactions whose writers never learnt the outcome.
@@ -48,7 +53,11 @@ func Open(ctx context.Context, placement string) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{client: client}
-	if s.initial, err = s.read(ctx); err != nil {
+	s.initial, s.FirstTS, err = s.read(ctx)
+	if s.witnessed = s.FirstTS; err == nil {
+		err = s.hold(ctx)
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -81,27 +90,26 @@ func (s *Store) Now(ctx context.Context) (uint64, error) {
 }
 
 // read returns every row as it is now. It resolves the locks in its way.
-func (s *Store) read(ctx context.Context) (map[string]record.Value, error) {
-	now, err := s.Now(ctx)
-	if err != nil {
-		return nil, err
+func (s *Store) read(ctx context.Context) (rows map[string]record.Value, now uint64, err error) {
+	if now, err = s.Now(ctx); err != nil {
+		return nil, 0, err
 	}
-	rows := map[string]record.Value{}
+	rows = map[string]record.Value{}
 	it, err := s.client.GetSnapshot(now).Iter(nil, nil)
 	for ; err == nil && it.Valid(); err = it.Next() {
 		rows[string(it.Key())] = record.ValueOf(it.Value())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the store: %w", err)
+		return nil, 0, fmt.Errorf("read the store: %w", err)
 	}
-	return rows, nil
+	return rows, now, nil
 }
 
 // Settle asks the store how each transaction in doubt ended, and fills in the
 // writers' half of h. It comes after the consumers have finished, so that it
 // clears no abandoned lock for the pullers.
 func (s *Store) Settle(ctx context.Context, h *record.History) (err error) {
-	if _, err := s.read(ctx); err != nil {
+	if _, _, err := s.read(ctx); err != nil {
 		return err
 	}
 	for i := range s.inDoubt {
@@ -109,8 +117,11 @@ func (s *Store) Settle(ctx context.Context, h *record.History) (err error) {
 			return err
 		}
 	}
-	h.Initial, h.Accounts, h.Transactions = s.initial, s.accounts, slices.Concat(s.decided, s.inDoubt)
-	h.Final, err = s.read(ctx)
+	final, now, err := s.read(ctx)
+	if err == nil {
+		err = s.witness(ctx, now)
+	}
+	h.Initial, h.Final, h.Accounts, h.Transactions = s.initial, final, s.accounts, slices.Concat(s.decided, s.inDoubt)
 	return err
 }
 
