@@ -229,6 +229,12 @@ func (n *node) emitRunLocked(kind workload.StepKind, keys mvcc.Stretch) {
 	}
 }
 
+// feedSees reports whether a live write is sent, and its lock tracked. TiKV
+// takes one to a key that starts with 'r' for a raw write.
+func feedSees(key []byte, op kvrpcpb.Op) bool {
+	return op != kvrpcpb.Op_Lock && (len(key) == 0 || key[0] != 'r')
+}
+
 // writeLocked applies the writes of one client command, which are all in one shard.
 func (n *node) writeLocked(writes []mvcc.Write) {
 	if len(writes) == 0 {
@@ -239,8 +245,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 	for _, w := range slices.Backward(writes) {
 		before := n.data.Get(w.Key)
 		n.data.Apply(w)
-		// TiKV takes a live write to a key that starts with 'r' for a raw one.
-		if w.Lock.Op == kvrpcpb.Op_Lock || len(w.Key) > 0 && w.Key[0] == 'r' {
+		if !feedSees(w.Key, w.Lock.Op) {
 			continue
 		}
 		r := row{kind: logTypes[w.Kind], key: w.Key, change: storedChange(w.Lock.Version)}
