@@ -1,0 +1,37 @@
+package source
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/config"
+)
+
+func TestResolveLocks(t *testing.T) {
+	// The fake serves single requests only.
+	t.Cleanup(config.UpdateGlobal(func(c *config.Config) { c.TiKVClient.MaxBatchSize = 0 }))
+	const aliveTS, deadTS = 10, 20
+	lock := func(kind kvrpcpb.Op, startTS uint64) *kvrpcpb.LockInfo {
+		return &kvrpcpb.LockInfo{Key: []byte("secondary"), PrimaryLock: []byte("primary"), LockType: kind, LockVersion: startTS, LockTtl: 3000}
+	}
+	for name, test := range map[string]struct {
+		before *kvrpcpb.LockInfo
+		alive  bool
+	}{
+		"behind a live write": {lock(kvrpcpb.Op_Del, aliveTS), true},
+		// These two do not hold a feed, so they must not speak for the one that does.
+		"behind a live pessimistic lock": {lock(kvrpcpb.Op_PessimisticLock, aliveTS), false},
+		"behind a shared lock":           {lock(kvrpcpb.Op_SharedLock, 0), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fake := &fakeStore{locks: []*kvrpcpb.LockInfo{test.before, lock(kvrpcpb.Op_Put, deadTS)}, aliveTS: aliveTS}
+			alive, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, deadTS)
+			fake.mu.Lock()
+			defer fake.mu.Unlock()
+			if err != nil || (alive > 0) != test.alive || !slices.Equal(fake.rolledBack, []uint64{deadTS}) {
+				t.Fatalf("rolled back %v, alive for %v, error %v", fake.rolledBack, alive, err)
+			}
+		})
+	}
+}
