@@ -138,9 +138,16 @@ func (b *Backlog[T]) Lanes() iter.Seq[Lane] {
 // class that has any, or nil.
 func (b *Backlog[T]) InTurn() *Task[T] {
 	for class := range Classes {
-		if e := b.classes[class].turns.Front(); e != nil {
-			return e.Value.(*lane[T]).tasks.root
+		if t := b.inTurnOf(class); t != nil {
+			return t
 		}
+	}
+	return nil
+}
+
+func (b *Backlog[T]) inTurnOf(class Class) *Task[T] {
+	if e := b.classes[class].turns.Front(); e != nil {
+		return e.Value.(*lane[T]).tasks.root
 	}
 	return nil
 }

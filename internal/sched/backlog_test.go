@@ -32,6 +32,7 @@ func TestDueOrder(t *testing.T) {
 		queue := sched.NewQueue[int](1)
 		var want []*sched.Task[int]
 		var due time.Duration
+		outOfTurn := 0
 		for step := range 1000 {
 			if due += time.Duration(random.IntN(2)); random.IntN(4) == 0 {
 				due = time.Duration(random.IntN(100))
@@ -48,11 +49,18 @@ func TestDueOrder(t *testing.T) {
 			case action == 5:
 				queue.Reschedule(want[i], 0, due)
 			default:
-				if got := queue.Next(time.Hour); got != want[0] {
-					t.Fatalf("seed %d, step %d: started task %d, want %d", seed, step, got.Value, want[0].Value)
+				next, inTurn := 0, queue.InTurn().Lane
+				if outOfTurn == 2 {
+					next = slices.IndexFunc(want, func(task *sched.Task[int]) bool { return task.Lane == inTurn })
+				}
+				if outOfTurn++; want[next].Lane == inTurn {
+					outOfTurn = 0
+				}
+				if got := queue.Next(time.Hour); got != want[next] {
+					t.Fatalf("seed %d, step %d: started task %d, want %d", seed, step, got.Value, want[next].Value)
 				}
 				queue.Finish(sched.Page, 1)
-				want = want[1:]
+				want = slices.Delete(want, next, next+1)
 			}
 		}
 	}

@@ -13,6 +13,8 @@ type Queue[T any] struct {
 	excess int
 	// afterRecovery is set if the task started last was a recovery.
 	afterRecovery bool
+	// outOfTurn counts each class's latest starts that passed the owner in turn.
+	outOfTurn [Classes]int
 }
 
 // NewQueue returns an empty queue with the given number of slots.
@@ -43,6 +45,9 @@ func (q *Queue[T]) Next(now time.Duration) *Task[T] {
 	t := q.pick(now)
 	if t == nil {
 		return nil
+	}
+	if q.outOfTurn[t.Class]++; t == q.inTurnOf(t.Class) {
+		q.outOfTurn[t.Class] = 0
 	}
 	q.Take(t)
 	q.running[t.Class]++

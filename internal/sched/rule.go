@@ -2,6 +2,10 @@ package sched
 
 import "time"
 
+// maxOutOfTurn is how many slots in a row overdue tasks may take out of turn. A
+// paced scan is overdue for hours, and would otherwise shut out every newcomer.
+const maxOutOfTurn = 2
+
 // pick is the whole ordering rule. It returns the waiting task that deserves
 // the next free slot, or nil.
 //
@@ -23,6 +27,9 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 	// The longest overdue goes first. Recoveries are always overdue, so a slot
 	// that they win goes by turns, lest one owner's errors bury another's.
 	if t := q.earliest(); t.Due <= now && t.Class != Recovery {
+		if q.outOfTurn[t.Class] >= maxOutOfTurn {
+			return q.inTurnOf(t.Class)
+		}
 		return t
 	}
 	return inTurn
