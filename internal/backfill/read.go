@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/sched"
 	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
 )
@@ -56,6 +57,10 @@ func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
 		j.workers.Go(func() { j.report(ctx, result{task: t, noRoom: true}) })
 		return
 	}
+	if j.class == sched.Page && j.mu.sizes.rowBytes == 0 {
+		// A page that does not fit wastes its slot, so a blind guess is as large as memory allows.
+		bytes = max(bytes, int(min((j.pool.Memory.Free()/4-j.mu.heldBytes)/4, maxPageBytes)))
+	}
 	j.holdLocked(int64(bytes))
 	j.mu.status.Reading++
 	j.workers.Go(func() {
@@ -93,6 +98,9 @@ func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, 
 		oldest = j.historyStart(t)
 		r, err = j.readHistory(ctx, t, oldest, maxBytes)
 		release()
+		if open, ok := errors.AsType[*source.OpenTransactionError](err); ok && t.failures > 1 {
+			_, _ = j.pool.Store.ResolveLocks(ctx, t.route, open.StartTS) // it may be dead; the next try shows
+		}
 	}
 	if err != nil {
 		return result{trouble: fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err)}
@@ -125,7 +133,8 @@ func (j *Job) readSnapshot(ctx context.Context, t *task, maxRows, maxBytes int, 
 		if !t.makeRoom(maxRows, maxBytes) {
 			return result{fatal: fmt.Errorf("%w, at or after key %q", ErrRowTooLarge, t.span.Start)}, nil
 		}
-		page.End = t.span.Start
+		// Later shards will not repeat the mistake, so it is no part of their cost.
+		page.End, t.slotTime = t.span.Start, 0
 	case err != nil:
 		return result{}, err
 	case len(page.Locks) > 0:
