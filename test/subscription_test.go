@@ -28,6 +28,15 @@ func TestCommandsShowTablesAndJSON(t *testing.T) {
 	sh.fails(`fairfeed subscription describe shown`, "fairfeed subscription list")
 }
 
+func TestPullersReportTheirLag(t *testing.T) {
+	newShell(t).ok(`until fairfeed cluster status --json > status && ! grep '"resolved_ts": "0"' status; do sleep 0.5; done`)
+}
+
+func TestExampleFileCreatesASubscription(t *testing.T) {
+	newShell(t).prints(`fairfeed subscription create --file "$REPOSITORY/examples/orders.yaml"
+		fairfeed subscription describe orders-and-payments`, "order/  payment/", "invoice/2025..invoice/2026", "at most 50000 rows/s")
+}
+
 func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`fairfeed subscription create bad-taken --prefix bad/`)
@@ -59,7 +68,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 
 func TestServeNamesAnUnreachableStore(t *testing.T) {
 	pd := unansweredAddress(t)
-	newShell(t).fails(`fairfeed serve --listen 127.0.0.1:0 --data-dir data --pd `+pd, "cannot reach the store's placement server at "+pd)
+	newShell(t).fails(`fairfeed serve --listen 127.0.0.1:0 --data-dir data --connect-timeout 1s --pd `+pd, "cannot reach the store's placement server at "+pd)
 }
 
 func TestServeRefusesAnotherStoresSubscriptions(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
@@ -30,90 +31,116 @@ type rows struct {
 	data []byte
 	// starts holds the offset of each change, and then len(data).
 	starts []uint32
+	// Every key begins with prefix. abbreviations holds the eight bytes that
+	// follow it, so that sorting and searching seldom touch data.
+	prefix        string
+	abbreviations []uint64
 }
 
 func (r rows) count() int   { return max(len(r.starts)-1, 0) }
-func (r rows) bytes() int64 { return int64(len(r.data) + 4*len(r.starts)) }
+func (r rows) bytes() int64 { return int64(len(r.data) + 4*len(r.starts) + 8*len(r.abbreviations)) }
 
 func (r rows) key(i int) []byte { return change.Key(r.data[r.starts[i]:]) }
 
+func abbreviate[T string | []byte](suffix T) uint64 {
+	var first [8]byte
+	copy(first[:], suffix)
+	return binary.BigEndian.Uint64(first[:])
+}
+
 // search returns the first row from i on whose key is not before key.
 func (r rows) search(i int, key string) int {
-	return i + sort.Search(r.count()-i, func(j int) bool { return string(r.key(i+j)) >= key })
+	suffix, shares := strings.CutPrefix(key, r.prefix)
+	switch {
+	case !shares && key < r.prefix:
+		return i
+	case !shares:
+		return r.count()
+	}
+	short := abbreviate(suffix)
+	return i + sort.Search(r.count()-i, func(j int) bool {
+		if own := r.abbreviations[i+j]; own != short {
+			return own > short
+		}
+		return string(r.key(i+j)) >= key
+	})
+}
+
+func (r rows) touches(span keys.Range) bool {
+	from := r.search(0, span.Start)
+	return r.search(from, span.End) > from
 }
 
 // pick calls emit with each run of rows in set. It leaps through rows and
 // ranges in turn, so the cost follows whichever are fewer.
 func (r rows) pick(set keys.Set, emit func(run []byte)) {
-	for i := 0; i < r.count(); {
-		key := r.key(i)
-		set = set[sort.Search(len(set), func(j int) bool { return set[j].End > string(key) }):]
-		if len(set) == 0 {
-			return
-		}
+	for i := 0; i < r.count() && len(set) > 0; {
 		from := r.search(i, set[0].Start)
-		i = r.search(from, set[0].End)
+		i, set = r.search(from, set[0].End), set[1:]
 		if i > from {
 			emit(r.data[r.starts[from]:r.starts[i]:r.starts[i]])
+		} else if i < r.count() {
+			key := r.key(i)
+			set = set[sort.Search(len(set), func(j int) bool { return set[j].End > string(key) }):]
 		}
 	}
 }
 
-// index fills starts for data.
-func (r *rows) index() {
-	r.starts = r.starts[:0]
+// index fills in the other fields for data, which need not be sorted. It calls visit with each change.
+func (r *rows) index(visit func(*change.Change)) {
+	r.starts, r.abbreviations = append(r.starts[:0], 0), r.abbreviations[:0]
+	prefix := change.Key(r.data)
 	var c change.Change
-	for at, n := 0, 1; n > 0; at += n {
+	for at, n := 0, change.Next(r.data, &c); n > 0; n = change.Next(r.data[at:], &c) {
+		for !bytes.HasPrefix(c.Key, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+		visit(&c)
+		at += n
 		r.starts = append(r.starts, uint32(at))
-		n = change.Next(r.data[at:], &c)
+	}
+	r.prefix = string(prefix)
+	for i := range r.count() {
+		r.abbreviations = append(r.abbreviations, abbreviate(r.key(i)[len(prefix):]))
 	}
 }
 
 // sorter makes blocks, reusing its work space.
-type sorter struct{ items []sortItem }
+type sorter struct {
+	unsorted rows
+	items    []sortItem
+}
 
 type sortItem struct {
-	// abbreviation is the key's first eight bytes after the prefix that the whole block shares.
 	abbreviation uint64
-	start, end   uint32
+	row          int
 }
 
 // newBlock sorts encoded changes by key, keeping the order of each key's.
 func (s *sorter) newBlock(encoded []byte) *block {
-	b := &block{lowTS: math.MaxUint64}
-	items := s.items[:0]
-	prefix := change.Key(encoded)
-	var c change.Change
-	for at := 0; ; {
-		n := change.Next(encoded[at:], &c)
-		if n == 0 {
-			break
-		}
-		for !bytes.HasPrefix(c.Key, prefix) {
-			prefix = prefix[:len(prefix)-1]
-		}
+	b, from := &block{lowTS: math.MaxUint64}, &s.unsorted
+	from.data = encoded
+	from.index(func(c *change.Change) {
 		b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
 		b.hasPrevious = b.hasPrevious || len(c.PreviousValue) > 0
-		items = append(items, sortItem{start: uint32(at), end: uint32(at + n)})
-		at += n
+	})
+	s.items = s.items[:0]
+	for row, abbreviation := range from.abbreviations {
+		s.items = append(s.items, sortItem{abbreviation, row})
 	}
-	for i := range items {
-		var next [8]byte
-		copy(next[:], change.Key(encoded[items[i].start:])[len(prefix):])
-		items[i].abbreviation = binary.BigEndian.Uint64(next[:])
-	}
-	slices.SortFunc(items, func(x, y sortItem) int {
+	slices.SortFunc(s.items, func(x, y sortItem) int {
 		if x.abbreviation != y.abbreviation {
 			return cmp.Compare(x.abbreviation, y.abbreviation)
 		}
-		return cmp.Or(bytes.Compare(change.Key(encoded[x.start:]), change.Key(encoded[y.start:])), cmp.Compare(x.start, y.start))
+		return cmp.Or(bytes.Compare(from.key(x.row), from.key(y.row)), x.row-y.row)
 	})
 
-	b.rows = rows{data: make([]byte, 0, len(encoded)), starts: make([]uint32, len(items)+1)}
-	for i, item := range items {
-		b.rows.data = append(b.rows.data, encoded[item.start:item.end]...)
-		b.rows.starts[i+1] = uint32(len(b.rows.data))
+	to := &b.rows
+	*to = rows{data: make([]byte, 0, len(encoded)), starts: make([]uint32, len(s.items)+1), prefix: from.prefix, abbreviations: make([]uint64, len(s.items))}
+	for i, item := range s.items {
+		to.data = append(to.data, encoded[from.starts[item.row]:from.starts[item.row+1]]...)
+		to.starts[i+1], to.abbreviations[i] = uint32(len(to.data)), item.abbreviation
 	}
-	s.items = items
+	from.data = nil
 	return b
 }

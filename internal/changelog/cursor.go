@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 
+	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
 
@@ -124,7 +125,7 @@ func (c *Cursor) readChunks(b *block, batch *Batch) error {
 		if c.chunk.data, err = b.file.Read(chunk.extent, c.chunk.data); err != nil {
 			return err
 		}
-		c.chunk.index()
+		c.chunk.index(func(*change.Change) {})
 		c.chunk.pick(c.ranges, batch.copy)
 	}
 	return nil

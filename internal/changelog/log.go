@@ -13,6 +13,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/scratch"
 )
 
@@ -55,9 +56,10 @@ func New(config Config) *Log {
 	return l
 }
 
-// Append copies encoded changes into a new block.
-func (l *Log) Append(encoded []byte) {
+// Append copies encoded changes into a new block, and returns a test for the ranges that they touch.
+func (l *Log) Append(encoded []byte) (touches func(keys.Range) bool) {
 	b := l.sorter.newBlock(encoded)
+	touches = b.rows.touches
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -76,6 +78,7 @@ func (l *Log) Append(encoded []byte) {
 		default:
 		}
 	}
+	return touches
 }
 
 // Stamp records that a reader who has come this far has every change at or below resolved.

@@ -67,6 +67,7 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
 	flags.Var((*byteSize)(&o.puller.MemoryLimit), "memory-limit", "memory to stay within")
 	flags.Var((*byteSize)(&o.puller.DiskLimit), "disk-limit", "disk space to stay within")
+	flags.DurationVar(&o.puller.ConnectTimeout, "connect-timeout", time.Minute, "how long to wait at start for a store that does not answer")
 	flags.DurationVar(&o.puller.HoldTTL, "hold-ttl", 24*time.Hour, "how long history is held for a subscription that does not acknowledge")
 	flags.StringVar(&o.credentials.Cert, "tls-cert", "", "this puller's PEM certificate `file`; turns on TLS")
 	flags.StringVar(&o.credentials.Key, "tls-key", "", "that certificate's key `file`")

@@ -12,22 +12,19 @@ import (
 )
 
 // apply takes one message from the node. An error ends the stream. The work is
-// done under the node's mutex alone, so nodes run in parallel; the feed's is
-// taken at the end, to publish the effects.
+// done under the node's mutex alone, so nodes run in parallel.
 func (n *node) apply(batch *source.Batch) (err error) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.effects.bytes() > n.feed.maxUnpublishedBytes.Load() && n.feed.life.Err() == nil {
+		n.published.Wait()
+	}
 	n.pulse.quietTicks = 0
-	n.effects.previousValues = n.feed.output.previousValues.Load()
 	for i := 0; i < len(batch.Events) && err == nil; i++ {
 		err = n.eventLocked(&batch.Events[i])
 	}
 	if len(batch.Resolved.Shards) > 0 {
 		n.resolvedLocked(&batch.Resolved)
-	}
-	overLimit := n.publishLocked()
-	n.mu.Unlock()
-	if overLimit {
-		n.feed.shed()
 	}
 	return err
 }
@@ -92,7 +89,7 @@ func (n *node) holdLocked(s *shard, row *source.Row) {
 
 // initializeLocked logs the catch-up in order, less what is in the log already.
 func (n *node) initializeLocked(s *shard) {
-	s.attempt.ticket.Release()
+	s.attempt.slot.Release()
 	s.initialized, s.round = true, n.pulse.round-1 // its first listing may still be in this round
 	s.odd().verifiedBy = n.feed.awaitVerification()
 	n.effects.initialized = append(n.effects.initialized, s)
@@ -133,12 +130,15 @@ func (n *node) commitLocked(s *shard, hash uint64, row *source.Row, catchUp bool
 	if !n.isNewLocked(s, hash, row, catchUp) {
 		return
 	}
-	e := &n.effects
-	c := row.Change(e.previousValues)
+	e, previousValues := &n.effects, n.feed.output.previousValues.Load()
+	c := row.Change(previousValues)
+	if !previousValues {
+		e.bareTS = max(e.bareTS, row.CommitTS)
+	}
 	e.encoded = change.Append(e.encoded, &c)
 	e.changes++
 	e.highTS = max(e.highTS, row.CommitTS)
-	if e.commits++; e.commits%changesPerSample == 0 {
+	if n.commits++; n.commits%changesPerSample == 0 {
 		e.sampled = append(e.sampled, s)
 	}
 	s.seen.Add(hash, row.CommitTS)
@@ -173,13 +173,14 @@ func (n *node) isNewLocked(s *shard, hash uint64, row *source.Row, catchUp bool)
 func (n *node) resolvedLocked(resolved *source.Resolved) {
 	n.pulse.heard(resolved.TS)
 	// Looking them all up first lets the cache misses overlap.
-	listed := n.effects.advanced[:0]
+	listed := n.listed[:0]
 	for _, id := range resolved.Shards {
 		if s := n.shards[id]; s != nil {
 			listed = append(listed, s)
 		}
 	}
-	advanced := listed[:0]
+	n.listed = listed
+	advanced := n.effects.advanced
 	for _, s := range listed {
 		if s.group != resolved.Group || !s.initialized {
 			continue

@@ -5,25 +5,21 @@ import "github.com/fairfeed/fairfeed/internal/source"
 const (
 	// changesPerSample is how many commits one load sample stands for.
 	changesPerSample = 16
-	// maxIdleBufferBytes is the most that a node keeps between messages.
-	maxIdleBufferBytes = 256 << 10
+	// maxOutputBytes is shared among the nodes: one that has gathered its share waits for the publisher.
+	maxOutputBytes = 32 << 20
 )
 
-// effects is what one message from a node changes for the rest of the feed.
+// effects is what a node's messages have changed that the rest of the feed has yet to see.
 type effects struct {
 	encoded []byte
 	changes int
-	highTS  uint64
-	// previousValues says whether encoded has them.
-	previousValues bool
+	// bareTS is the highest timestamp that was encoded without previous values.
+	highTS, bareTS uint64
 	memoryBytes    int64
 
-	gaps                           []gap
-	initialized, advanced, sampled []*shard
-	rejections                     []rejection
-
-	// commits counts for ever, to pick the samples.
-	commits uint64
+	gaps                                       []gap
+	registered, initialized, advanced, sampled []*shard
+	rejections                                 []rejection
 }
 
 type gap struct {
@@ -36,16 +32,18 @@ type rejection struct {
 	err   *source.ShardError
 }
 
+func (e *effects) bytes() int64 { return int64(len(e.encoded)) + max(e.memoryBytes, 0) }
+
 // publishLocked makes the node's effects visible, all at once: so no reader sees
 // a resolved timestamp before its changes, or a change before the gap below it.
-// It reports whether the feed is over its memory limit.
-func (n *node) publishLocked() (overLimit bool) {
-	f, e := n.feed, &n.effects
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.awaitRoomLocked()
-
-	f.appendLocked(e)
+// Whoever holds both mutexes does this first.
+func (n *node) publishLocked() {
+	f, e, o := n.feed, &n.effects, &n.feed.output
+	o.encoded, o.changes, o.highTS = append(o.encoded, e.encoded...), o.changes+e.changes, max(o.highTS, e.highTS)
+	o.previousSince = max(o.previousSince, e.bareTS)
+	if e.bareTS != 0 && o.previousValues.Load() { // they were asked for a moment too late
+		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
+	}
 	f.memoryBytes += e.memoryBytes
 	for _, g := range e.gaps {
 		g.shard.since, g.shard.chunk.summaryKnown = max(g.shard.since, g.ts), false
@@ -54,6 +52,10 @@ func (n *node) publishLocked() (overLimit bool) {
 	for _, s := range e.sampled {
 		s.chunk.changes += changesPerSample
 	}
+	for _, s := range e.registered {
+		s.setState(catchingUp)
+		n.registrations++
+	}
 	for _, s := range e.initialized {
 		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0, nil
 		s.setState(live)
@@ -61,16 +63,16 @@ func (n *node) publishLocked() (overLimit bool) {
 	for _, s := range e.advanced {
 		s.setResolved(s.resolved)
 	}
-	f.output.advanced = f.output.advanced || len(e.advanced) > 0
+	o.advanced = o.advanced || len(e.advanced) > 0
 	for _, r := range e.rejections {
 		f.rejectedLocked(r.shard, r.err)
 	}
 
-	if cap(e.encoded) > maxIdleBufferBytes {
+	if int64(cap(e.encoded)) > 2*f.maxUnpublishedBytes.Load() {
 		e.encoded = nil
 	}
-	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], advanced: e.advanced[:0], sampled: e.sampled[:0], commits: e.commits}
-	return f.memoryBytes > f.memoryLimit
+	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], advanced: e.advanced[:0], sampled: e.sampled[:0]}
+	n.published.Broadcast()
 }
 
 // warnLocked tells the affected watches that the log lacks some of their changes at or below ts.

@@ -13,7 +13,8 @@
 //
 // Each storage node has a mutex for the rows of the shards registered there, so
 // nodes work in parallel. The feed's own mutex guards everything else, and is
-// taken second. Moving a shard on or off a node takes both.
+// taken second. A node's goroutines leave it alone: the publisher collects their
+// effects, so nothing queues for it in the steady state.
 package feed
 
 import (
@@ -55,9 +56,9 @@ type Feed struct {
 	metrics     *metrics
 
 	// now is the store's time, at most a watchdog interval ago.
-	now     atomic.Uint64
-	tick    atomic.Pointer[chan struct{}]
-	history historyChecks
+	now                 atomic.Uint64
+	history             historyChecks
+	maxUnpublishedBytes atomic.Int64
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context
@@ -96,10 +97,8 @@ func New(config Config) *Feed {
 		watches: make(map[*Watch]struct{}),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
-	f.output.drained.L = &f.mu
 	f.now.Store(config.Now)
 	f.history.finished.Store(new(historyCheck))
-	f.tick.Store(new(make(chan struct{})))
 	return f
 }
 
@@ -109,10 +108,9 @@ func (f *Feed) Run(ctx context.Context) {
 		f.workers.Go(func() { loop(f.life) })
 	}
 	<-ctx.Done()
-	f.mu.Lock()
+	unlock := f.lockEverything()
 	f.stop()
-	f.output.drained.Broadcast()
-	f.mu.Unlock()
+	unlock()
 	f.workers.Wait()
 }
 

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"maps"
 
 	"github.com/fairfeed/fairfeed/internal/seen"
 	"github.com/fairfeed/fairfeed/internal/source"
@@ -11,7 +12,7 @@ const (
 	// lockOverheadBytes is a lock and its map entry.
 	lockOverheadBytes = 160
 	// Up to maxSpareLocks finished locks, of up to maxSpareLockBytes each, are reused.
-	maxSpareLocks     = 8192
+	maxSpareLocks     = 512
 	maxSpareLockBytes = 4096
 )
 
@@ -33,10 +34,12 @@ func (l *lock) value() []byte    { return l.data[l.keyEnd:l.valueEnd] }
 func (l *lock) oldValue() []byte { return l.data[l.valueEnd:] }
 func (l *lock) bytes() int64     { return lockOverheadBytes + int64(cap(l.data)) }
 
-// lockTable is one map for all shards: few have a lock at any moment.
+// lockTable is one map for all of a node's shards: few have a lock at any moment.
 type lockTable struct {
 	open  map[lockID]*lock
 	spare []*lock
+	// peak is the most that open has held: a map never shrinks.
+	peak int
 }
 
 // put records a prewrite and returns the memory that it added.
@@ -73,6 +76,7 @@ func (t *lockTable) link(s *shard, id lockID) *lock {
 		s.locks.previous = l
 	}
 	s.locks, t.open[id] = l, l
+	t.peak = max(t.peak, len(t.open))
 	return l
 }
 
@@ -86,7 +90,9 @@ func (t *lockTable) find(keyHash uint64, row *source.Row) *lock {
 
 // remove returns the memory that l took.
 func (t *lockTable) remove(s *shard, l *lock) int64 {
-	delete(t.open, l.id)
+	if delete(t.open, l.id); t.peak > 16*max(len(t.open), maxSpareLocks) {
+		t.open, t.peak = maps.Collect(maps.All(t.open)), len(t.open)
+	}
 	if l.previous != nil {
 		l.previous.next = l.next
 	} else {

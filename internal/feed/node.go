@@ -37,14 +37,20 @@ type node struct {
 	shards map[uint64]*shard
 	// retired holds the registrations that were ended from here and whose last
 	// event is still to come. A successor must not take their name.
-	retired map[registration]struct{}
-	outbox  []source.Request
-	locks   lockTable
-	pulse   pulse
-	effects effects
+	retired   map[registration]struct{}
+	outbox    []source.Request
+	locks     lockTable
+	pulse     pulse
+	effects   effects
+	published sync.Cond
+	// commits counts them all, to pick the load samples.
+	commits uint64
+	listed  []*shard // work space
+
+	// down changes under both mutexes.
+	down bool
 
 	// Feed.mu guards these.
-	down          bool
 	registrations int
 	// parked lists shards that wait for it to come back or fail over; some may have moved on.
 	parked []*shard
@@ -54,8 +60,9 @@ type node struct {
 }
 
 type grant struct {
-	shard  *shard
-	ticket *slots.Ticket
+	shard   *shard
+	attempt *attempt
+	ticket  *slots.Ticket
 }
 
 type registration struct{ group, shard uint64 }
@@ -71,6 +78,8 @@ func (f *Feed) nodeLocked(id uint64) *node {
 			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
 		}
 		f.nodes[id], f.nodeList = n, append(f.nodeList, n)
+		n.published.L = &n.mu
+		f.maxUnpublishedBytes.Store(maxOutputBytes / int64(len(f.nodes)))
 		if f.life.Err() == nil {
 			f.workers.Go(func() { n.receive(f.life) })
 			f.workers.Go(func() { n.send(f.life) })
@@ -100,6 +109,9 @@ func (f *Feed) lockEverything() (unlock func()) {
 				n.mu.Unlock()
 			}
 		}
+		for _, n := range nodes {
+			n.publishLocked()
+		}
 		if len(nodes) == len(f.nodes) {
 			return unlock
 		}
@@ -110,7 +122,13 @@ func (f *Feed) lockEverything() (unlock func()) {
 // lock takes the node's mutex and the feed's.
 func (n *node) lock() {
 	n.mu.Lock()
+	n.lockFeed()
+}
+
+// lockFeed adds the feed's mutex to the node's.
+func (n *node) lockFeed() {
 	n.feed.mu.Lock()
+	n.publishLocked()
 }
 
 func (n *node) unlock() {
@@ -152,9 +170,9 @@ func (n *node) serveStream(ctx context.Context) error {
 	}
 }
 
-func (n *node) grant(s *shard, ticket *slots.Ticket) {
+func (n *node) grant(g grant) {
 	n.granted.Lock()
-	n.granted.grants = append(n.granted.grants, grant{s, ticket})
+	n.granted.grants = append(n.granted.grants, g)
 	n.granted.Unlock()
 	n.wakeSender.raise()
 }
@@ -172,14 +190,14 @@ func (n *node) send(ctx context.Context) {
 }
 
 func (n *node) takeRequests() (conn *source.Stream, requests []source.Request) {
-	n.lock()
-	defer n.unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.granted.Lock()
 	grants := n.granted.grants
 	n.granted.grants = nil
 	n.granted.Unlock()
 	for _, g := range grants {
-		n.registerLocked(g.shard, g.ticket)
+		n.registerLocked(g)
 	}
 	if n.conn != nil {
 		requests, n.outbox = n.outbox, nil
@@ -221,7 +239,6 @@ func (n *node) markDown(cause error) {
 }
 
 func (n *node) parkLocked(s *shard) {
-	s.attempt.ticket = nil
 	s.setState(parked)
 	n.parked = append(n.parked, s)
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,58 +11,28 @@ import (
 const (
 	// publishInterval is how long a change may wait for its block.
 	publishInterval = 15 * time.Millisecond
-	// TickAfterglow is how long ticks go on after the last news, for readers that skip some.
-	TickAfterglow = 250 * time.Millisecond
-	// maxOutputBytes is where the streams wait for the publisher.
-	maxOutputBytes = 8 << 20
-	// blocksPerStamp is how often a block says how far the whole feed is resolved.
-	blocksPerStamp = 16
+	// Every ticksPerStamp, a block says how far the whole feed is resolved, and
+	// every watch is woken, so that a quiet one does not hold the log back.
+	ticksPerStamp = 32
+	// Marks are taken at most once in markCostMultiple times what they cost.
+	markCostMultiple = 5
 )
 
 // output is the changes on their way to the log.
 type output struct {
 	encoded []byte
 	changes int
+	highTS  uint64
 	// blocks counts those handed to the log, including one that it may still be sorting.
 	blocks uint64
 	// resolved is the stamp for that block.
 	resolved uint64
-	// advanced says that some shard was resolved since the last tick.
+	// advanced says that some shard was resolved since the last marks.
 	advanced bool
-	drained  sync.Cond
-	highTS   uint64
 	// previousValues says whether to log them. Changes above previousSince have them.
 	previousValues atomic.Bool
 	previousSince  uint64
 }
-
-func (f *Feed) appendLocked(e *effects) {
-	o := &f.output
-	o.encoded, o.changes, o.highTS = append(o.encoded, e.encoded...), o.changes+e.changes, max(o.highTS, e.highTS)
-	if e.changes > 0 && !e.previousValues {
-		o.previousSince = max(o.previousSince, e.highTS)
-		if o.previousValues.Load() { // they were asked for a moment too late
-			f.warnLocked(e.highTS, func(w *Watch) bool { return w.previousValues })
-		}
-	}
-}
-
-// end returns how many blocks a cursor must pass to have read every change so far.
-func (o *output) end() uint64 {
-	if o.changes > 0 {
-		return o.blocks + 1
-	}
-	return o.blocks
-}
-
-func (f *Feed) awaitRoomLocked() {
-	for len(f.output.encoded) > maxOutputBytes && f.life.Err() == nil {
-		f.output.drained.Wait()
-	}
-}
-
-// Tick returns a channel that is closed when the log has grown or a shard has advanced.
-func (f *Feed) Tick() <-chan struct{} { return *f.tick.Load() }
 
 // LogPreviousValues says whether any subscription wants them.
 func (f *Feed) LogPreviousValues(wanted bool) {
@@ -75,48 +44,99 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 	f.output.previousValues.Store(wanted)
 }
 
-// publish cuts the output into blocks, which the log sorts outside the feed's mutex.
+// publisher gathers the nodes' changes into a block, marks every watch, and wakes
+// those that have news. Nodes and readers therefore leave the feed's mutex alone:
+// thousands of them a second queueing for it formed a convoy.
+type publisher struct {
+	*Feed
+	ticks     int
+	spare     []byte
+	watches   []*Watch
+	nextMarks time.Time
+}
+
 func (f *Feed) publish(ctx context.Context) {
 	ticker := time.NewTicker(publishInterval)
 	defer ticker.Stop()
-	var spare []byte
-	var lastNews time.Time
-	for {
+	for p := (publisher{Feed: f}); ; p.tick() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		encoded, changes, advanced := f.cut(spare[:0])
-		if changes > 0 {
-			f.log.Append(encoded)
-			f.metrics.changes.Add(float64(changes))
-			f.stamp()
-		}
-		if changes > 0 || advanced {
-			lastNews = time.Now()
-		}
-		if time.Since(lastNews) <= TickAfterglow+publishInterval {
-			close(*f.tick.Swap(new(make(chan struct{}))))
-		}
-		if spare = encoded; cap(spare) > 2*maxOutputBytes {
-			spare = nil
-		}
 	}
 }
 
-func (f *Feed) cut(spare []byte) (encoded []byte, changes int, advanced bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	o := &f.output
-	encoded, changes, advanced = o.encoded, o.changes, o.advanced
-	o.blocks = o.end()
-	o.encoded, o.changes, o.advanced = spare, 0, false
-	o.drained.Broadcast()
-	if changes > 0 && o.blocks%blocksPerStamp == 0 {
-		o.resolved = min(f.table.lowestResolved(keys.Set{keys.Everything}), f.Now())
+func (p *publisher) tick() {
+	p.ticks++
+	p.gather()
+	encoded, changes, overLimit := p.cut()
+	touches := func(keys.Range) bool { return false }
+	if changes > 0 {
+		touches = p.log.Append(encoded)
+		p.metrics.changes.Add(float64(changes))
 	}
-	return encoded, changes, advanced
+	stamp := p.ticks%ticksPerStamp == 0
+	if stamp {
+		p.stamp()
+	}
+	for _, w := range p.watches {
+		if w.deliverMark() || stamp || w.GapTS() != 0 || touches(w.span) {
+			w.wake.raise()
+		}
+	}
+	if p.spare = encoded[:0]; cap(encoded) > 2*maxOutputBytes {
+		p.spare = nil
+	}
+	if overLimit {
+		p.shed()
+	}
+}
+
+// gather publishes every node's effects, coming back to those that are busy.
+func (p *publisher) gather() {
+	var busy []*node
+	for _, n := range p.allNodes() {
+		if !n.mu.TryLock() {
+			busy = append(busy, n)
+			continue
+		}
+		n.lockFeed()
+		n.unlock()
+	}
+	for _, n := range busy {
+		n.lock()
+		n.unlock()
+	}
+}
+
+func (p *publisher) cut() (encoded []byte, changes int, overLimit bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	o := &p.output
+	encoded, changes = o.encoded, o.changes
+	o.encoded, o.changes = p.spare, 0
+	if changes > 0 {
+		o.blocks++
+	}
+	if p.ticks%ticksPerStamp == 0 {
+		o.resolved = min(p.table.lowestResolved(keys.Set{keys.Everything}), p.Now())
+	}
+
+	began := time.Now()
+	marking := o.advanced && !began.Before(p.nextMarks)
+	clear(p.watches)
+	p.watches = p.watches[:0]
+	for w := range p.Feed.watches {
+		p.watches = append(p.watches, w)
+		if marking {
+			w.taken = Mark{Blocks: o.blocks, TS: w.minimum.compute(&p.table, w.ranges)}
+		}
+	}
+	if marking {
+		o.advanced, p.nextMarks = false, began.Add(markCostMultiple*time.Since(began))
+	}
+	return encoded, changes, p.memoryBytes > p.memoryLimit
 }
 
 // stamp gives readers that are far behind something to report on their way. It

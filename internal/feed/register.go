@@ -51,24 +51,26 @@ func (f *Feed) enqueueLocked(s *shard) {
 	if s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow {
 		task.Owner = flappingShards
 	}
-	task.Start = func(ticket *slots.Ticket) { n.grant(s, ticket) }
+	a := s.attempt
+	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }
 	s.setState(queued)
 	s.attempt.ticket = f.slots.Submit(task)
 }
 
 // registerLocked uses a slot that s was given, and keeps it until s is initialized or interrupted.
-func (n *node) registerLocked(s *shard, ticket *slots.Ticket) {
-	switch {
-	case s.state != queued || s.attempt.ticket != ticket:
-		ticket.Release()
+func (n *node) registerLocked(g grant) {
+	s := g.shard
+	if g.attempt.abandoned {
 		return
-	case n.down:
-		ticket.Release()
-		n.parkLocked(s)
-		return
-	case n.shards[s.route.Shard] != nil:
-		// One of the two has a stale route, and the store will say which.
-		n.feed.failLocked(s, "another range is registered under its shard id")
+	}
+	if n.down || n.shards[s.route.Shard] != nil {
+		n.lockFeed()
+		defer n.feed.mu.Unlock()
+		if g.ticket.Release(); n.down {
+			n.parkLocked(s)
+		} else { // one of the two has a stale route, and the store will say which
+			n.feed.failLocked(s, "another range is registered under its shard id")
+		}
 		return
 	}
 	if s.group < s.resolved {
@@ -77,10 +79,9 @@ func (n *node) registerLocked(s *shard, ticket *slots.Ticket) {
 	for n.isRetiredLocked(s) {
 		s.group++
 	}
-	s.setState(catchingUp)
-	s.attempt.quietTicks = 0
+	s.attempt.slot, s.attempt.quietTicks = g.ticket, 0
 	n.shards[s.route.Shard] = s
-	n.registrations++
+	n.effects.registered = append(n.effects.registered, s)
 	n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})
 }
 
@@ -104,7 +105,7 @@ func (n *node) deregisterLocked(s *shard) {
 
 // interruptLocked takes s off its node and out of the scheduler, and drops what
 // the next registration will bring again. The caller holds the node's mutex too
-// if s is registered, and gives s a new state.
+// if s is queued or registered, and gives s a new state.
 func (f *Feed) interruptLocked(s *shard) {
 	if s.registered() {
 		f.nodes[s.route.Node].deregisterLocked(s)

@@ -31,7 +31,7 @@ const never = math.MaxUint64
 // no route is known. There are millions, so what a healthy one does not need
 // hangs off two pointers, and what each resolved round touches fits a cache line.
 type shard struct {
-	// While it is registered, its node's mutex guards resolved, oddity, round,
+	// While it is queued or registered, its node's mutex guards resolved, oddity, round,
 	// initialized, seen, locks and bytes, and other fields change under both mutexes.
 	resolved uint64 // published as chunk.resolved[slot]
 	group    uint64
@@ -68,7 +68,10 @@ type attempt struct {
 	hinted bool
 	// retrySameAt is when a route that has not changed is worth trying again.
 	retrySameAt time.Time
-	ticket      *slots.Ticket
+	// ticket is its place in the scheduler's queue, and slot the same as its node came to know it.
+	ticket, slot *slots.Ticket
+	// abandoned says that the shard is no longer followed.
+	abandoned bool
 	// quietTicks counts watchdog ticks since its catch-up last brought a row.
 	quietTicks, stalls int
 	// held is the commits and rollbacks that arrived before it was initialized.

@@ -73,11 +73,12 @@ func (f *Feed) findSlowest(set keys.Set, n int) map[*shard]*node {
 // describe returns nil if s has since moved on.
 func (f *Feed) describe(s *shard, n *node) *fairfeedv1.ShardStatus {
 	if n != nil {
-		n.mu.Lock()
-		defer n.mu.Unlock()
+		n.lock()
+		defer n.unlock()
+	} else {
+		f.mu.Lock()
+		defer f.mu.Unlock()
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	if s.state == unfollowed || s.state == replaced || f.nodes[s.route.Node] != n {
 		return nil
 	}

@@ -15,15 +15,21 @@ const maxChunkShards = 256
 // table divides the whole key space among shards, so no key can be left out of
 // a minimum and no entry can outlive its range. It is a two-level tree whose
 // leaves keep resolved timestamps in a dense array, and their minimum on demand.
-type table struct{ chunks []*chunk }
+type table struct {
+	chunks []*chunk
+	// shape changes, from 1, whenever a chunk's span does.
+	shape uint64
+}
 
 type chunk struct {
 	lowestKnown, summaryKnown bool
-	resolved                  []uint64
-	lowest                    uint64
-	shards                    []*shard
-	span                      keys.Range
-	summary                   summary
+	// shape changes, from 1, whenever its shards' ranges do.
+	shape    uint32
+	resolved []uint64
+	lowest   uint64
+	shards   []*shard
+	span     keys.Range
+	summary  summary
 	// changes counts since the last load sample, which gave changesPerSecond.
 	changes          int
 	changesPerSecond float64
@@ -48,10 +54,10 @@ func (m *summary) add(other *summary) {
 }
 
 func newTable() table {
-	all := &shard{route: source.Route{Range: keys.Everything}, since: never}
+	all := &shard{resolved: never, route: source.Route{Range: keys.Everything}, since: never}
 	c := &chunk{shards: []*shard{all}, resolved: []uint64{never}}
 	c.renumber(0)
-	return table{chunks: []*chunk{c}}
+	return table{chunks: []*chunk{c}, shape: 1}
 }
 
 // renumber follows any change to c.shards from slot on.
@@ -61,6 +67,7 @@ func (c *chunk) renumber(slot int) {
 	}
 	c.span = keys.Range{Start: c.shards[0].span().Start, End: c.shards[len(c.shards)-1].span().End}
 	c.lowestKnown, c.summaryKnown = false, false
+	c.shape++
 }
 
 func (c *chunk) lowestResolved() uint64 {
@@ -144,21 +151,7 @@ func (t *table) find(set keys.Set, visit func(*chunk) bool) []*shard {
 
 // lowestResolved returns the minimum over the followed shards that overlap set.
 func (t *table) lowestResolved(set keys.Set) uint64 {
-	lowest := uint64(never)
-	for c, ranges := range t.overlapping(set) {
-		switch {
-		case c.lowestResolved() >= lowest:
-		case c.inside(ranges[0]):
-			lowest = c.lowest
-		default:
-			for s := range c.within(ranges) {
-				if lowest = min(lowest, s.published()); lowest == c.lowest {
-					break
-				}
-			}
-		}
-	}
-	return lowest
+	return new(minimum).compute(t, set)
 }
 
 func (t *table) summarize(set keys.Set) (total summary) {
@@ -189,6 +182,7 @@ func (t *table) split(s *shard, key string) *shard {
 		c.shards, c.resolved = slices.Clone(c.shards[:half]), slices.Clone(c.resolved[:half])
 		c.renumber(half)
 		second.renumber(0)
+		t.shape++
 		t.chunks = slices.Insert(t.chunks, t.chunkAt(second.span.Start), second)
 	}
 	return right
@@ -197,6 +191,9 @@ func (t *table) split(s *shard, key string) *shard {
 // join extends s over the entries after it, up to the boundary end.
 func (t *table) join(s *shard, end string) {
 	at := t.chunkAt(s.span().Start)
+	if end > s.chunk.span.End {
+		t.shape++
+	}
 	emptied := 0
 	for i, from := at, int(s.slot)+1; i < len(t.chunks) && t.chunks[i].span.Start < end; i, from = i+1, 0 {
 		c := t.chunks[i]

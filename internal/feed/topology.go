@@ -51,6 +51,9 @@ func (f *Feed) Retain(set keys.Set) {
 	for _, s := range f.unwantedLocked(set) {
 		f.interruptLocked(s)
 		f.forgetLocked(s)
+		if s.attempt != nil {
+			s.attempt.abandoned = true
+		}
 		freed = append(freed, s.span())
 	}
 	for _, r := range keys.NewSet(freed...) {
@@ -87,7 +90,7 @@ func (f *Feed) adoptLocked(route source.Route) *shard {
 	overlapped := f.table.find(keys.Set{route.Range}, nil)
 	wanted := false
 	for _, s := range overlapped {
-		if s.registered() || s.route.Version > route.Version || s.route.Version == route.Version && s.state == queued {
+		if s.state >= queued || s.route.Version > route.Version {
 			return nil
 		}
 		wanted = wanted || s.state != unfollowed

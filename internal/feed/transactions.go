@@ -39,9 +39,14 @@ func (n *node) examineLocksLocked(s *shard) {
 		}
 		return
 	}
-	// Old locks prove little on a stream that is itself behind.
+	// A stream may itself be behind, so go by its own clock, unless the lock has stopped that.
 	age := tso.Sub(f.Now(), startTS)
-	if age < resolveAfter && tso.Sub(n.pulse.highTS, startTS) < regroupAfter {
+	if n.pulse.highTS > startTS {
+		age = tso.Sub(n.pulse.highTS, startTS)
+	} else if age < resolveAfter {
+		return
+	}
+	if age < regroupAfter {
 		return
 	}
 	if s.group > groupSlack && tso.Sub(startTS, s.group) < maxLivenessCheck || tso.Sub(f.Now(), s.liveAt) < regroupAfter {

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
@@ -11,24 +10,28 @@ import (
 type Watch struct {
 	feed           *Feed
 	ranges         keys.Set
+	span           keys.Range
 	previousValues bool
 	gapTS          atomic.Uint64
+	wake           signal
+	mark           atomic.Pointer[Mark]
+
+	// The publisher owns these.
+	minimum minimum
+	taken   Mark
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
 // of the watch at or below TS, unless the watch has a gap.
-type Mark struct {
-	Blocks, TS uint64
-	// Cost is how long it took to compute.
-	Cost time.Duration
-}
+type Mark struct{ Blocks, TS uint64 }
 
 // Watch follows ranges, from ts where they are not followed yet.
 func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	w := &Watch{feed: f, ranges: ranges, previousValues: previousValues}
-	f.watches[w] = struct{}{}
+	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: newSignal()}
+	w.mark.Store(new(Mark))
+	f.watches[w], f.output.advanced = struct{}{}, true
 	if previousValues {
 		f.output.previousValues.Store(true)
 	}
@@ -43,12 +46,19 @@ func (w *Watch) Close() {
 	delete(w.feed.watches, w)
 }
 
+// News receives when the watch may have new changes in the log, a new mark or a gap.
+func (w *Watch) News() <-chan struct{} { return w.wake }
+
 // Mark returns how far the watch's shards are resolved, and where that is in the log.
-func (w *Watch) Mark() Mark {
-	w.feed.mu.Lock()
-	defer w.feed.mu.Unlock()
-	began := time.Now()
-	return Mark{Blocks: w.feed.output.end(), TS: w.feed.table.lowestResolved(w.ranges), Cost: time.Since(began)}
+func (w *Watch) Mark() Mark { return *w.mark.Load() }
+
+// deliverMark shows the reader the latest mark, if that is an advance.
+func (w *Watch) deliverMark() bool {
+	if w.taken.TS <= w.mark.Load().TS {
+		return false
+	}
+	w.mark.Store(new(w.taken))
+	return true
 }
 
 // GapTS returns the timestamp at or below which the log has lost some of the

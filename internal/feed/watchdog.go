@@ -184,7 +184,7 @@ func (n *node) sweepLocked() {
 	}
 
 	f := n.feed
-	f.mu.Lock()
+	n.lockFeed()
 	defer f.mu.Unlock()
 	for _, s := range stalled {
 		f.metrics.retries.WithLabelValues("catch_up_stalled").Inc()

@@ -27,6 +27,7 @@ const (
 	maxFeedCatchUp = 2 * time.Minute
 	// historyWindow is how long the shards of a history read are spread over.
 	historyWindow = 8 * time.Minute
+	resolvePoll   = 50 * time.Millisecond
 	// rateSteps is how many messages a second a rate-limited scan is cut into.
 	rateSteps = 10
 )
@@ -122,12 +123,11 @@ func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) e
 	l.progress.enter(peerv1.LegReport_HISTORY, nil)
 	config := &l.service.config
 	for {
-		tick := config.Feed.Tick()
 		// A feed starts at upTo by decree; only the store moves it further.
 		if _, resolved := config.Feed.Coverage(missing, false); resolved > upTo {
 			return l.fetchHistory(ctx, missing, resolved, historyWindow)
 		}
-		if _, _, err := await(ctx, l, tick); err != nil {
+		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// A leg whose marks are slow to compute takes them this many times their cost apart.
-	markCostMultiple = 20
 	// pollInterval is how often the keys that no feed carries are read from the store.
 	pollInterval = 200 * time.Millisecond
 	// maxMarks bounds the marks that wait for a slow consumer.
@@ -23,18 +21,16 @@ const (
 
 // marks are the resolved timestamps that a leg may report once its cursor gets to them.
 type marks struct {
-	queue []feed.Mark
-	next  time.Time
+	queue  []feed.Mark
+	lastTS uint64
 }
 
-// take notes where the feed is now, unless it did so too recently.
-func (m *marks) take(watch *feed.Watch) {
-	began := time.Now()
-	if began.Before(m.next) {
+// add queues mark if it is new. A full queue is thinned by half.
+func (m *marks) add(mark feed.Mark) {
+	if mark.TS <= m.lastTS {
 		return
 	}
-	mark := watch.Mark()
-	m.next = began.Add(min(markCostMultiple*mark.Cost, feed.TickAfterglow))
+	m.lastTS = mark.TS
 	if len(m.queue) == maxMarks {
 		for i := range maxMarks / 2 {
 			m.queue[i] = m.queue[2*i]
@@ -62,8 +58,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	var resolved uint64
 	highestAhead, unfed := l.ahead.Max(), l.ranges.Intersect(source.Unfed)
 	for {
-		wake := l.service.config.Feed.Tick()
-		marks.take(l.watch)
+		marks.add(l.watch.Mark())
 		batch, err := cursor.Read()
 		if err != nil {
 			return errFellBehind
@@ -93,6 +88,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 				return err
 			}
 		}
+		wake := l.watch.News()
 		if batch.More {
 			wake = immediately
 		}

@@ -67,6 +67,10 @@ type merger struct {
 	// scanned is the snapshot pages delivered since the last checkpoint.
 	scanned   []keys.Range
 	lastEvent time.Time
+
+	// After a split, each piece also remembers its siblings' changes, up to inheritedTS. A
+	// rewind makes that wrong up to voidTS: if they merged, it would strip the replay.
+	inheritedTS, voidTS uint64
 }
 
 // Run streams until ctx ends, a callback fails, or a puller gives a final error.
@@ -118,6 +122,7 @@ func (m *merger) handle(ctx context.Context, r report) error {
 	case r.err != nil:
 		return r.err
 	case r.rewind != nil:
+		m.voidTS = m.inheritedTS
 		return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rewind{Rewind: r.rewind}})
 	}
 	message, merged := r.message, &r.piece.merged

@@ -54,6 +54,10 @@ func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
 		p.delivered.absorb(&parent.delivered)
 		p.puller = parent.puller
 	}
+	m.inheritedTS = max(m.inheritedTS, p.delivered.earlier.MaxTS())
+	if len(parents) > 1 {
+		p.delivered.lostTS = max(p.delivered.lostTS, m.voidTS)
+	}
 	p.progress.ahead.Forget(p.progress.ts)
 	p.merged.ts, p.merged.scanning = p.progress.ts, len(p.progress.unscanned) > 0
 	// A parent may have sent its last page and been stopped before saying so.

@@ -16,6 +16,8 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -46,6 +48,8 @@ const (
 	maxLogMemoryBytes = 512 << 20
 )
 
+const connectRetryDelay = 200 * time.Millisecond
+
 // Config describes one puller.
 type Config struct {
 	// Etcd, if empty, is the one inside the placement server.
@@ -56,6 +60,8 @@ type Config struct {
 	ScanCap                int
 	MemoryLimit, DiskLimit int64
 	HoldTTL                time.Duration
+	// ConnectTimeout is how long Start keeps trying while the store or etcd is away.
+	ConnectTimeout time.Duration
 	// PeerOptions secure the calls to other pullers.
 	PeerOptions []grpc.DialOption
 	Logger      *slog.Logger
@@ -84,17 +90,23 @@ type Puller struct {
 // Start connects to the store and joins the cluster. The caller then serves the
 // services of Register and calls Run.
 func Start(ctx context.Context, config Config) (*Puller, error) {
-	p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
-	now, err := p.connect(ctx)
-	if err != nil {
+	for deadline := time.Now().Add(config.ConnectTimeout); ; {
+		p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
+		now, err := p.connect(ctx)
+		if err == nil {
+			debug.SetMemoryLimit(p.memoryShare(heapShare))
+			p.assemble(now)
+			// Before any leg can, start the shared feeds from where most consumers will resume.
+			p.followAssigned()
+			return p, nil
+		}
 		p.close()
-		return nil, err
+		if ctx.Err() != nil || status.Code(err) == codes.FailedPrecondition || time.Now().After(deadline) {
+			return nil, err
+		}
+		config.Logger.Warn("waiting for the store", "error", err)
+		time.Sleep(connectRetryDelay)
 	}
-	debug.SetMemoryLimit(p.memoryShare(heapShare))
-	p.assemble(now)
-	// Before any leg can, start the shared feeds from where most consumers will resume.
-	p.followAssigned()
-	return p, nil
 }
 
 func (p *Puller) memoryShare(sixteenths int64) int64 { return p.config.MemoryLimit / 16 * sixteenths }

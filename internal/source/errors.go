@@ -1,6 +1,8 @@
 package source
 
 import (
+	"fmt"
+
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -26,13 +28,14 @@ type ShardError struct {
 	Reason Reason
 	// LeaderNode and LeaderPeer, unless 0, name the new leader.
 	LeaderNode, LeaderPeer uint64
-	current                []*metapb.Region
+	// Regions is the shards that a split made, as the node describes them.
+	Regions []*metapb.Region
 }
 
 // Current returns the shards that a split made, as they would be routed if node led them.
 func (e *ShardError) Current(node uint64) []Route {
 	var routes []Route
-	for _, region := range e.current {
+	for _, region := range e.Regions {
 		for _, peer := range region.Peers {
 			if route, err := newRoute(region, peer); err == nil && route.Node == node {
 				routes = append(routes, route)
@@ -64,9 +67,16 @@ func regionError(e *errorpb.Error) *ShardError {
 		leader := e.NotLeader.GetLeader()
 		return &ShardError{Reason: NotLeader, LeaderNode: leader.GetStoreId(), LeaderPeer: leader.GetId()}
 	case e.EpochNotMatch != nil:
-		return &ShardError{Reason: EpochNotMatch, current: e.EpochNotMatch.CurrentRegions}
+		return &ShardError{Reason: EpochNotMatch, Regions: e.EpochNotMatch.CurrentRegions}
 	case e.ServerIsBusy != nil:
 		return &ShardError{Reason: Busy}
 	}
 	return &ShardError{Reason: ShardNotFound}
+}
+
+// OpenTransactionError means that a read must wait for a transaction to end.
+type OpenTransactionError struct{ StartTS uint64 }
+
+func (e *OpenTransactionError) Error() string {
+	return fmt.Sprintf("transaction %d is open", e.StartTS)
 }

@@ -118,6 +118,10 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 			for i := range event.Rows {
 				// Live rows are above to, which is resolved, so only the scan's pass.
 				row := &event.Rows[i]
+				if row.Kind == Prewrite && row.StartTS <= to && Unfed.Contains(string(row.Key)) {
+					// Such a lock does not hold the resolved timestamp, and may yet commit below it.
+					return &OpenTransactionError{StartTS: row.StartTS}
+				}
 				wanted := row.Kind == Committed && from < row.CommitTS && row.CommitTS <= to
 				if row.Kind == Initialized || wanted && !visit(row) {
 					return nil

@@ -23,7 +23,7 @@ import (
 
 const (
 	placementTimeout = 2 * time.Second
-	connectAttempts  = 10
+	connectAttempts  = 2
 )
 
 // Reconnect replaces gRPC's default, which backs off for up to two minutes.
@@ -70,7 +70,7 @@ type Store struct {
 	}
 }
 
-// Connect fails if the placement server does not answer within about ten seconds.
+// Connect fails if the placement server does not answer within a few seconds.
 func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{config: cfg, credentials: insecure.NewCredentials()}
 	tlsConfig, err := cfg.TLS.Load()
