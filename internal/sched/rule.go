@@ -24,6 +24,12 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 		return inTurn
 	}
 
+	// So do pages while no recovery waits, or a small scan would sit out the
+	// seconds in which a large one's shards are first registered.
+	if page := q.inTurnOf(Page); page != nil && q.running[Page] == 0 && q.cap > 1 && inTurn.Class != Recovery && inTurn.Class.Registers() {
+		return page
+	}
+
 	// The longest overdue goes first. Recoveries are always overdue, so a slot
 	// that they win goes by turns, lest one owner's errors bury another's.
 	if t := q.earliest(); t.Due <= now && t.Class != Recovery {
