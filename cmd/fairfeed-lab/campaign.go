@@ -82,7 +82,7 @@ func (c *campaign) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("--parallel %d is not positive", c.parallel)
 	}
 	c.args, c.options.Lean = args, true
-	runtime.GOMAXPROCS(min(1+c.parallel/3, runtime.GOMAXPROCS(0)))
+	runtime.GOMAXPROCS(min(c.parallel, runtime.GOMAXPROCS(0)))
 	playing, ctx := errgroup.WithContext(cmd.Context())
 	playing.SetLimit(c.parallel)
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {

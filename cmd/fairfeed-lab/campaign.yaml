@@ -1,5 +1,5 @@
 # What `fairfeed-lab campaign` plays for each seed: overlapping faults of every
-# kind while two snapshots are read. It is light enough to run twenty at once.
+# kind while two snapshots are read. A seed needs about one and a half cores.
 name: campaign
 duration_s: 32
 drain_s: 36
@@ -14,10 +14,10 @@ store:
   initial_setup_ms: 100
   history_retention_s: 10
   failover_s: 2
-pullers: {count: 3, cores: 2}
+pullers: {count: 3, cores: 1}
 writes:
-  - {id: shop, range: [0, 1200], changes_per_s: 1500, zipf_s: 0.9, delete_share: 0.1, txn_rows: 4, txn_ms: 20, rollback_share: 0.05}
-  - {id: till, range: [100, 1100], clients: 2, changes_per_s: 60, zipf_s: 0.9, delete_share: 0.1, txn_rows: 3, rollback_share: 0.05}
+  - {id: shop, range: [0, 1200], changes_per_s: 600, zipf_s: 0.9, delete_share: 0.1, txn_rows: 4, txn_ms: 20, rollback_share: 0.05}
+  - {id: till, range: [100, 1100], clients: 2, changes_per_s: 20, zipf_s: 0.9, delete_share: 0.1, txn_rows: 3, rollback_share: 0.05}
 subscriptions:
   - {id: search, range: [0, 1200]}
   - {id: cache, range: [0, 1200], pieces: 20, cover: 0.305, parts: 2}

@@ -236,3 +236,15 @@ func BenchmarkChecker(b *testing.B) {
 	b.ReportMetric(float64(verify)/float64(rows), "verify-ns/row")
 	b.ReportMetric(float64(receive)/float64(rows), "ledger-ns/row")
 }
+
+// BenchmarkSweep reports the cost of the final pass for each key.
+func BenchmarkSweep(b *testing.B) {
+	w := newWorld(b, "store.shards=100000", "store.data.0.range=[0,100000]", "writes.0.range=[0,100000]")
+	s := w.open()
+	s.send(w.snapshot)
+	s.advance(0, steps)
+	for b.Loop() {
+		s.ledger.sweep()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(s.rows.len()), "ns/key")
+}

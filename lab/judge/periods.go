@@ -46,7 +46,7 @@ func (j *judge) endOf(i int) float64 {
 	case scenario.RollingRestart:
 		const handovers = 2
 		return float64(e.At + e.Step*scenario.Seconds(e.Nodes[1]-e.Nodes[0]-1) + e.Down + handovers)
-	case scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge:
+	case scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge, scenario.RestartPuller, scenario.SavePullerDisk:
 		return float64(e.At + e.Over)
 	}
 	if e.For > 0 {
@@ -69,15 +69,12 @@ func (j *judge) endOf(i int) float64 {
 			return float64(later.At + later.Over)
 		}
 	}
-	if e.Do == scenario.RestartPuller {
-		return float64(e.At + e.Over)
-	}
 	return math.Inf(1)
 }
 
 // pullerDown is when some puller was dead, frozen or out of reach from outside.
 func (j *judge) pullerDown() periods {
-	return append(j.during(nil, scenario.KillPuller, scenario.PausePuller, scenario.RestartPuller), j.Store.Outages...)
+	return append(j.during(nil, scenario.KillPuller, scenario.PausePuller, scenario.RestartPuller, scenario.SavePullerDisk), j.Store.Outages...)
 }
 
 // cutOff is when a link or the placement process was down.

@@ -212,6 +212,14 @@ func (r *consumerRole) stopReading() {
 
 func (r *consumerRole) finish(ctx context.Context, evidence *judge.Evidence) error {
 	r.stopReading()
+	for _, s := range r.subscriptions {
+		for _, c := range s.readers {
+			if c.consumer != nil {
+				c.consumer.Kill() // the timeline's last step may have restarted it
+				r.cpu += c.consumer.RelayCPU()
+			}
+		}
+	}
 	record, err := r.readRecord(ctx, evidence)
 	if err != nil {
 		return err
@@ -232,9 +240,6 @@ func (r *consumerRole) finish(ctx context.Context, evidence *judge.Evidence) err
 	}
 	for _, c := range readers {
 		evidence.Traces = append(evidence.Traces, c.trace)
-		if c.consumer != nil {
-			r.cpu += c.consumer.RelayCPU()
-		}
 	}
 	evidence.ConsumerCPUS = r.cpu.Seconds()
 	return post(ctx, r.machine, topicChecked, Consumer, true)

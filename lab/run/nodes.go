@@ -29,7 +29,7 @@ type storeRole struct {
 func (r *storeRole) start(ctx context.Context) error {
 	r.nodes = map[int]*service{}
 	total := r.scenario.Store.Nodes
-	cores := r.labCores(max(2, runtime.GOMAXPROCS(0)*r.Of/total/2))
+	cores := r.labCores(max(1, runtime.GOMAXPROCS(0)*r.Of/total/2))
 	for n := total * r.Index / r.Of; n < total*(r.Index+1)/r.Of; n++ {
 		endpoints, err := r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: n}, func(endpoint int) (string, error) { return r.ports.node(n, endpoint) })
 		if err != nil {

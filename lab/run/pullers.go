@@ -36,6 +36,8 @@ type pullerRole struct {
 	*machine
 	// pullers is by number, and nil for those of other machines.
 	pullers []*puller
+	// adding holds back the proxies' callers until pullers is complete.
+	adding sync.RWMutex
 }
 
 type puller struct {
@@ -56,13 +58,9 @@ func (r *pullerRole) start(ctx context.Context) error {
 	if err := r.connect(ctx); err != nil {
 		return err
 	}
-	r.pullers = make([]*puller, r.scenario.MaxPullers())
-	addresses := map[int]string{}
-	for i := r.Index; i < len(r.pullers); i += r.Of {
-		if err := r.add(i); err != nil {
-			return err
-		}
-		addresses[i] = r.pullers[i].address
+	addresses, err := r.addAll()
+	if err != nil {
+		return err
 	}
 	first := slices.DeleteFunc(r.mine(), func(p *puller) bool { return p.measured.Index >= r.scenario.Pullers.Count })
 	for _, p := range first {
@@ -81,6 +79,21 @@ func (r *pullerRole) start(ctx context.Context) error {
 		r.Ready(r.PD, serving)
 	}
 	return post(ctx, r.machine, topicAddresses, Puller, addresses)
+}
+
+// addAll returns the addresses of this machine's pullers, by number.
+func (r *pullerRole) addAll() (map[int]string, error) {
+	r.adding.Lock()
+	defer r.adding.Unlock()
+	r.pullers = make([]*puller, r.scenario.MaxPullers())
+	addresses := map[int]string{}
+	for i := r.Index; i < len(r.pullers); i += r.Of {
+		if err := r.add(i); err != nil {
+			return nil, err
+		}
+		addresses[i] = r.pullers[i].address
+	}
+	return addresses, nil
 }
 
 func (r *pullerRole) add(index int) error {
@@ -125,6 +138,8 @@ func (r *pullerRole) add(index int) error {
 
 // caller tells another puller from a consumer.
 func (r *pullerRole) caller(conn net.Conn) proxy.Endpoint {
+	r.adding.RLock()
+	defer r.adding.RUnlock()
 	processes := make([]*proc.Process, len(r.pullers))
 	for _, p := range r.mine() {
 		processes[p.measured.Index] = p.process()
