@@ -137,3 +137,14 @@ func TestHistoryIsTheScanBetweenItsTimestamps(t *testing.T) {
 		}
 	}
 }
+
+// Locks on these keys do not hold the resolved timestamp, so the scan is not the last word on them.
+func TestHistoryOfUnfedKeysWaitsForOpenTransactions(t *testing.T) {
+	for startTS, waits := range map[uint64]bool{200: true, 201: false} {
+		scan := rowsMessage(&cdcpb.Event_Row{Type: Prewrite, Key: []byte("refunds/1"), StartTs: startTS}, &cdcpb.Event_Row{Type: Initialized})
+		err := connect(t, answerWith(scan)).History(t.Context(), wholeRoute, span("a", "z"), 100, 200, func() {}, func(*Row) bool { return true })
+		if _, open := errors.AsType[*OpenTransactionError](err); open != waits {
+			t.Errorf("a lock from %d gave error %v", startTS, err)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package feed
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+// round lets a resolved interval pass, at the end of which routes are listed.
+func (r *rig) round(routes ...source.Route) {
+	r.t.Helper()
+	r.pass(time.Second)
+	r.resolve(r.Now(), routes...)
+	r.watchdogTurn()
+}
+
+func TestSilentShardIsRegisteredAgain(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		for range silentRounds - 2 {
+			r.round(left)
+		}
+		r.reroute()
+		r.wantRegistrations(1)
+
+		for range 4 {
+			r.send(right, committed("n", "rows prove nothing", r.Now()))
+			r.round(left)
+		}
+		if slowest := r.Slowest(set("a", "z"), 1)[0]; slowest.ShardId != right.Shard || !strings.Contains(slowest.WaitingFor, "silent") {
+			r.t.Fatalf("the slowest shard is %v", slowest)
+		}
+		r.reroute()
+		r.wantRegistrations(1, "2 from 100")
+	})
+}
+
+// The end of a scan overtakes the live queue, and so the rounds that wait in it.
+func TestRoundsOlderThanARegistrationAreNotItsSilence(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		behind := r.Now()
+		r.pass(10 * time.Second)
+		r.startLive(right)
+		for n := range uint64(2 * silentRounds) {
+			r.resolve(behind+n, left)
+			r.watchdogTurn()
+		}
+		if counts := r.Count(set("a", "z")); counts.Live != 2 {
+			r.t.Fatalf("the shards are {%v}", counts)
+		}
+	})
+}
+
+func TestQuietStreamIsGivenUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		placementSteady, rows bool
+		want                  error
+	}{
+		"no message":          {true, false, errNodeQuiet},
+		"only rows":           {true, true, errNodeUnresolved},
+		"no placement server": {false, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.startLive(left)
+				var cause error
+				r.nodes[1].markUp(new(source.Stream), func(err error) { cause = err })
+				for tick := 0; tick < 60*ticksPerSecond && cause == nil; tick++ {
+					if test.rows {
+						r.send(left, rollback("b", 105))
+					}
+					r.nodes[1].check(test.placementSteady, false)
+				}
+				if !errors.Is(cause, test.want) {
+					r.t.Fatalf("the stream ended with %v, want %v", cause, test.want)
+				}
+			})
+		})
+	}
+}
+
+// The node's own queue may be long, and a new registration goes to its back.
+func TestStalledCatchUpGivesBackItsSlotWithGrowingPatience(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.start(left)
+		patience := 0
+		for range 3 {
+			r.wantRegistrations(1, "1 from 100")
+			sweeps := 0
+			for ; r.Count(set("a", "m")).CatchingUp == 1 && sweeps < 10_000; sweeps++ {
+				r.watchdogTurn()
+			}
+			if sent := r.requests(1); len(sent) != 1 || !sent[0].Deregister || sweeps <= patience {
+				r.t.Fatalf("sent %+v after %d sweeps, and after %d the last time", sent, sweeps, patience)
+			}
+			patience = sweeps
+			r.audit()
+			r.reroute()
+		}
+	})
+}
+
+func TestLongTransactionIsSetApartOnceAndReported(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		startTS := r.Now()
+		lock := prewrite("b", "1", startTS)
+		r.send(left, lock)
+		registrations := 0
+		for range 30 {
+			r.resolve(startTS, left)
+			r.round(right)
+			for _, request := range r.requests(1) {
+				if !request.Deregister {
+					registrations++
+					r.send(request.Route, lock, initialized)
+					r.readSafepoint(0)
+				}
+			}
+		}
+		if registrations != 1 || r.groups[left.Shard] == r.groups[right.Shard] {
+			r.t.Fatalf("%d registrations left the shards in groups %v", registrations, r.groups)
+		}
+		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+			r.t.Fatalf("the lock resolver is given %v", blocked)
+		}
+		if slowest := r.Slowest(set("a", "z"), 1)[0]; !strings.Contains(slowest.WaitingFor, "transaction") {
+			r.t.Fatalf("the slowest shard is %v", slowest)
+		}
+	})
+}
+
+// TiKV hides the prewrites of bulk loads, and lets their locks hold the shard all the same.
+func TestShardHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		startTS := r.Now()
+		for range 60 {
+			r.resolve(startTS, left)
+			r.round(right)
+		}
+		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+			r.t.Fatalf("the lock resolver is given %v", blocked)
+		}
+	})
+}
