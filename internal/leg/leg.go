@@ -32,12 +32,20 @@ const (
 	rateSteps = 10
 )
 
+// watch is the part of feed.Watch that a leg uses.
+type watch interface {
+	News() <-chan struct{}
+	Mark() feed.Mark
+	GapTS() uint64
+	Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo uint64)
+}
+
 // leg runs on one goroutine; others see only its progress.
 type leg struct {
 	service *Service
 	request *pullerv1.ReadRequest
 	ranges  keys.Set
-	watch   *feed.Watch
+	watch   watch
 	out     sender
 
 	sub       *catalog.Subscription
@@ -70,9 +78,13 @@ func (l *leg) run(ctx context.Context) error {
 	if now := config.Feed.Now(); tso.Sub(now, from) > maxFeedCatchUp {
 		from = now
 	}
-	l.watch = config.Feed.Watch(l.ranges, from, l.sub.PreviousValues)
-	defer l.watch.Close()
-	l.heartbeat = time.NewTicker(heartbeatInterval)
+	watch := config.Feed.Watch(l.ranges, from, l.sub.PreviousValues)
+	defer watch.Close()
+	return l.serve(ctx, watch)
+}
+
+func (l *leg) serve(ctx context.Context, watch watch) error {
+	l.watch, l.heartbeat = watch, time.NewTicker(heartbeatInterval)
 	defer l.heartbeat.Stop()
 
 	cursor, err := l.catchUp(ctx)

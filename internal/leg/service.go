@@ -29,10 +29,19 @@ import (
 // It leaves two of the promised ten minutes for the wait that follows.
 const scanWindow = 8 * time.Minute
 
+// Feed is the part of feed.Feed that legs use.
+type Feed interface {
+	Now() uint64
+	Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.Watch
+	Coverage(set keys.Set, previousValues bool) (since, resolved uint64)
+	Count(set keys.Set) *fairfeedv1.ShardCounts
+	Slowest(set keys.Set, n int) []*fairfeedv1.ShardStatus
+}
+
 // Config connects the service to the rest of a puller.
 type Config struct {
 	Catalog  *catalog.Catalog
-	Feed     *feed.Feed
+	Feed     Feed
 	Log      *changelog.Log
 	Backfill *backfill.Pool
 	Layout   func() *pullerv1.Layout
