@@ -15,8 +15,9 @@ demo: build
 	bin/fairfeed-lab up
 
 # Uncached, since Go cannot see what the tests' child processes depend on.
+# Vetting takes a sixth of a first run, and lint does it.
 test:
-	go test -count=1 ./...
+	go test -count=1 -vet=off ./...
 
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:

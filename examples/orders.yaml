@@ -4,6 +4,6 @@ prefixes:
   - order/
   - payment/
 ranges:
-  - invoice/2025..invoice/2026
+  - invoice/2023..invoice/2026
 previous_values: true
 scan_rate: 50000
