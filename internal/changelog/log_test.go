@@ -238,6 +238,17 @@ func TestCursorPinsTheLog(t *testing.T) {
 	})
 }
 
+func TestSparseCursorReadsInSteps(t *testing.T) {
+	log := New(Config{MemoryBytes: memoryBytes})
+	for ts := range uint64(2 * batchBlocks) {
+		log.Append(change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: ts + 1}))
+	}
+	cursor, _ := log.Seek(keys.Set{{Start: "x", End: "y"}}, 0)
+	if batch, err := cursor.Read(); err != nil || !batch.More || cursor.Passed() != batchBlocks {
+		t.Errorf("read %+v and %v from %d blocks", batch, err, cursor.Passed())
+	}
+}
+
 func TestStampsCanBeRetracted(t *testing.T) {
 	log := New(Config{MemoryBytes: memoryBytes})
 	log.Append(change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: 50}))
@@ -261,12 +272,15 @@ func FuzzBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, start, end string) {
 		set := keys.NewSet(keys.Range{Start: start, End: end})
 		r := rows{data: new(sorter).newBlock(data).rows.data}
-		r.index()
+		r.index(func(*change.Change) {})
 		var got []change.Change
 		r.pick(set, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
 		want := slices.DeleteFunc(slices.Collect(change.All(data)), func(c change.Change) bool { return !set.Contains(string(c.Key)) })
 		if !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
 			t.Fatalf("picked %v, want %v", got, want)
+		}
+		if touches := new(sorter).newBlock(data).rows.touches(set.Span()); touches != (len(want) > 0) {
+			t.Fatalf("touches is %t, with %d changes in range", touches, len(want))
 		}
 	})
 }

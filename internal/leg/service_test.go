@@ -1,0 +1,160 @@
+package leg
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/admission"
+	"github.com/fairfeed/fairfeed/internal/backfill"
+	"github.com/fairfeed/fairfeed/internal/catalog"
+	"github.com/fairfeed/fairfeed/internal/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/feed"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/position"
+)
+
+var subscribed = keys.Set{{Start: "a", End: "c"}, {Start: "e", End: "i"}, {Start: "r", End: "s"}}
+
+// clock is a store that only tells the time.
+type clock struct {
+	backfill.Store
+	fake *catalogtest.Store
+}
+
+func (c clock) Now(ctx context.Context) (uint64, error) { return c.fake.Now(ctx) }
+
+func newService(c *catalog.Catalog, store backfill.Store) *Service {
+	return NewService(Config{
+		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store},
+		Layout: func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
+	})
+}
+
+// fixture is a service over a real catalog, which holds the subscription "orders".
+type fixture struct {
+	*Service
+	t       *testing.T
+	catalog *catalog.Catalog
+	sub     *catalog.Subscription
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	store := catalogtest.NewStore()
+	c := catalogtest.Must(catalog.Open(t.Context(), catalog.Config{Etcd: catalogtest.Etcd(t), Store: store, Logger: slog.New(slog.DiscardHandler)}))
+	catalogtest.Background(t, c.Run)
+	f := &fixture{Service: newService(c, clock{fake: store}), t: t, catalog: c}
+	f.create()
+	return f
+}
+
+func (f *fixture) create() {
+	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Ranges: subscribed.Proto()}))
+	f.sub = catalogtest.Must(f.catalog.Create(f.t.Context(), spec, admission.Census{}))
+}
+
+func (f *fixture) open(request *fairfeedv1.SubscribeRequest) *pullerv1.Plan {
+	request.Name = "orders"
+	return catalogtest.Must(f.Open(f.t.Context(), request))
+}
+
+func (f *fixture) refuses(request *fairfeedv1.SubscribeRequest, code codes.Code, cause string) {
+	f.t.Helper()
+	request.Name = "orders"
+	_, err := f.Open(f.t.Context(), request)
+	catalogtest.WantError(f.t, err, code, cause)
+}
+
+func token(reader *pullerv1.Reader, ts uint64, unscanned ...keys.Range) []byte {
+	return catalogtest.Must(position.Encode(reader, position.Position{TS: ts, Unscanned: unscanned}))
+}
+
+func TestOpenResumesFromThePositionOrElseTheAck(t *testing.T) {
+	f := newFixture(t)
+	start := f.sub.StartTS
+	want := func(plan *pullerv1.Plan, ts uint64, unscanned ...keys.Range) {
+		t.Helper()
+		if plan.ResumeTs != ts || !slices.Equal(keys.SetFromProto(plan.Unscanned), unscanned) {
+			t.Errorf("the plan is %v, want %d and %v", plan, ts, unscanned)
+		}
+	}
+	first := f.open(new(fairfeedv1.SubscribeRequest))
+	want(first, start, subscribed...)
+	if err := f.catalog.Ack(t.Context(), "orders", token(first.Reader, start, subscribed[1])); err != nil {
+		t.Fatal(err)
+	}
+	second := f.open(new(fairfeedv1.SubscribeRequest))
+	want(second, start, subscribed[1])
+	third := f.open(&fairfeedv1.SubscribeRequest{Position: token(first.Reader, start+5), LastWatermark: 42})
+	want(third, start+5)
+
+	if first.WatermarkFloor <= start || second.WatermarkFloor <= first.WatermarkFloor || third.WatermarkFloor != 42 {
+		t.Errorf("the floors are %d, %d and %d; want two fresh timestamps and 42", first.WatermarkFloor, second.WatermarkFloor, third.WatermarkFloor)
+	}
+}
+
+func TestOnlyAValidTakeoverFences(t *testing.T) {
+	f := newFixture(t)
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	other := proto.CloneOf(reader)
+	other.Name = "payments"
+
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: []byte("nonsense")}, codes.InvalidArgument, "damaged")
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: token(other, 1)}, codes.InvalidArgument, "payments")
+	f.refuses(&fairfeedv1.SubscribeRequest{Part: 1}, codes.InvalidArgument, "no part 1")
+	f.open(&fairfeedv1.SubscribeRequest{Peek: true})
+	f.open(&fairfeedv1.SubscribeRequest{Session: reader.Session})
+
+	f.open(new(fairfeedv1.SubscribeRequest))
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: reader.Session}, codes.Aborted, "taken over")
+}
+
+func TestPositionsDieWithTheirGeneration(t *testing.T) {
+	f := newFixture(t)
+	old := &fairfeedv1.SubscribeRequest{Position: token(f.open(new(fairfeedv1.SubscribeRequest)).Reader, f.sub.StartTS)}
+	catalogtest.Must(f.catalog.Seek(t.Context(), f.sub, 0, false, admission.Census{}))
+	f.refuses(old, codes.Aborted, "a seek")
+
+	if err := f.catalog.Delete(t.Context(), "orders"); err != nil {
+		t.Fatal(err)
+	}
+	f.create()
+	f.refuses(old, codes.NotFound, "was deleted")
+}
+
+func TestMalformedLegIsRefused(t *testing.T) {
+	f := newFixture(t)
+	gap := &pullerv1.Leg{Reader: f.open(new(fairfeedv1.SubscribeRequest)).Reader, Span: keys.Range{Start: "c", End: "e"}.Proto()}
+	catalogtest.WantError(t, f.Serve(t.Context(), &pullerv1.ReadRequest{Leg: gap}, nil), codes.InvalidArgument, "no keys")
+	catalogtest.WantError(t, f.Serve(t.Context(), new(pullerv1.ReadRequest), nil), codes.InvalidArgument, "name")
+}
+
+func TestOpenLegObeysPauseAndTakeover(t *testing.T) {
+	f := newFixture(t)
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	paused := catalogtest.Must(f.catalog.Update(t.Context(), "orders", new(true), nil))
+	var sent []*pullerv1.ReadResponse
+	l := newLeg(f.Service, paused, &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: reader}}, func(message *pullerv1.ReadResponse) (err error) {
+		if sent = append(sent, message); len(sent) == 1 {
+			_, err = f.catalog.Update(t.Context(), "orders", new(false), nil)
+		}
+		return err
+	})
+	startHeartbeat(t, l)
+	if err := l.send(t.Context(), &pullerv1.ReadResponse{ResolvedTs: 5}); err != nil {
+		t.Fatal(err)
+	}
+	if sent[0].WaitingFor != "the subscription to be resumed" || sent[len(sent)-1].ResolvedTs != 5 {
+		t.Errorf("it sent %v", sent)
+	}
+
+	f.open(new(fairfeedv1.SubscribeRequest))
+	catalogtest.WantError(t, l.send(t.Context(), &pullerv1.ReadResponse{ResolvedTs: 6}), codes.Aborted, "taken over")
+}

@@ -1,0 +1,297 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/tso"
+)
+
+const (
+	keyCount = 32
+	// writeFor is how long the model store takes writes.
+	writeFor = 20 * time.Second
+)
+
+var (
+	pullerNames    = []string{"a", "b", "c", "d"}
+	errUnavailable = status.Error(codes.Unavailable, "the leg broke")
+)
+
+func key(i int) string { return fmt.Sprintf("k%02d", i) }
+
+func keyRange(from, to int) keys.Range { return keys.Range{Start: key(from), End: key(to)} }
+
+func now() uint64 { return tso.FromTime(time.Now()) }
+
+// condition is how one puller behaves.
+type condition struct {
+	down, hung bool
+	lag        time.Duration
+	refusal    error
+}
+
+// fakeCluster serves legs, as package leg promises to, from a store whose
+// every commit is known beforehand. It needs a synctest bubble's clock.
+type fakeCluster struct {
+	ranges  keys.Set
+	startTS uint64
+	// commits lists each subscribed key's timestamps above startTS. Every key has a snapshot row.
+	commits map[string][]uint64
+	// A leg breaks at one message in breakEvery, and skips one commit in invertEvery; 0 is never.
+	breakEvery, invertEvery int
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	layout  *pullerv1.Layout
+	pullers map[string]condition
+	// held is the resolved timestamp of the keys that an open transaction holds.
+	held keys.Step
+	// open counts each puller's legs.
+	open map[string]int
+}
+
+func newFakeCluster(seed uint64) *fakeCluster {
+	c := &fakeCluster{
+		ranges: keys.Set{keyRange(0, 9), keyRange(11, 12), keyRange(14, keyCount)}, startTS: now(),
+		commits: make(map[string][]uint64), random: rand.New(rand.NewPCG(seed, 0)),
+		pullers: make(map[string]condition), open: make(map[string]int),
+	}
+	for _, k := range c.keysIn(keys.Everything) {
+		gapMS := 80 << c.roll(6)
+		for at := time.Duration(0); at < writeFor; {
+			at += time.Duration(1+c.roll(gapMS)) * time.Millisecond
+			c.commits[k] = append(c.commits[k], tso.Add(c.startTS, at))
+		}
+	}
+	c.cut(nil, []string{"a", "b"})
+	return c
+}
+
+func (c *fakeCluster) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+func (c *fakeCluster) roll(n int) (rolled int) {
+	c.locked(func() { rolled = c.random.IntN(n) })
+	return rolled
+}
+
+func (c *fakeCluster) oneIn(n int) bool { return n > 0 && c.roll(n) == 0 }
+
+func (c *fakeCluster) set(puller string, to condition) { c.locked(func() { c.pullers[puller] = to }) }
+
+func (c *fakeCluster) hold(r keys.Range) {
+	c.locked(func() { c.held = keys.Step{Range: r, TS: now()} })
+}
+
+func (c *fakeCluster) keysIn(r keys.Range) (found []string) {
+	for i := range keyCount {
+		if r.Contains(key(i)) && c.ranges.Contains(key(i)) {
+			found = append(found, key(i))
+		}
+	}
+	return found
+}
+
+// cut publishes a layout whose slices meet at the given keys, with a list of pullers for each.
+func (c *fakeCluster) cut(at []int, pullers ...[]string) {
+	layout, r := new(pullerv1.Layout), keys.Range{}
+	for i, listed := range pullers {
+		if r = (keys.Range{Start: r.End, End: keys.Infinity}); i < len(at) {
+			r.End = key(at[i])
+		}
+		layout.Slices = append(layout.Slices, &fairfeedv1.Slice{Range: r.Proto(), Pullers: listed})
+	}
+	c.locked(func() { layout.Version, c.layout = c.layout.GetVersion()+1, layout })
+}
+
+func (c *fakeCluster) Layout(context.Context) (layout *pullerv1.Layout, _ error) {
+	c.locked(func() { layout = c.layout })
+	return layout, nil
+}
+
+// view is what a puller knows of a span at one moment.
+type view struct{ received, resolved, layoutVersion uint64 }
+
+// look waits while the puller hangs.
+func (c *fakeCluster) look(ctx context.Context, puller string, span keys.Range) (v view, _ error) {
+	for {
+		var state condition
+		c.locked(func() {
+			state, v.layoutVersion = c.pullers[puller], c.layout.Version
+			v.received = tso.Add(now(), -state.lag)
+			if v.resolved = tso.Add(v.received, -300*time.Millisecond); !c.held.Intersect(span).Empty() {
+				v.resolved = min(v.resolved, c.held.TS)
+			}
+		})
+		switch {
+		case state.refusal != nil:
+			return v, state.refusal
+		case state.down || ctx.Err() != nil:
+			return v, errUnavailable
+		case !state.hung:
+			return v, nil
+		}
+		sleep(ctx, 100*time.Millisecond)
+	}
+}
+
+func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	v, err := c.look(ctx, puller, keys.FromProto(leg.Span))
+	if err != nil {
+		return nil, err
+	}
+	return &pullerv1.ProbeResponse{ResolvedTs: v.resolved, LogStartTs: c.startTS, LayoutVersion: v.layoutVersion}, nil
+}
+
+func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
+	c.locked(func() { c.open[puller]++ })
+	defer c.locked(func() { c.open[puller]-- })
+	l := &fakeLeg{fakeCluster: c, ctx: ctx, puller: puller, deliver: deliver, span: keys.FromProto(request.Leg.Span)}
+	l.sent.Raise(l.span, request.ResumeTs)
+	for _, ahead := range request.Ahead {
+		l.sent.Raise(keys.FromProto(ahead.Range), ahead.Ts)
+	}
+	l.snapshot(keys.SetFromProto(request.Unscanned), request.ResumeTs)
+	l.send(&pullerv1.ReadResponse{ResolvedTs: l.sent.Min(c.ranges.Clip(l.span))})
+	if c.oneIn(2) {
+		l.history()
+	}
+	l.tail()
+	return l.err
+}
+
+// fakeLeg sends nothing more once err is set.
+type fakeLeg struct {
+	*fakeCluster
+	ctx     context.Context
+	puller  string
+	span    keys.Range
+	deliver func(*pullerv1.ReadResponse) error
+	sent    keys.Timeline
+	view    view
+	err     error
+}
+
+func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
+	if l.err != nil {
+		return
+	}
+	sleep(l.ctx, time.Duration(10+l.roll(100))*time.Millisecond)
+	if l.view, l.err = l.look(l.ctx, l.puller, l.span); l.err == nil && l.oneIn(l.breakEvery) {
+		l.err = errUnavailable
+	}
+	if message.LayoutVersion = l.view.layoutVersion; l.err == nil {
+		l.err = l.deliver(message)
+	}
+}
+
+// pages cuts set into a range for each key, in random order.
+func (l *fakeLeg) pages(set keys.Set) (pages []keys.Range) {
+	for i := range keyCount {
+		pages = append(pages, set.Clip(keyRange(i, i+1))...)
+	}
+	l.locked(func() { l.random.Shuffle(len(pages), func(i, j int) { pages[i], pages[j] = pages[j], pages[i] }) })
+	return pages
+}
+
+func (l *fakeLeg) snapshot(unscanned keys.Set, ts uint64) {
+	for _, page := range l.pages(unscanned) {
+		row := change.Append(nil, &change.Change{Key: []byte(page.Start), CommitTS: ts, Op: fairfeedv1.Change_SNAPSHOT})
+		l.send(&pullerv1.ReadResponse{Changes: row, Snapshot: true, Page: &pullerv1.Progress{Range: page.Proto(), Ts: ts}})
+	}
+}
+
+// history reads half of the keys from the store. Some pages bring their progress in a second message.
+func (l *fakeLeg) history() {
+	pages, upTo := l.pages(l.ranges.Clip(l.span)), l.view.resolved
+	for _, page := range pages[:len(pages)/2] {
+		message := &pullerv1.ReadResponse{Changes: encode(nil, page.Start, l.take(page.Start, upTo))}
+		if l.oneIn(3) {
+			l.send(message)
+			message = new(pullerv1.ReadResponse)
+		}
+		message.Page = &pullerv1.Progress{Range: page.Proto(), Ts: upTo}
+		l.send(message)
+	}
+}
+
+// tail may skip a commit. It then resolves nothing past it, and ends soon after, as a leg does at a gap.
+func (l *fakeLeg) tail() {
+	own, skipped := l.keysIn(l.span), uint64(math.MaxUint64)
+	for l.err == nil {
+		message := new(pullerv1.ReadResponse)
+		for _, k := range own {
+			commits := l.take(k, l.view.received)
+			if len(commits) > 0 && l.oneIn(l.invertEvery) {
+				skipped, commits = min(skipped, commits[0]), commits[1:]
+			}
+			message.Changes = encode(message.Changes, k, commits)
+		}
+		message.ResolvedTs = min(l.view.resolved, skipped-1)
+		if l.send(message); l.err == nil && l.view.resolved > skipped {
+			l.err = errUnavailable
+		}
+	}
+}
+
+// take returns k's unsent commits up to ts, and counts them as sent.
+func (l *fakeLeg) take(k string, ts uint64) []uint64 {
+	from, _ := slices.BinarySearch(l.commits[k], l.sent.At([]byte(k))+1)
+	to, _ := slices.BinarySearch(l.commits[k], ts+1)
+	if from >= to {
+		return nil
+	}
+	l.sent.Raise(keys.Range{Start: k, End: keys.Next(k)}, ts)
+	return l.commits[k][from:to]
+}
+
+func encode(dst []byte, k string, commits []uint64) []byte {
+	for _, ts := range commits {
+		dst = change.Append(dst, &change.Change{Key: []byte(k), CommitTS: ts, Op: fairfeedv1.Change_PUT})
+	}
+	return dst
+}
+
+// misbehave recuts, holds shards and breaks pullers for as long as the store takes writes, and then heals all.
+func (c *fakeCluster) misbehave(ctx context.Context) {
+	conditions := []condition{{}, {}, {}, {down: true}, {hung: true}, {lag: 200 * time.Millisecond}, {lag: 2 * time.Second}}
+	for now() < tso.Add(c.startTS, writeFor) && sleep(ctx, time.Duration(1+c.roll(600))*time.Millisecond) {
+		switch c.roll(6) {
+		case 0:
+			from := c.roll(keyCount)
+			c.hold(keyRange(from, from+c.roll(2)))
+		case 1, 2:
+			c.cutAnywhere()
+		default:
+			c.set(pullerNames[c.roll(len(pullerNames))], conditions[c.roll(len(conditions))])
+		}
+	}
+	c.locked(func() { c.pullers, c.held = make(map[string]condition), keys.Step{} })
+}
+
+// cutAnywhere draws from few boundaries, so that some slices survive.
+func (c *fakeCluster) cutAnywhere() {
+	at := slices.DeleteFunc([]int{3, 9, 10, 13, 20, 21, 27}, func(int) bool { return c.oneIn(2) })
+	pullers := make([][]string, len(at)+1)
+	for i := range pullers {
+		owner := c.roll(len(pullerNames))
+		pullers[i] = slices.Concat(pullerNames, pullerNames)[owner : owner+1+c.roll(2)]
+	}
+	c.cut(at, pullers...)
+}
