@@ -12,6 +12,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
+// historyPagesAtOnce keeps pages small enough for many to be read together: one slot is slow.
+const historyPagesAtOnce = 32
+
 // historyStart returns the timestamp above which t's span is still owed.
 func (j *Job) historyStart(t *task) uint64 {
 	h := j.request.History
@@ -41,7 +44,7 @@ func (j *Job) readHistory(ctx context.Context, t *task, from uint64, maxBytes in
 		return result{}, err
 	}
 	if t.minBytes = 0; p.end != t.span.End {
-		t.minBytes = min(maxBytes*growth, maxPageBytes)
+		t.minBytes = min(maxBytes*growth, maxPageBytes, int(j.pool.Memory.Free()/historyPagesAtOnce))
 	}
 	return p.finish(t.span.Start, j.request.TS), nil
 }

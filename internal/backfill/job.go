@@ -27,7 +27,7 @@ const (
 	tasksPerSlot       = 8
 	minTasks, maxTasks = 64, 4096
 	// maxUnsentBytes is how far a job reads ahead of its consumer.
-	maxUnsentBytes = 4 << 20
+	maxUnsentBytes = 32 << 20
 	retryPoll      = 50 * time.Millisecond
 )
 
@@ -244,10 +244,12 @@ func (j *Job) sent(ctx context.Context) {
 func (j *Job) stop() {
 	j.mu.Lock()
 	j.mu.stopped = true
-	j.mu.Unlock()
 	for t := range j.tasks {
-		t.ticket.Release()
+		if !t.reading {
+			t.ticket.Release()
+		}
 	}
+	j.mu.Unlock()
 	j.workers.Wait()
 	for len(j.results) > 0 {
 		(<-j.results).spill.remove()

@@ -27,6 +27,8 @@ type task struct {
 	failures   int
 	retryAt    time.Time
 	slotTime   time.Duration
+	// reading means that a worker has the ticket and will release it. The job's mutex guards it.
+	reading bool
 
 	// These adapt its next page to what the last one met.
 	minBytes, maxRows int
@@ -148,6 +150,7 @@ func (j *Job) setTrouble(waitingFor string) {
 func (j *Job) submit(ctx context.Context, t *task) {
 	j.mu.Lock()
 	j.mu.status.Queued++
+	t.reading = false
 	j.mu.Unlock()
 	t.ticket = j.pool.Slots.Submit(slots.Task{
 		Node: t.route.Node, Class: j.class, Owner: j.request.Owner, Since: t.since, Due: t.due,

@@ -19,6 +19,8 @@ import (
 const (
 	// readPatience is how long a node may send nothing. It doubles with each failure.
 	readPatience = 15 * time.Second
+	// cancelGrace is how long a cancelled read keeps its slot, as the node does not say when it has stopped.
+	cancelGrace = 200 * time.Millisecond
 	// changeOverheadBytes is about what encoding adds to a key and value.
 	changeOverheadBytes = 24
 )
@@ -63,6 +65,7 @@ func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
 	}
 	j.holdLocked(int64(bytes))
 	j.mu.status.Reading++
+	t.reading = true
 	j.workers.Go(func() {
 		r := j.read(ctx, t, ticket, rows, bytes)
 		r.task, r.bytes = t, int64(cap(r.page.Changes))
@@ -86,6 +89,10 @@ func (j *Job) report(ctx context.Context, r result) {
 func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, maxBytes int) result {
 	began := time.Now()
 	release := func() {
+		if ctx.Err() != nil {
+			time.AfterFunc(cancelGrace, ticket.Release)
+			return
+		}
 		ticket.Release()
 		t.slotTime += time.Since(began)
 	}

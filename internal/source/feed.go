@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -14,6 +15,9 @@ import (
 
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
 const protocolVersion = "8.5.0"
+
+// historyGroup may be any: a history read has a stream to itself.
+const historyGroup = 1
 
 // Unfed is the keys whose live writes the store leaves out of every feed, because
 // it takes them for raw keys. Snapshots and catch-ups do have them.
@@ -102,7 +106,7 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 		return err
 	}
 	route.Range = span
-	if err := stream.Send(Request{Group: 1, Route: route, Checkpoint: from}); err != nil {
+	if err := stream.Send(Request{Group: historyGroup, Route: route, Checkpoint: from}); err != nil {
 		return fmt.Errorf("registering shard %d: %w", route.Shard, err)
 	}
 	for {
@@ -123,10 +127,26 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 					return &OpenTransactionError{StartTS: row.StartTS}
 				}
 				wanted := row.Kind == Committed && from < row.CommitTS && row.CommitTS <= to
-				if row.Kind == Initialized || wanted && !visit(row) {
+				if row.Kind == Initialized {
+					return nil
+				}
+				if wanted && !visit(row) {
+					stream.withdraw(route)
 					return nil
 				}
 			}
+		}
+	}
+}
+
+// withdraw ends a history read's registration and waits until the node has, which
+// frees its scan slot. After a mere cancellation the next task could overlap it.
+func (s *Stream) withdraw(route Route) {
+	err := s.Send(Request{Group: historyGroup, Route: route, Deregister: true})
+	for err == nil {
+		var batch *Batch
+		if batch, err = s.Recv(); err == nil && slices.ContainsFunc(batch.Events, func(e Event) bool { return e.Err != nil }) {
+			return
 		}
 	}
 }
