@@ -9,6 +9,8 @@ import (
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
+const inversionDelay = 100 * time.Millisecond
+
 // inversion is a version that is to be sent after its successor. Until then it
 // holds the shard's resolved timestamp, as an in-memory lock would.
 type inversion struct {
@@ -70,12 +72,16 @@ func (n *node) invertLocked(s *shard, h *workload.History, step workload.Step) b
 	if h.Row != s.inversion.row || step.Version.CommitTS == workload.Never || step.Version.N < kept.N {
 		return false
 	}
-	if step.Version.N > kept.N {
-		n.emitStepLocked(s, h, step.Kind, step.Version)
-		if step.Kind != workload.Prewrite {
-			n.emitTransactionLocked(s, h, kept)
+	if step.Version.N == kept.N+1 && step.Kind != workload.Prewrite {
+		// In a message of its own, so that a puller has passed the successor on by then.
+		time.AfterFunc(inversionDelay, func() {
+			n.mu.Lock()
+			defer n.unlock()
+			h := n.workload.History(s.inversion.row)
+			n.emitTransactionLocked(s, &h, kept)
+			n.deliverLocked(s)
 			s.inversion = nil
-		}
+		})
 	}
-	return true
+	return step.Version.N == kept.N
 }
