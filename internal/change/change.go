@@ -98,19 +98,28 @@ func All(encoded []byte) iter.Seq[Change] {
 	}
 }
 
-// Filter appends to dst the changes in encoded that keep accepts. dst may be encoded[:0].
-func Filter(dst, encoded []byte, keep func(*Change) bool) []byte {
+// Filter returns the changes in encoded that keep accepts. keep may also remove a
+// change's previous value. Only if something is removed is encoded copied.
+func Filter(encoded []byte, keep func(*Change) bool) []byte {
+	var kept []byte
 	var c Change
-	for {
-		n := Next(encoded, &c)
-		if n == 0 {
-			return dst
+	run, at := 0, 0 // encoded[run:at] is kept as it is
+	for n := Next(encoded, &c); n > 0; n = Next(encoded[at:], &c) {
+		previous := len(c.PreviousValue)
+		if wanted := keep(&c); !wanted || len(c.PreviousValue) != previous {
+			if kept == nil && (wanted || at > run) {
+				kept = make([]byte, 0, len(encoded)-run)
+			}
+			if kept, run = append(kept, encoded[run:at]...), at+n; wanted {
+				kept = Append(kept, &c)
+			}
 		}
-		if keep(&c) {
-			dst = append(dst, encoded[:n]...)
-		}
-		encoded = encoded[n:]
+		at += n
 	}
+	if kept == nil {
+		return encoded[run:at]
+	}
+	return append(kept, encoded[run:at]...)
 }
 
 func optionalSize(field []byte) int {

@@ -77,12 +77,30 @@ func TestCut(t *testing.T) {
 	}
 }
 
-func TestFilterInPlace(t *testing.T) {
-	changes, encoded := randomChanges(rand.New(rand.NewPCG(2, 2)), 50)
-	kept := Filter(encoded[:0], encoded, func(c *Change) bool { return c.CommitTS%2 == 0 })
-	want := slices.DeleteFunc(changes, func(c Change) bool { return c.CommitTS%2 != 0 })
-	if !slices.EqualFunc(slices.Collect(All(kept)), want, equal) {
-		t.Error("other changes were kept")
+// Each of five changes is dropped, kept or stripped of its previous value, in every combination.
+func TestFilter(t *testing.T) {
+	const drop, strip = 0, 1
+	for combination := range 3 * 3 * 3 * 3 * 3 {
+		var encoded, want []byte
+		for i, rest := 0, combination; i < 5; i, rest = i+1, rest/3 {
+			c := Change{Key: []byte{byte(i)}, PreviousValue: []byte("old"), CommitTS: uint64(rest % 3)}
+			if encoded = Append(encoded, &c); c.CommitTS == strip {
+				c.PreviousValue = nil
+			}
+			if c.CommitTS != drop {
+				want = Append(want, &c)
+			}
+		}
+		before := slices.Clone(encoded)
+		got := Filter(encoded, func(c *Change) bool {
+			if c.CommitTS == strip {
+				c.PreviousValue = nil
+			}
+			return c.CommitTS != drop
+		})
+		if !bytes.Equal(got, want) || !bytes.Equal(encoded, before) {
+			t.Fatalf("combination %d: kept %q, want %q, and left its input as %q", combination, got, want, encoded)
+		}
 	}
 }
 

@@ -107,8 +107,8 @@ func (r *rows) index(visit func(*change.Change)) {
 
 // sorter makes blocks, reusing its work space.
 type sorter struct {
-	unsorted rows
-	items    []sortItem
+	unsorted     rows
+	items, other []sortItem
 }
 
 type sortItem struct {
@@ -128,12 +128,7 @@ func (s *sorter) newBlock(encoded []byte) *block {
 	for row, abbreviation := range from.abbreviations {
 		s.items = append(s.items, sortItem{abbreviation, row})
 	}
-	slices.SortFunc(s.items, func(x, y sortItem) int {
-		if x.abbreviation != y.abbreviation {
-			return cmp.Compare(x.abbreviation, y.abbreviation)
-		}
-		return cmp.Or(bytes.Compare(from.key(x.row), from.key(y.row)), x.row-y.row)
-	})
+	s.sort()
 
 	to := &b.rows
 	*to = rows{data: make([]byte, 0, len(encoded)), starts: make([]uint32, len(s.items)+1), prefix: from.prefix, abbreviations: make([]uint64, len(s.items))}
@@ -143,4 +138,43 @@ func (s *sorter) newBlock(encoded []byte) *block {
 	}
 	from.data = nil
 	return b
+}
+
+// sort orders the items by key, stably. A radix sort of the abbreviations does most of it.
+func (s *sorter) sort() {
+	var differing uint64
+	for _, item := range s.items {
+		differing |= item.abbreviation ^ s.items[0].abbreviation
+	}
+	s.other = slices.Grow(s.other[:0], len(s.items))[:len(s.items)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var next [257]uint32
+		for _, item := range s.items {
+			next[int(byte(item.abbreviation>>shift))+1]++
+		}
+		for digit := range 256 {
+			next[digit+1] += next[digit]
+		}
+		for _, item := range s.items {
+			digit := byte(item.abbreviation >> shift)
+			s.other[next[digit]] = item
+			next[digit]++
+		}
+		s.items, s.other = s.other, s.items
+	}
+
+	byKey := func(x, y sortItem) int {
+		return cmp.Or(bytes.Compare(s.unsorted.key(x.row), s.unsorted.key(y.row)), x.row-y.row)
+	}
+	for from, to := 0, 1; from < len(s.items); from, to = to, to+1 {
+		for to < len(s.items) && s.items[to].abbreviation == s.items[from].abbreviation {
+			to++
+		}
+		if to-from > 1 {
+			slices.SortFunc(s.items[from:to], byKey)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"os"
@@ -21,7 +22,10 @@ type Cursor struct {
 	log    *Log
 	ranges keys.Set
 	next   atomic.Uint64
-	chunk  rows // reused for reads from disk
+	// These are work space.
+	chunk    rows
+	runs     [][]byte
+	runBytes int
 }
 
 // Batch is a cursor's changes from one or more blocks.
@@ -74,16 +78,17 @@ func (c *Cursor) Close() {
 func (c *Cursor) Passed() uint64 { return c.next.Load() }
 
 // Read returns the next changes without waiting for any. After an error the cursor is of no use.
-func (c *Cursor) Read() (Batch, error) {
-	batch := Batch{LowTS: math.MaxUint64}
-	for blocks := 0; len(batch.Changes) < batchBytes && blocks < batchBlocks; blocks++ {
+func (c *Cursor) Read() (batch Batch, _ error) {
+	defer func() { batch.Changes = c.join() }()
+	batch.LowTS = math.MaxUint64
+	for blocks := 0; c.runBytes < batchBytes && blocks < batchBlocks; blocks++ {
 		b, found, err := c.peek()
 		if err != nil || !found {
 			return batch, err
 		}
 		if b.file == nil {
-			b.rows.pick(c.ranges, batch.share)
-		} else if err := c.readChunks(&b, &batch); err != nil {
+			b.rows.pick(c.ranges, c.take)
+		} else if err := c.readChunks(&b); err != nil {
 			if !errors.Is(err, os.ErrClosed) {
 				c.log.config.Logger.Warn("cannot read the change log from disk; reading from the store instead", "error", err)
 			}
@@ -111,7 +116,7 @@ func (c *Cursor) peek() (_ block, found bool, _ error) {
 	return block{}, false, nil
 }
 
-func (c *Cursor) readChunks(b *block, batch *Batch) error {
+func (c *Cursor) readChunks(b *block) error {
 	for i, chunk := range b.chunks {
 		// The next chunk's first key may have earlier changes in this one.
 		span := keys.Range{Start: chunk.firstKey, End: keys.Infinity}
@@ -122,28 +127,25 @@ func (c *Cursor) readChunks(b *block, batch *Batch) error {
 			continue
 		}
 		var err error
-		if c.chunk.data, err = b.file.Read(chunk.extent, c.chunk.data); err != nil {
+		if c.chunk.data, err = b.file.Read(chunk.extent, nil); err != nil {
 			return err
 		}
 		c.chunk.index(func(*change.Change) {})
-		c.chunk.pick(c.ranges, batch.copy)
+		c.chunk.pick(c.ranges, c.take)
 	}
 	return nil
 }
 
-// share adds a run that never changes. A lone run, the usual case, is not copied.
-func (b *Batch) share(run []byte) {
-	if b.Changes == nil {
-		b.Changes = run
-		return
-	}
-	b.Changes = append(b.Changes, run...)
-}
+func (c *Cursor) take(run []byte) { c.runs, c.runBytes = append(c.runs, run), c.runBytes+len(run) }
 
-// copy adds a run from a buffer that will be reused.
-func (b *Batch) copy(run []byte) {
-	if b.Changes == nil {
-		b.Changes = make([]byte, 0, batchBytes+batchBytes/2)
+// join returns the runs taken. A lone run, the usual case, is not copied.
+func (c *Cursor) join() (changes []byte) {
+	if len(c.runs) == 1 {
+		changes = c.runs[0]
+	} else if len(c.runs) > 1 {
+		changes = bytes.Join(c.runs, nil)
 	}
-	b.Changes = append(b.Changes, run...)
+	clear(c.runs)
+	c.runs, c.runBytes = c.runs[:0], 0
+	return changes
 }

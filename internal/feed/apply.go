@@ -11,17 +11,22 @@ import (
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
+// resolvedPerPass is how many shards stay in the fastest cache between passes.
+const resolvedPerPass = 128
+
 // apply takes one message from the node. An error ends the stream. The work is
 // done under the node's mutex alone, so nodes run in parallel.
 func (n *node) apply(batch *source.Batch) (err error) {
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	for n.effects.bytes() > n.feed.maxUnpublishedBytes.Load() && n.feed.life.Err() == nil {
-		n.published.Wait()
-	}
+	defer n.unlockAndYield()
 	n.pulse.quietTicks = 0
+	n.listed = n.listed[:0]
+	for i := range batch.Events {
+		n.listed = append(n.listed, n.shards[batch.Events[i].Shard])
+	}
+	n.warmLocked(n.listed)
 	for i := 0; i < len(batch.Events) && err == nil; i++ {
-		err = n.eventLocked(&batch.Events[i])
+		err = n.eventLocked(n.listed[i], &batch.Events[i])
 	}
 	if len(batch.Resolved.Shards) > 0 {
 		n.resolvedLocked(&batch.Resolved)
@@ -29,9 +34,18 @@ func (n *node) apply(batch *source.Batch) (err error) {
 	return err
 }
 
-func (n *node) eventLocked(event *source.Event) error {
-	s := n.shards[event.Shard]
-	if s == nil || s.group != event.Group {
+// warmLocked reads shards that are about to be used. They are rarely in cache, and
+// in a loop with nothing else to do their misses overlap.
+func (n *node) warmLocked(shards []*shard) {
+	for _, s := range shards {
+		if s != nil {
+			n.warmth += s.resolved + uint64(s.bytes)
+		}
+	}
+}
+
+func (n *node) eventLocked(s *shard, event *source.Event) error {
+	if s == nil || s.group != event.Group || len(n.effects.rejections) > 0 && n.shards[event.Shard] != s {
 		if event.Err != nil {
 			delete(n.retired, registration{event.Group, event.Shard})
 		}
@@ -172,17 +186,20 @@ func (n *node) isNewLocked(s *shard, hash uint64, row *source.Row, catchUp bool)
 
 func (n *node) resolvedLocked(resolved *source.Resolved) {
 	n.pulse.heard(resolved.TS)
-	// Looking them all up first lets the cache misses overlap.
-	listed := n.listed[:0]
-	for _, id := range resolved.Shards {
-		if s := n.shards[id]; s != nil {
-			listed = append(listed, s)
+	for ids := range slices.Chunk(resolved.Shards, resolvedPerPass) {
+		n.listed = n.listed[:0]
+		for _, id := range ids {
+			n.listed = append(n.listed, n.shards[id])
 		}
+		n.warmLocked(n.listed)
+		n.advanceLocked(n.listed, resolved)
 	}
-	n.listed = listed
+}
+
+func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
 	advanced := n.effects.advanced
 	for _, s := range listed {
-		if s.group != resolved.Group || !s.initialized {
+		if s == nil || s.group != resolved.Group || !s.initialized {
 			continue
 		}
 		n.pulse.list(s, resolved.TS)

@@ -5,8 +5,9 @@ import "github.com/fairfeed/fairfeed/internal/source"
 const (
 	// changesPerSample is how many commits one load sample stands for.
 	changesPerSample = 16
-	// maxOutputBytes is shared among the nodes: one that has gathered its share waits for the publisher.
-	maxOutputBytes = 32 << 20
+	// A node that has gathered this much does not wait for the publisher.
+	maxUnpublishedBytes = 512 << 10
+	maxOutputBytes      = 32 << 20
 )
 
 // effects is what a node's messages have changed that the rest of the feed has yet to see.
@@ -32,7 +33,25 @@ type rejection struct {
 	err   *source.ShardError
 }
 
-func (e *effects) bytes() int64 { return int64(len(e.encoded)) + max(e.memoryBytes, 0) }
+// unlockAndYield releases the node's mutex, first publishing if the publisher
+// found it busy or it has gathered much. It then waits while the log is behind.
+func (n *node) unlockAndYield() {
+	if !n.overdue.Load() && int64(len(n.effects.encoded))+n.effects.memoryBytes < maxUnpublishedBytes {
+		n.mu.Unlock()
+		return
+	}
+	f := n.feed
+	n.lockFeed()
+	n.mu.Unlock()
+	for len(f.output.encoded) > maxOutputBytes/2 && f.life.Err() == nil {
+		f.output.drained.Wait()
+	}
+	overLimit := f.memoryBytes > f.memoryLimit
+	f.mu.Unlock()
+	if overLimit {
+		f.shed()
+	}
+}
 
 // publishLocked makes the node's effects visible, all at once: so no reader sees
 // a resolved timestamp before its changes, or a change before the gap below it.
@@ -68,11 +87,11 @@ func (n *node) publishLocked() {
 		f.rejectedLocked(r.shard, r.err)
 	}
 
-	if int64(cap(e.encoded)) > 2*f.maxUnpublishedBytes.Load() {
+	if cap(e.encoded) > 2*maxUnpublishedBytes {
 		e.encoded = nil
 	}
 	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], advanced: e.advanced[:0], sampled: e.sampled[:0]}
-	n.published.Broadcast()
+	n.overdue.Store(false)
 }
 
 // warnLocked tells the affected watches that the log lacks some of their changes at or below ts.

@@ -56,9 +56,8 @@ type Feed struct {
 	metrics     *metrics
 
 	// now is the store's time, at most a watchdog interval ago.
-	now                 atomic.Uint64
-	history             historyChecks
-	maxUnpublishedBytes atomic.Int64
+	now     atomic.Uint64
+	history historyChecks
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context
@@ -97,6 +96,7 @@ func New(config Config) *Feed {
 		watches: make(map[*Watch]struct{}),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
+	f.output.drained.L = &f.mu
 	f.now.Store(config.Now)
 	f.history.finished.Store(new(historyCheck))
 	return f
@@ -108,9 +108,10 @@ func (f *Feed) Run(ctx context.Context) {
 		f.workers.Go(func() { loop(f.life) })
 	}
 	<-ctx.Done()
-	unlock := f.lockEverything()
+	f.mu.Lock()
 	f.stop()
-	unlock()
+	f.output.drained.Broadcast()
+	f.mu.Unlock()
 	f.workers.Wait()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,8 @@ type node struct {
 		grants []grant
 	}
 	wakeSender, wakeDialer signal
+	// overdue says that the publisher found it busy.
+	overdue atomic.Bool
 
 	// mu guards these, and the rows of the shards registered here.
 	mu     sync.Mutex
@@ -37,15 +40,16 @@ type node struct {
 	shards map[uint64]*shard
 	// retired holds the registrations that were ended from here and whose last
 	// event is still to come. A successor must not take their name.
-	retired   map[registration]struct{}
-	outbox    []source.Request
-	locks     lockTable
-	pulse     pulse
-	effects   effects
-	published sync.Cond
+	retired map[registration]struct{}
+	outbox  []source.Request
+	locks   lockTable
+	pulse   pulse
+	effects effects
 	// commits counts them all, to pick the load samples.
 	commits uint64
-	listed  []*shard // work space
+	// listed is work space, and warmth keeps the reads of warmLocked from being optimized away.
+	listed []*shard
+	warmth uint64
 
 	// down changes under both mutexes.
 	down bool
@@ -78,8 +82,6 @@ func (f *Feed) nodeLocked(id uint64) *node {
 			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
 		}
 		f.nodes[id], f.nodeList = n, append(f.nodeList, n)
-		n.published.L = &n.mu
-		f.maxUnpublishedBytes.Store(maxOutputBytes / int64(len(f.nodes)))
 		if f.life.Err() == nil {
 			f.workers.Go(func() { n.receive(f.life) })
 			f.workers.Go(func() { n.send(f.life) })

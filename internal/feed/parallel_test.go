@@ -20,7 +20,7 @@ func TestNodesInParallel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, seed, func(s *simulation) {
 				p := &parallel{simulation: s}
-				jobs := []func(*rand.Rand){p.mutate, p.routeOnce, p.observe, func(*rand.Rand) { s.publisher.tick() }}
+				jobs := []func(*rand.Rand){p.mutate, p.routeOnce, p.observe, func(*rand.Rand) { s.publishOnce() }}
 				for id := range uint64(modelNodes) {
 					s.mu.Lock()
 					n := s.nodeLocked(1 + id)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	ticksPerStamp = 32
 	// Marks are taken at most once in markCostMultiple times what they cost.
 	markCostMultiple = 5
+	maxMarkInterval  = 250 * time.Millisecond
 )
 
 // output is the changes on their way to the log.
@@ -28,7 +30,10 @@ type output struct {
 	// resolved is the stamp for that block.
 	resolved uint64
 	// advanced says that some shard was resolved since the last marks.
-	advanced bool
+	advanced  bool
+	nextMarks time.Time
+	ticks     int
+	drained   sync.Cond
 	// previousValues says whether to log them. Changes above previousSince have them.
 	previousValues atomic.Bool
 	previousSince  uint64
@@ -44,99 +49,109 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 	f.output.previousValues.Store(wanted)
 }
 
-// publisher gathers the nodes' changes into a block, marks every watch, and wakes
-// those that have news. Nodes and readers therefore leave the feed's mutex alone:
-// thousands of them a second queueing for it formed a convoy.
-type publisher struct {
-	*Feed
-	ticks     int
-	spare     []byte
-	watches   []*Watch
-	nextMarks time.Time
+// edition is one tick's changes, and the marks that go with them.
+type edition struct {
+	encoded []byte
+	changes int
+	stamp   bool
+	watches []markedWatch
 }
 
+type markedWatch struct {
+	watch *Watch
+	mark  Mark
+}
+
+// publish gathers the nodes' changes and marks every watch, in one hold of the
+// feed's mutex. Nodes and readers can therefore leave it alone: thousands of them
+// a second queueing for it formed a convoy. Sorting is a second stage.
 func (f *Feed) publish(ctx context.Context) {
+	editions, spare := make(chan *edition), make(chan *edition, 2)
+	spare <- new(edition)
+	spare <- new(edition)
+	defer close(editions)
+	f.workers.Go(func() {
+		for e := range editions {
+			f.release(e)
+			spare <- e
+		}
+	})
+
 	ticker := time.NewTicker(publishInterval)
 	defer ticker.Stop()
-	for p := (publisher{Feed: f}); ; p.tick() {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-	}
-}
-
-func (p *publisher) tick() {
-	p.ticks++
-	p.gather()
-	encoded, changes, overLimit := p.cut()
-	touches := func(keys.Range) bool { return false }
-	if changes > 0 {
-		touches = p.log.Append(encoded)
-		p.metrics.changes.Add(float64(changes))
-	}
-	stamp := p.ticks%ticksPerStamp == 0
-	if stamp {
-		p.stamp()
-	}
-	for _, w := range p.watches {
-		if w.deliverMark() || stamp || w.GapTS() != 0 || touches(w.span) {
-			w.wake.raise()
+		e := <-spare
+		overLimit := f.gather(e)
+		editions <- e
+		if overLimit {
+			f.shed()
 		}
 	}
-	if p.spare = encoded[:0]; cap(encoded) > 2*maxOutputBytes {
-		p.spare = nil
-	}
-	if overLimit {
-		p.shed()
-	}
 }
 
-// gather publishes every node's effects, coming back to those that are busy.
-func (p *publisher) gather() {
-	var busy []*node
-	for _, n := range p.allNodes() {
-		if !n.mu.TryLock() {
-			busy = append(busy, n)
-			continue
+func (f *Feed) gather(e *edition) (overLimit bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.nodeList {
+		// This is against the order of the mutexes, so it must not wait. A busy node publishes for itself.
+		if n.mu.TryLock() {
+			n.publishLocked()
+			n.mu.Unlock()
+		} else {
+			n.overdue.Store(true)
 		}
-		n.lockFeed()
-		n.unlock()
 	}
-	for _, n := range busy {
-		n.lock()
-		n.unlock()
-	}
-}
-
-func (p *publisher) cut() (encoded []byte, changes int, overLimit bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	o := &p.output
-	encoded, changes = o.encoded, o.changes
-	o.encoded, o.changes = p.spare, 0
-	if changes > 0 {
+	o := &f.output
+	o.encoded, e.encoded, o.changes, e.changes = e.encoded[:0], o.encoded, 0, o.changes
+	o.drained.Broadcast()
+	if e.changes > 0 {
 		o.blocks++
 	}
-	if p.ticks%ticksPerStamp == 0 {
-		o.resolved = min(p.table.lowestResolved(keys.Set{keys.Everything}), p.Now())
+	o.ticks++
+	if e.stamp = o.ticks%ticksPerStamp == 0; e.stamp {
+		o.resolved = min(f.table.lowestResolved(keys.Set{keys.Everything}), f.Now())
 	}
 
 	began := time.Now()
-	marking := o.advanced && !began.Before(p.nextMarks)
-	clear(p.watches)
-	p.watches = p.watches[:0]
-	for w := range p.Feed.watches {
-		p.watches = append(p.watches, w)
+	marking := o.advanced && !began.Before(o.nextMarks)
+	e.watches = e.watches[:0]
+	for w := range f.watches {
+		marked := markedWatch{watch: w}
 		if marking {
-			w.taken = Mark{Blocks: o.blocks, TS: w.minimum.compute(&p.table, w.ranges)}
+			marked.mark = Mark{Blocks: o.blocks, TS: w.minimum.compute(&f.table, w.ranges)}
 		}
+		e.watches = append(e.watches, marked)
 	}
 	if marking {
-		o.advanced, p.nextMarks = false, began.Add(markCostMultiple*time.Since(began))
+		o.advanced, o.nextMarks = false, began.Add(min(markCostMultiple*time.Since(began), maxMarkInterval))
 	}
-	return encoded, changes, p.memoryBytes > p.memoryLimit
+	return f.memoryBytes > f.memoryLimit
+}
+
+// release logs an edition, and wakes the watches that it brings news.
+func (f *Feed) release(e *edition) {
+	touches := func(keys.Range) bool { return false }
+	if e.changes > 0 {
+		touches = f.log.Append(e.encoded)
+		f.metrics.changes.Add(float64(e.changes))
+	}
+	if e.stamp {
+		f.stamp()
+	}
+	for _, marked := range e.watches {
+		if w := marked.watch; w.offer(marked.mark) || e.stamp || w.GapTS() != 0 || touches(w.span) {
+			w.wake.raise()
+		}
+	}
+	clear(e.watches)
+	if cap(e.encoded) > maxOutputBytes {
+		e.encoded = nil
+	}
 }
 
 // stamp gives readers that are far behind something to report on their way. It

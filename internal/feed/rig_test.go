@@ -31,9 +31,8 @@ const (
 // work of the feed's goroutines, one step at a time.
 type rig struct {
 	*Feed
-	t         *testing.T
-	publisher publisher
-	cursor    *changelog.Cursor
+	t      *testing.T
+	cursor *changelog.Cursor
 	// directory is what the placement server answers, in key order.
 	directory []source.Route
 	// sent is the requests that each node has yet to read.
@@ -55,7 +54,6 @@ func withRig(t *testing.T, memoryBytes int64, test func(*rig)) {
 			Store: new(source.Store), Slots: broker, Log: changelog.New(changelog.Config{MemoryBytes: plentyOfMemory}),
 			MemoryBytes: memoryBytes, Now: tso.FromTime(time.Now()), Logger: quiet,
 		})}
-		r.publisher.Feed = r.Feed
 		r.cursor, _ = r.log.Seek(keys.Set{keys.Everything}, 0)
 		r.stop() // so that it dials no node
 		r.pass(5 * time.Second)
@@ -154,7 +152,7 @@ func (r *rig) receive(node uint64, batch source.Batch) {
 	if err := r.nodes[node].apply(&batch); err != nil {
 		r.t.Fatal(err)
 	}
-	r.publisher.tick()
+	r.publishOnce()
 	r.settle()
 }
 
@@ -165,7 +163,7 @@ func (r *rig) readSafepoint(ts uint64) {
 
 // published is one turn of the publisher. It returns what the log has gained since the last call.
 func (r *rig) published() (changes []change.Change) {
-	r.publisher.tick()
+	r.publishOnce()
 	for more := true; more; {
 		batch, err := r.cursor.Read()
 		if err != nil {
@@ -279,7 +277,7 @@ func (r *rig) wantCoverage(of keys.Range, since, resolved uint64) {
 // wantRegistrations checks the shards registered on a node since the last call, each written as "shard from checkpoint".
 func (r *rig) wantRegistrations(node uint64, want ...string) {
 	r.t.Helper()
-	defer r.publisher.gather()
+	defer r.publishNodes()
 	var got []string
 	for _, request := range r.requests(node) {
 		if !request.Deregister {
@@ -299,7 +297,7 @@ func (r *rig) gaps(reason string) int {
 func (r *rig) audit() {
 	r.t.Helper()
 	r.settle()
-	r.publisher.gather()
+	r.publishNodes()
 	var count [replaced]uint64
 	var bytes int64
 	locks := 0
@@ -351,3 +349,15 @@ func (r *rig) accountedFor(s *shard) bool {
 		return false // only during a look-up
 	}
 }
+
+// publishOnce is one turn of the publisher, both stages.
+func (r *rig) publishOnce() {
+	var e edition
+	overLimit := r.gather(&e)
+	r.release(&e)
+	if overLimit {
+		r.shed()
+	}
+}
+
+func (r *rig) publishNodes() { r.lockEverything()() }

@@ -16,9 +16,7 @@ type Watch struct {
 	wake           signal
 	mark           atomic.Pointer[Mark]
 
-	// The publisher owns these.
-	minimum minimum
-	taken   Mark
+	minimum minimum // under Feed.mu
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
@@ -52,12 +50,12 @@ func (w *Watch) News() <-chan struct{} { return w.wake }
 // Mark returns how far the watch's shards are resolved, and where that is in the log.
 func (w *Watch) Mark() Mark { return *w.mark.Load() }
 
-// deliverMark shows the reader the latest mark, if that is an advance.
-func (w *Watch) deliverMark() bool {
-	if w.taken.TS <= w.mark.Load().TS {
+// offer shows the reader a mark, if that is an advance.
+func (w *Watch) offer(mark Mark) bool {
+	if mark.TS <= w.mark.Load().TS {
 		return false
 	}
-	w.mark.Store(new(w.taken))
+	w.mark.Store(new(mark))
 	return true
 }
 

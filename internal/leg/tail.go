@@ -107,17 +107,10 @@ var immediately = func() <-chan struct{} {
 
 // trim drops what the consumer already has, and the previous values that it did not ask for.
 func (l *leg) trim(encoded []byte) []byte {
-	if len(encoded) == 0 {
-		return nil
-	}
-	trimmed := make([]byte, 0, len(encoded))
-	for c := range change.All(encoded) {
+	return change.Filter(encoded, func(c *change.Change) bool {
 		if !l.sub.PreviousValues {
 			c.PreviousValue = nil
 		}
-		if c.CommitTS > l.ts && c.CommitTS > l.ahead.At(c.Key) {
-			trimmed = change.Append(trimmed, &c)
-		}
-	}
-	return trimmed
+		return c.CommitTS > l.ts && (len(l.ahead) == 0 || c.CommitTS > l.ahead.At(c.Key))
+	})
 }

@@ -41,7 +41,7 @@ func (d *delivered) strip(encoded []byte) (fresh []byte, err error) {
 	if d.earlier.Len() == 0 {
 		return encoded, nil
 	}
-	fresh = change.Filter(make([]byte, 0, len(encoded)), encoded, func(c *change.Change) bool {
+	fresh = change.Filter(encoded, func(c *change.Change) bool {
 		verdict := d.earlier.Check(seen.Hash(c.Key), c.CommitTS)
 		if verdict == seen.Inverted {
 			d.lostTS, err = math.MaxUint64, errInverted

@@ -5,8 +5,10 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/admin"
 	"github.com/fairfeed/fairfeed/internal/catalog"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
 // inspector answers other pullers' questions about this one.
@@ -46,12 +48,11 @@ func (p *Puller) status() *fairfeedv1.PullerStatus {
 
 func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, slowest int) *peerv1.SubscriptionReport {
 	ranges := sub.Ranges.Intersect(owned)
-	report := &peerv1.SubscriptionReport{
-		Name: sub.Name, Shards: p.feed.Count(ranges), SlowestShards: p.feed.Slowest(ranges, slowest), Legs: p.legs.Reports(sub.Name),
-	}
+	report := &peerv1.SubscriptionReport{Name: sub.Name, Shards: p.feed.Count(ranges), Legs: p.legs.Reports(sub.Name)}
 	_, report.ResolvedTs = p.feed.Coverage(ranges, false)
-	for _, shard := range report.SlowestShards {
-		shard.Puller = p.config.Advertise
+	if tso.Sub(p.feed.Now(), report.ResolvedTs) > admin.HeldAfter {
+		slowest = max(slowest, 1)
 	}
+	report.SlowestShards = p.feed.Slowest(ranges, slowest)
 	return report
 }

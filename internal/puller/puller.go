@@ -46,6 +46,9 @@ const (
 	heapShare     = 13
 	// A longer memory tail would only save reading the disk.
 	maxLogMemoryBytes = 512 << 20
+	maxHugePageBytes  = 8 << 30
+	// Each collection visits every shard, so they are made rarer than the default makes them.
+	gcPercent = 200
 )
 
 const connectRetryDelay = 200 * time.Millisecond
@@ -94,7 +97,9 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 		p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
 		now, err := p.connect(ctx)
 		if err == nil {
+			preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
 			debug.SetMemoryLimit(p.memoryShare(heapShare))
+			debug.SetGCPercent(gcPercent)
 			p.assemble(now)
 			// Before any leg can, start the shared feeds from where most consumers will resume.
 			p.followAssigned()
@@ -157,7 +162,7 @@ func (p *Puller) assemble(now uint64) {
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
 	p.gateway = newGateway(p, admin.New(admin.Config{
-		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: p.slots.Cap, Logger: config.Logger, Metrics: config.Metrics,
+		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,
 	}))
 
 	logSize := func(medium string, size func(memory, disk int64) int64) {

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
@@ -48,7 +49,7 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	request.Context.NotFillCache = true
-	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes))
+	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(pageCodec{}))
 	switch {
 	case status.Code(err) == codes.ResourceExhausted:
 		return Page{}, ErrPageTooLarge
@@ -87,4 +88,43 @@ func lockedPage(span keys.Range, pairs []*kvrpcpb.KvPair) (Page, error) {
 		}
 	}
 	return page, nil
+}
+
+// pageCodec decodes a page's rows in place. The generated code allocates three times for each.
+type pageCodec struct{ feedCodec }
+
+func (pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	response := v.(*kvrpcpb.ScanResponse)
+	encoded := data.Materialize()
+	count := 0
+	for f := (fields{rest: encoded}); f.next(); count++ {
+		if f.number != 2 {
+			return response.Unmarshal(encoded) // it has an error
+		}
+	}
+	pairs := make([]kvrpcpb.KvPair, count)
+	response.Pairs = make([]*kvrpcpb.KvPair, 0, count)
+	f := fields{rest: encoded}
+	for f.next() {
+		pair := &pairs[len(response.Pairs)]
+		response.Pairs = append(response.Pairs, pair)
+		f.check(decodePair(pair, f.bytes))
+	}
+	return f.err
+}
+
+func decodePair(pair *kvrpcpb.KvPair, encoded []byte) error {
+	f := fields{rest: encoded}
+	for f.next() {
+		switch f.number {
+		case 1:
+			*pair = kvrpcpb.KvPair{}
+			return pair.Unmarshal(encoded) // it has an error
+		case 2:
+			pair.Key = f.bytes
+		case 3:
+			pair.Value = f.bytes
+		}
+	}
+	return f.err
 }

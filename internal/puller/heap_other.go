@@ -1,0 +1,5 @@
+//go:build !linux
+
+package puller
+
+func preferHugePages(int64) {}
