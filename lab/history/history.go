@@ -6,7 +6,6 @@ package history
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
@@ -36,7 +35,7 @@ type Options struct {
 	// Duration is how long faults keep starting, about one in each FaultGap.
 	Duration, FaultGap time.Duration
 	PullerBin          string
-	// Dir is an empty directory for the disks, the logs and, if the check fails, the record.
+	// Dir is an empty directory for the disks and the logs.
 	Dir                            string
 	Shards, Writers, Subscriptions int
 }
@@ -62,7 +61,7 @@ func (o Options) setting() rig.Config {
 	}
 	config.PullerFlags = []string{"--scan-cap=4"}
 	if o.Seed%2 == 0 {
-		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=128MiB", "--disk-limit=64MiB"}
+		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=64MiB", "--disk-limit=16MiB"}
 	}
 	return config
 }
@@ -81,14 +80,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
-	if r.report.Result = verify.Check(&r.history); len(r.report.Violations) == 0 {
-		return &r.report, nil
-	}
-	text, err := json.Marshal(&r.history)
-	if err != nil {
-		return nil, err
-	}
-	return &r.report, os.WriteFile(filepath.Join(o.Dir, "history.json"), text, 0o600)
+	r.report.Result = verify.Check(&r.history)
+	return &r.report, nil
 }
 
 type run struct {

@@ -3,12 +3,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -28,7 +30,7 @@ func main() {
 	flag.IntVar(&o.Shards, "shards", 48, "shards that the store starts with")
 	flag.IntVar(&o.Writers, "writers", 6, "concurrent writers, besides the one of long transactions")
 	flag.IntVar(&o.Subscriptions, "subscriptions", 12, "subscriptions to create")
-	keep := flag.Bool("keep", false, "keep the logs of a run that passes too")
+	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")
 	flag.Parse()
 	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 {
 		fmt.Fprintln(os.Stderr, "error: every number must be positive, --shards at least 4, and there are no arguments")
@@ -54,12 +56,20 @@ func check(o history.Options, keep bool) (err error) {
 	}
 	show(report)
 	if len(report.Violations) > 0 {
-		return errors.New("promises were broken; history.json in the logs holds the record")
+		return errors.Join(errors.New("promises were broken; history.json in the logs holds the record"), save(report, o.Dir))
 	}
-	if keep {
-		return nil
+	if keep || !report.Fresh {
+		return save(report, o.Dir)
 	}
 	return os.RemoveAll(o.Dir)
+}
+
+func save(r *history.Report, dir string) error {
+	text, err := json.Marshal(r.History)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "history.json"), text, 0o600)
 }
 
 func show(r *history.Report) {

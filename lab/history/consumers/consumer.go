@@ -77,7 +77,8 @@ func (c *consumer) run(ctx context.Context) {
 		if code == codes.Aborted || code == codes.OutOfRange {
 			c.stored = position{}
 		}
-		if code == codes.OutOfRange && c.habit != peeker && !c.retired.Load() {
+		// A peeker's own position may be stale while the subscription is well.
+		if code == codes.OutOfRange && !c.retired.Load() && (c.habit != peeker || c.latest.place == nil) {
 			c.lost.Store(c.generation)
 			chance.Sleep(ctx, time.Second)
 		}
