@@ -44,8 +44,8 @@ type Config struct {
 	Peers   interface {
 		Conn(addr string) grpc.ClientConnInterface
 	}
-	// ScanCap returns this puller's cap, which applies while the catalog sets none.
-	ScanCap func() int
+	// ScanCap is this puller's own, which applies while the catalog sets none.
+	ScanCap int
 	Logger  *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
@@ -91,4 +91,4 @@ func (s *Service) refuse(err error) error {
 }
 
 // scanCap asks the catalog first, so that a reply reflects an update just made.
-func (s *Service) scanCap() int { return cmp.Or(s.cfg.Catalog.ScanCap(), s.cfg.ScanCap()) }
+func (s *Service) scanCap() int { return cmp.Or(s.cfg.Catalog.ScanCap(), s.cfg.ScanCap) }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -13,7 +14,12 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/catalog"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/tso"
 )
+
+// HeldAfter is the lag from which a status names its slowest shard. A puller
+// then reports that shard even if it was asked for none.
+const HeldAfter = 2 * time.Second
 
 // observation is one subscription as the catalog and the pullers see it.
 type observation struct {
@@ -150,20 +156,24 @@ func (o *observation) missingConsumers() string {
 
 // streamReason says what holds the watermark where it is.
 func (o *observation) streamReason() string {
-	var unready string
+	var shards string
 	if c := o.shards; c.Live < c.Total {
-		unready = fmt.Sprintf("waiting for %d of %d shards: %d queued for a scan slot, %d catching up, %d retrying",
+		shards = fmt.Sprintf("waiting for %d of %d shards: %d queued for a scan slot, %d catching up, %d retrying",
 			c.Total-c.Live, c.Total, c.Queued, c.CatchingUp, c.Retrying)
 	}
+	if len(o.slowest) > 0 && tso.Sub(o.now, o.slowest[0].ResolvedTs) > HeldAfter {
+		shard := o.slowest[0]
+		shards = join(shards, fmt.Sprintf("shard %d on node %d is waiting for %s", shard.ShardId, shard.NodeId, shard.WaitingFor))
+	}
 	if !o.connected() {
-		return unready
+		return shards
 	}
 	last := slices.MinFunc(slices.Concat(o.legs...), func(a, b *peerv1.LegReport) int { return cmp.Compare(a.SentTs, b.SentTs) })
 	reason := waitingFor(last.WaitingFor)
 	if last.Phase == peerv1.LegReport_HISTORY {
 		reason = join("reading old changes from the store", reason)
 	}
-	return cmp.Or(join(reason, unready), "waiting for the store's next resolved timestamp")
+	return cmp.Or(join(reason, shards), "waiting for the store's next resolved timestamp")
 }
 
 func waitingFor(what string) string {

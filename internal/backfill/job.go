@@ -162,7 +162,7 @@ func (j *Job) Status() Status {
 	case j.mu.trouble != "":
 		status.WaitingFor = j.mu.trouble
 	case status.Reading > 0:
-		status.WaitingFor = fmt.Sprintf("the store to read %d shards", status.Reading)
+		status.WaitingFor = "the store to read its pages"
 	default:
 		status.WaitingFor = "scan slots"
 	}
