@@ -18,6 +18,7 @@ import (
 
 // What roles tell one another, in the order of a run.
 const (
+	topicHost      = "host"      // a puller machine's name
 	topicAddresses = "addresses" // of a puller machine's pullers
 	topicLive      = "live"      // a consumer machine's standing subscriptions are live
 	topicDrained   = "drained"   // a consumer machine has stopped reading

@@ -37,13 +37,14 @@ func (m *machine) refuseUnsupported() error {
 		scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge, scenario.SilenceShards,
 		scenario.RollingRestart, scenario.KillNode, scenario.PauseNode, scenario.IsolateNode,
 	}
+	// A proxy tells a puller's callers apart by their processes, or else by their hosts.
+	callersUnclear := m.Role == Puller && m.Of > 1 && (m.Of < m.scenario.MaxPullers() || isLoopback(m.Host))
 	for _, e := range m.events {
 		if m.BareReader && slices.Contains(shakesStore, e.Do) {
 			return fmt.Errorf("the bare reader measures a steady store, but the timeline has %s", e.Do)
 		}
-		// A proxy tells a puller's callers apart by their processes.
-		if m.Role != "" && (slices.Contains(e.From, string(proxy.Puller)) || slices.Contains(e.From, string(proxy.Consumer))) {
-			return errors.New("isolate_puller from pullers or consumers, which random_faults also draws, needs the whole run on one machine")
+		if callersUnclear && (slices.Contains(e.From, string(proxy.Puller)) || slices.Contains(e.From, string(proxy.Consumer))) {
+			return errors.New("isolate_puller from pullers or consumers, which random_faults also draws, needs all pullers on one machine or each on its own")
 		}
 	}
 	return nil

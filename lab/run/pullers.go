@@ -38,6 +38,8 @@ type pullerRole struct {
 	pullers []*puller
 	// adding holds back the proxies' callers until pullers is complete.
 	adding sync.RWMutex
+	// machineAt holds the number of the other puller machine that has an IP address.
+	machineAt map[string]int
 }
 
 type puller struct {
@@ -56,6 +58,9 @@ func (r *pullerRole) mine() []*puller {
 
 func (r *pullerRole) start(ctx context.Context) error {
 	if err := r.connect(ctx); err != nil {
+		return err
+	}
+	if err := r.findMachines(ctx); err != nil {
 		return err
 	}
 	addresses, err := r.addAll()
@@ -79,6 +84,33 @@ func (r *pullerRole) start(ctx context.Context) error {
 		r.Ready(r.PD, serving)
 	}
 	return post(ctx, r.machine, topicAddresses, Puller, addresses)
+}
+
+func (r *pullerRole) findMachines(ctx context.Context) error {
+	if r.Of == 1 {
+		return nil
+	}
+	if err := post(ctx, r.machine, topicHost, Puller, r.Host); err != nil {
+		return err
+	}
+	hosts, err := gather[string](ctx, r.machine, topicHost, Puller)
+	if err != nil {
+		return err
+	}
+	r.machineAt = map[string]int{}
+	for i, host := range hosts {
+		if i == r.Index {
+			continue
+		}
+		ips, err := net.DefaultResolver.LookupHost(ctx, host)
+		if err != nil {
+			return err
+		}
+		for _, ip := range ips {
+			r.machineAt[ip] = i
+		}
+	}
+	return nil
 }
 
 // addAll returns the addresses of this machine's pullers, by number.
@@ -145,6 +177,9 @@ func (r *pullerRole) caller(conn net.Conn) proxy.Endpoint {
 		processes[p.measured.Index] = p.process()
 	}
 	if i := proc.Caller(conn, processes); i >= 0 {
+		return proxy.Endpoint{Kind: proxy.Puller, Index: i}
+	}
+	if i, ok := r.machineAt[conn.RemoteAddr().(*net.TCPAddr).IP.String()]; ok {
 		return proxy.Endpoint{Kind: proxy.Puller, Index: i}
 	}
 	return proxy.Endpoint{Kind: proxy.Consumer}
