@@ -14,6 +14,8 @@ const (
 	// How long after a recovery the other registrations are due.
 	startDelay   = time.Second
 	standbyDelay = 5 * time.Second
+	// standbyHistory is as far back as a standby catches up.
+	standbyHistory = 5 * time.Second
 
 	// The first retry is immediate. After it, a shard is refused about fourteen times in five seconds at most.
 	firstBackoff  = 20 * time.Millisecond
@@ -28,6 +30,8 @@ const (
 	// as one owner, so that they cannot crowd out another shard's rare error.
 	flapWindow     = 10 * time.Second
 	flappingShards = 1
+	// So do those of long transactions, whose catch-ups bring every lock again.
+	heldShards = 2
 
 	// sharedGroup is the group of every shard that no long transaction holds.
 	sharedGroup = 1
@@ -43,12 +47,15 @@ func (f *Feed) enqueueLocked(s *shard) {
 	}
 	task := slots.Task{Node: s.route.Node, Class: sched.Recovery, Since: s.attempt.began, Due: time.Now()}
 	switch {
-	case f.standby.Contains(s.span().Start):
+	case f.onStandby(s):
 		task.Class, task.Due = sched.Standby, task.Due.Add(standbyDelay)
 	case s.attempt.cause == "":
 		task.Class, task.Due = sched.Start, task.Due.Add(startDelay)
 	}
-	if s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow {
+	switch {
+	case s.attempt.cause == heldByTransaction:
+		task.Owner = heldShards
+	case s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow:
 		task.Owner = flappingShards
 	}
 	a := s.attempt
@@ -72,6 +79,11 @@ func (n *node) registerLocked(g grant) {
 			n.feed.failLocked(s, "another range is registered under its shard id")
 		}
 		return
+	}
+	if recent := tso.Add(n.feed.Now(), -standbyHistory); s.resolved < recent && n.feed.onStandby(s) {
+		// Its owner has served those changes, and catching up on them would only slow it down.
+		n.gapLocked(s, recent, "standby_behind")
+		s.resolved, n.effects.advanced = recent, append(n.effects.advanced, s)
 	}
 	if s.group < s.resolved {
 		s.group = sharedGroup

@@ -25,6 +25,8 @@ const (
 	resolvers      = 16
 	// groupSlack allows for the groups that were skipped because their names were in use.
 	groupSlack = 16
+
+	heldByTransaction = "a long transaction holds it"
 )
 
 // examineLocksLocked moves a shard that a long transaction holds into a group
@@ -43,7 +45,7 @@ func (n *node) examineLocksLocked(s *shard) {
 	age := tso.Sub(f.Now(), startTS)
 	if n.pulse.highTS > startTS {
 		age = tso.Sub(n.pulse.highTS, startTS)
-	} else if age < resolveAfter {
+	} else if age < resolveAfter || !n.pulse.stopped() {
 		return
 	}
 	if age < regroupAfter {
@@ -57,7 +59,7 @@ func (n *node) examineLocksLocked(s *shard) {
 	}
 	f.metrics.retries.WithLabelValues("long_transaction").Inc()
 	f.interruptLocked(s)
-	s.group, s.attempt.cause = max(startTS, s.resolved), "a long transaction holds it"
+	s.group, s.attempt.cause = max(startTS, s.resolved), heldByTransaction
 	f.enqueueLocked(s)
 }
 

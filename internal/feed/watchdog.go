@@ -41,6 +41,8 @@ var (
 type pulse struct {
 	// round counts resolved intervals without a clock: one has passed when a shard is listed again.
 	round uint16
+	// highRound is the round in which highTS last rose.
+	highRound uint16
 	// roundTicks is the longest recent round; ticksInRound is the current one so far.
 	roundTicks, ticksInRound int
 	// The ticks since any message, and since a resolved timestamp.
@@ -56,7 +58,14 @@ type roundSummary struct {
 
 func newPulse() pulse { return pulse{roundTicks: defaultRoundTicks} }
 
-func (p *pulse) heard(ts uint64) { p.unresolvedTicks, p.highTS = 0, max(p.highTS, ts) }
+func (p *pulse) heard(ts uint64) {
+	if p.unresolvedTicks = 0; ts > p.highTS {
+		p.highTS, p.highRound = ts, p.round
+	}
+}
+
+// stopped tells a stream whose every group is held back from one that is merely behind.
+func (p *pulse) stopped() bool { return p.round-p.highRound > 2 }
 
 func (p *pulse) list(s *shard, ts uint64) {
 	if s.round == p.round {
