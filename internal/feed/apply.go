@@ -96,7 +96,8 @@ func (n *node) holdLocked(s *shard, row *source.Row) {
 		}
 	}
 	held := *row
-	held.Key, held.Value, held.OldValue = bytes.Clone(row.Key), bytes.Clone(row.Value), bytes.Clone(row.OldValue)
+	data, keyEnd := bytes.Join([][]byte{row.Key, row.Value, row.OldValue}, nil), len(row.Key)
+	held.Key, held.Value, held.OldValue = data[:keyEnd], data[keyEnd:keyEnd+len(row.Value)], data[keyEnd+len(row.Value):]
 	s.attempt.held = append(s.attempt.held, held)
 	n.chargeLocked(s, heldBytes(row))
 }

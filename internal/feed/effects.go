@@ -65,7 +65,7 @@ func (n *node) publishLocked() {
 	}
 	f.memoryBytes += e.memoryBytes
 	for _, g := range e.gaps {
-		g.shard.since, g.shard.chunk.summaryKnown = max(g.shard.since, g.ts), false
+		g.shard.setSince(max(g.shard.since, g.ts))
 		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.span()) })
 	}
 	for _, s := range e.sampled {

@@ -58,6 +58,8 @@ type Feed struct {
 	// now is the store's time, at most a watchdog interval ago.
 	now     atomic.Uint64
 	history historyChecks
+	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
+	standby atomic.Pointer[keys.Set]
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context
@@ -72,10 +74,8 @@ type Feed struct {
 	retries retryQueue
 	random  *rand.Rand
 	// nodeList only grows.
-	nodeList []*node
-	watches  map[*Watch]struct{}
-	// standby is the keys that are followed only in case their owner fails.
-	standby     keys.Set
+	nodeList    []*node
+	watches     map[*Watch]struct{}
 	memoryBytes int64
 	output      output
 	// forgottenTS is the highest timestamp that may be in the log for keys that are no longer followed.
@@ -98,6 +98,7 @@ func New(config Config) *Feed {
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.output.drained.L = &f.mu
 	f.now.Store(config.Now)
+	f.standby.Store(new(keys.Set))
 	f.history.finished.Store(new(historyCheck))
 	return f
 }

@@ -102,9 +102,16 @@ func (s *shard) setResolved(ts uint64) {
 	s.chunk.lowestKnown = false
 }
 
+func (s *shard) setSince(ts uint64) {
+	c := s.chunk
+	c.summaryKnown = c.summaryKnown && ts >= s.since
+	s.since, c.summary.since = ts, max(c.summary.since, ts)
+}
+
 func (s *shard) setState(to state) {
+	s.chunk.summary.states[s.state]--
+	s.chunk.summary.states[to]++
 	s.state = to
-	s.chunk.summaryKnown = false
 }
 
 func (s *shard) odd() *oddity {

@@ -60,7 +60,7 @@ func TestTableAgreesWithAList(t *testing.T) {
 			case s.span().Start < at:
 				list = slices.Insert(list, i+1, table.split(s, at))
 			}
-			s.since = random.Uint64N(1e6)
+			s.setSince(random.Uint64N(1e6))
 			s.setResolved(random.Uint64N(1e6))
 			s.setState(state(random.IntN(int(replaced))))
 			mostChunks = max(mostChunks, len(table.chunks))

@@ -27,7 +27,8 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 	now := time.Now()
 	for _, hole := range holes {
 		s := f.isolateLocked(hole)[0]
-		s.since, s.attempt = ts, &attempt{began: now}
+		s.attempt = &attempt{began: now}
+		s.setSince(ts)
 		s.setResolved(ts)
 		f.backOffLocked(s, now)
 	}
@@ -81,7 +82,22 @@ func (f *Feed) unwantedLocked(set keys.Set) []*shard {
 func (f *Feed) SetStandby(set keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.standby = set
+	f.standby.Store(&set)
+	for w := range f.watches {
+		f.promoteLocked(w)
+	}
+}
+
+// promoteLocked takes the keys that w reads off standby.
+func (f *Feed) promoteLocked(w *Watch) {
+	if standby := *f.standby.Load(); standby.Overlaps(w.span) {
+		f.standby.Store(new(standby.Subtract(keys.Set{w.span})))
+	}
+}
+
+func (f *Feed) onStandby(s *shard) bool {
+	rest := f.standby.Load().From(s.span().Start)
+	return len(rest) > 0 && rest[0].Intersect(s.span()) == s.span()
 }
 
 // adoptLocked makes route one entry of the table and returns it, unregistered.
@@ -166,7 +182,7 @@ func (f *Feed) mergeLocked(parts []*shard) *shard {
 		}
 	}
 	f.table.join(s, parts[len(parts)-1].span().End)
-	s.since = since
+	s.setSince(since)
 	s.setResolved(resolved)
 	for _, floor := range floors {
 		s.odd().floors.Raise(floor.Range, floor.TS)

@@ -33,6 +33,7 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	if previousValues {
 		f.output.previousValues.Store(true)
 	}
+	f.promoteLocked(w)
 	f.followLocked(ranges, ts)
 	return w
 }
