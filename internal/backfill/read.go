@@ -19,7 +19,8 @@ import (
 const (
 	// readPatience is how long a node may send nothing. It doubles with each failure.
 	readPatience = 15 * time.Second
-	// cancelGrace is how long a cancelled read keeps its slot, as the node does not say when it has stopped.
+	// A node does not say when it has stopped a cancelled read. So an unwanted read
+	// gets cancelGrace to finish, and if it does not, keeps its slot as long again.
 	cancelGrace = 200 * time.Millisecond
 	// changeOverheadBytes is about what encoding adds to a key and value.
 	changeOverheadBytes = 24
@@ -87,6 +88,8 @@ func (j *Job) report(ctx context.Context, r result) {
 }
 
 func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, maxBytes int) result {
+	ctx, cancel := withGrace(ctx)
+	defer cancel()
 	began := time.Now()
 	release := func() {
 		if ctx.Err() != nil {
@@ -123,6 +126,13 @@ func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, 
 		r.fatal = &GoneError{Needed: oldest, Safepoint: safepoint}
 	}
 	return r
+}
+
+// withGrace returns a context that ends cancelGrace after parent.
+func withGrace(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() { time.AfterFunc(cancelGrace, cancel) })
+	return ctx, func() { stop(); cancel() }
 }
 
 func (t *task) patience() time.Duration { return readPatience << min(t.failures, 4) }
