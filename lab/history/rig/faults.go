@@ -27,7 +27,7 @@ type fault struct {
 }
 
 // Disturb starts overlapping faults, about one in each gap, until faults ends.
-// It logs each, and returns when all are undone. Only ctx cuts a fault short.
+// It notes each, and returns when all are undone. Only ctx cuts a fault short.
 func (r *Rig) Disturb(ctx, faults context.Context, gap time.Duration, note func(kind string, args ...any)) {
 	random := chance.New(r.config.Seed, "faults")
 	var playing sync.WaitGroup
@@ -60,13 +60,13 @@ func (r *Rig) draw(random *rand.Rand) fault {
 	case n < 8:
 		return pause("pause puller", puller)
 	case n < 10:
-		return r.kill("kill node", r.nodes[node], node)
+		return r.kill("kill node", r.nodes[node])
 	case n < 11:
 		return pause("pause node", r.nodes[node])
 	case n < 12:
 		return r.isolate(node)
 	case n < 13:
-		return r.kill("kill placement", r.placement, -1)
+		return r.kill("kill placement", r.placement)
 	case n < 14:
 		return pause("pause placement", r.placement)
 	case n < 18:
@@ -86,15 +86,12 @@ func pause(kind string, m *member) fault {
 	}}
 }
 
-// kill restarts a process of the store. If it is a node, that gets its leaders back.
-func (r *Rig) kill(kind string, m *member, node int) fault {
+// kill restarts a process of the store. A node returns leading nothing, so leaders can pile up on the others.
+func (r *Rig) kill(kind string, m *member) fault {
 	return fault{kind, m.name, m, func(ctx context.Context, length time.Duration) {
 		m.process.Load().Kill()
 		chance.Sleep(ctx, length)
 		r.start(m)
-		if node >= 0 {
-			_ = r.control.TakeBack(ctx, node, 0) // it fails if placement is killed meanwhile, which costs only balance
-		}
 	}}
 }
 
