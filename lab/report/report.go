@@ -123,6 +123,9 @@ func (r *Report) Print(w io.Writer) error {
 // Failures returns an indented line for each example of what went wrong.
 func (r *Report) Failures() (lines string) {
 	for _, c := range r.Checks {
+		if c.Verdict() == "FAIL" && len(c.Failures) == 0 {
+			lines += fmt.Sprintf("  %s: %s, past the bound of %s (%s)\n", c.Check, number(c.Value), number(c.Bound), c.Detail)
+		}
 		for _, failure := range c.Failures {
 			lines += fmt.Sprintf("  %s: %s\n", c.Check, failure)
 		}
