@@ -96,14 +96,14 @@ func TestSilentPullerNeverFlattersTheFigures(t *testing.T) {
 
 func TestReasonNamesTheShardThatHoldsTheWatermark(t *testing.T) {
 	w := newWorld(t)
-	start := must(w.create(snapshotOf("orders", 10))).StartTs
-	w.consume("orders", start)
+	start := must(w.create(snapshotOf("held", 10))).StartTs
+	w.consume("held", start)
 	w.report("a", &peerv1.SubscriptionReport{
-		Name: "orders", ResolvedTs: start,
+		Name: "held", ResolvedTs: start,
 		SlowestShards: []*fairfeedv1.ShardStatus{{ShardId: 3, NodeId: 4, ResolvedTs: start, WaitingFor: "transaction 5"}},
 		Legs:          []*peerv1.LegReport{{Span: shards(0, 10), Phase: peerv1.LegReport_LOG, SentTs: start}},
 	})
-	wantState(t, w.show("orders"), fairfeedv1.Subscription_RUNNING, "the store's next resolved timestamp")
+	wantState(t, w.show("held"), fairfeedv1.Subscription_RUNNING, "the store's next resolved timestamp")
 	w.Advance(2 * HeldAfter)
 	wantState(t, must(w.ListSubscriptions(w.ctx, nil)).Subscriptions[0], fairfeedv1.Subscription_RUNNING, "shard 3 on node 4 is waiting for transaction 5")
 }

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"runtime"
+	"testing"
+)
+
+// quickScenarios have small stores and take under 40 s each.
+var quickScenarios = []string{
+	"abandoned-transaction", "crash-in-scan", "history-gone", "idle-leader-change", "large-rows",
+	"metadata-outage", "newcomers", "out-of-order", "over-capacity", "silent-shards",
+}
+
+func TestQuickScenarios(t *testing.T) {
+	const minCores = 8
+	if testing.Short() || runtime.GOMAXPROCS(0) < minCores {
+		t.Skipf("it plays many stores at once, which takes %d cores and a minute", minCores)
+	}
+	for _, name := range quickScenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab(t, 0, "run", "../../scenarios/"+name+".yaml", "--only", untimed,
+				"--set", "pullers.cores=2", "--set", "drain_s=120", "--set", "wall_limit_s=240")
+		})
+	}
+}
