@@ -49,7 +49,12 @@ puller, or a replacement at another address, gets the same slices. This was reas
 
 A lapsed lease is likewise not taken as death. All leases lapse together when etcd is cut off, and the first member back
 would take everything. A fixed grace period would have to outlast the slowest reconnect, and would delay a real failover
-by as much. The coordinator asks instead: a puller that still answers keeps its slices for 30 s.
+by as much. The coordinator asks instead: a puller that still answers keeps its slices for longer.
+
+We then found that a quick failover of the *layout* is not wanted at all. Streams move to the standbys by themselves, so all
+it adds is new standbys. In `larkspur-faults.yaml` the two survivors began to follow 167,000 more shards each five seconds
+after a kill, just as they took on the dead puller's streams, and gave them back 17 s later. Any absent puller now keeps
+its slices for 30 s, and one that answers for two minutes.
 
 ## Hot spots
 

@@ -18,8 +18,10 @@ import (
 type block struct {
 	// lowTS is its lowest commit timestamp; highTS is the highest of it and every block before it.
 	lowTS, highTS uint64
-	resolved      uint64
-	hasPrevious   bool
+	// stamp holds no higher than stampLimit.
+	stamp       keys.Timeline
+	stampLimit  uint64
+	hasPrevious bool
 
 	rows   rows // empty once on disk
 	file   *scratch.File

@@ -95,12 +95,22 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 			c.log.dropBefore(c.next.Load() + 1)
 			return batch, ErrTruncated
 		}
-		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, b.resolved)
+		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(&b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
 		c.next.Add(1)
 	}
 	batch.More = true
 	return batch, nil
+}
+
+func (c *Cursor) stampOf(b *block) uint64 {
+	ts := b.stampLimit
+	for _, step := range b.stamp {
+		if step.TS < ts && c.ranges.Overlaps(step.Range) {
+			ts = step.TS
+		}
+	}
+	return ts
 }
 
 func (c *Cursor) peek() (_ block, found bool, _ error) {

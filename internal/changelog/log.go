@@ -10,6 +10,7 @@ package changelog
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"sort"
 	"sync"
 
@@ -81,12 +82,13 @@ func (l *Log) Append(encoded []byte) (touches func(keys.Range) bool) {
 	return touches
 }
 
-// Stamp records that a reader who has come this far has every change at or below resolved.
-func (l *Log) Stamp(resolved uint64) {
+// Stamp records that a reader who has come this far has every change at or below
+// resolved, which the log keeps and which must cover the whole key space.
+func (l *Log) Stamp(resolved keys.Timeline) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := len(l.mu.blocks); n > 0 {
-		l.mu.blocks[n-1].resolved = resolved
+		l.mu.blocks[n-1].stamp, l.mu.blocks[n-1].stampLimit = resolved, math.MaxUint64
 	}
 }
 
@@ -96,7 +98,7 @@ func (l *Log) Retract(ts uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, b := range l.mu.blocks {
-		b.resolved = min(b.resolved, ts)
+		b.stampLimit = min(b.stampLimit, ts)
 	}
 }
 

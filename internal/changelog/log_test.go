@@ -252,7 +252,7 @@ func TestSparseCursorReadsInSteps(t *testing.T) {
 func TestStampsCanBeRetracted(t *testing.T) {
 	log := New(Config{MemoryBytes: memoryBytes})
 	log.Append(change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: 50}))
-	log.Stamp(40)
+	log.Stamp(keys.Timeline{{Range: keys.Everything, TS: 40}})
 	for _, c := range []struct{ retract, want uint64 }{{45, 40}, {30, 30}} {
 		log.Retract(c.retract)
 		cursor, _ := log.Seek(keys.Set{{Start: "x", End: "y"}}, 0)

@@ -110,7 +110,7 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 	p.survey = sync.OnceValue(func() survey { return takeSurvey(ctx, c.cfg, slices.Concat(members, unleased)) })
 	answers := func(addr string) bool { _, ok := p.survey()[addr]; return ok }
 	for _, addr := range unleased {
-		if time.Since(c.began) < c.cfg.timing.regroup || time.Since(c.absentSince[addr]) < c.cfg.timing.unleased && answers(addr) {
+		if absent := time.Since(c.absentSince[addr]); absent < c.cfg.timing.regroup || absent < c.cfg.timing.unleased && answers(addr) {
 			p.excused = append(p.excused, addr)
 		}
 	}

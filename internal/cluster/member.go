@@ -55,7 +55,7 @@ type timing struct {
 	censusAge   time.Duration // the least time for which a census is reused
 	settle      time.Duration // for pullers to act on a layout before their reports count
 	heldBack    time.Duration // after which a low resolved timestamp no longer delays a hand-over
-	regroup     time.Duration // for others to register after this member has
+	regroup     time.Duration // for which any puller that lost its lease keeps its slices, as it may be restarting
 	unleased    time.Duration // for which a puller that lost its lease but answers keeps its slices
 	forget      time.Duration // for which an absent puller keeps its seat
 	loadCheck   time.Duration
@@ -70,8 +70,8 @@ var defaultTiming = timing{
 	censusAge:   10 * time.Second,
 	settle:      time.Second,
 	heldBack:    time.Minute,
-	regroup:     3 * time.Second,
-	unleased:    30 * time.Second,
+	regroup:     30 * time.Second,
+	unleased:    2 * time.Minute,
 	forget:      5 * time.Minute,
 	loadCheck:   10 * time.Second,
 }

@@ -96,7 +96,7 @@ func New(config Config) *Feed {
 		watches: make(map[*Watch]struct{}),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
-	f.output.drained.L = &f.mu
+	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}
 	f.now.Store(config.Now)
 	f.standby.Store(new(keys.Set))
 	f.history.finished.Store(new(historyCheck))

@@ -12,7 +12,7 @@ import (
 const (
 	// publishInterval is how long a change may wait for its block.
 	publishInterval = 15 * time.Millisecond
-	// Every ticksPerStamp, a block says how far the whole feed is resolved, and
+	// Every ticksPerStamp, a block says how far each slice is resolved, and
 	// every watch is woken, so that a quiet one does not hold the log back.
 	ticksPerStamp = 32
 	// Marks are taken at most once in markCostMultiple times what they cost.
@@ -27,8 +27,9 @@ type output struct {
 	highTS  uint64
 	// blocks counts those handed to the log, including one that it may still be sorting.
 	blocks uint64
-	// resolved is the stamp for that block.
-	resolved uint64
+	// Stamps have a step for each of slices. stampLimit is the lowest that a range has been followed from since the last.
+	slices     []keys.Range
+	stampLimit uint64
 	// advanced says that some shard was resolved since the last marks.
 	advanced  bool
 	nextMarks time.Time
@@ -37,6 +38,13 @@ type output struct {
 	// previousValues says whether to log them. Changes above previousSince have them.
 	previousValues atomic.Bool
 	previousSince  uint64
+}
+
+// SetSlices divides the whole key space, so that a slow slice does not hold back those who read another's backlog.
+func (f *Feed) SetSlices(slices []keys.Range) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.output.slices = slices
 }
 
 // LogPreviousValues says whether any subscription wants them.
@@ -53,7 +61,7 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 type edition struct {
 	encoded []byte
 	changes int
-	stamp   bool
+	stamp   keys.Timeline
 	watches []markedWatch
 }
 
@@ -113,8 +121,11 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 		o.blocks++
 	}
 	o.ticks++
-	if e.stamp = o.ticks%ticksPerStamp == 0; e.stamp {
-		o.resolved = min(f.table.lowestResolved(keys.Set{keys.Everything}), f.Now())
+	if e.stamp = nil; o.ticks%ticksPerStamp == 0 {
+		o.stampLimit = never
+		for _, r := range o.slices {
+			e.stamp = append(e.stamp, keys.Step{Range: r, TS: min(f.table.lowestResolved(keys.Set{r}), f.Now())})
+		}
 	}
 
 	began := time.Now()
@@ -140,11 +151,11 @@ func (f *Feed) release(e *edition) {
 		touches = f.log.Append(e.encoded)
 		f.metrics.changes.Add(float64(e.changes))
 	}
-	if e.stamp {
-		f.stamp()
+	if e.stamp != nil {
+		f.stamp(e.stamp)
 	}
 	for _, marked := range e.watches {
-		if w := marked.watch; w.offer(marked.mark) || e.stamp || w.GapTS() != 0 || touches(w.span) {
+		if w := marked.watch; w.offer(marked.mark) || e.stamp != nil || w.GapTS() != 0 || touches(w.span) {
 			w.wake.raise()
 		}
 	}
@@ -156,8 +167,11 @@ func (f *Feed) release(e *edition) {
 
 // stamp gives readers that are far behind something to report on their way. It
 // holds the mutex so that a range followed meanwhile can take the stamp back.
-func (f *Feed) stamp() {
+func (f *Feed) stamp(resolved keys.Timeline) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.log.Stamp(f.output.resolved)
+	for i := range resolved {
+		resolved[i].TS = min(resolved[i].TS, f.output.stampLimit)
+	}
+	f.log.Stamp(resolved)
 }

@@ -33,7 +33,7 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 		f.backOffLocked(s, now)
 	}
 	if len(holes) > 0 {
-		f.output.resolved = min(f.output.resolved, ts)
+		f.output.stampLimit = min(f.output.stampLimit, ts)
 		f.log.Retract(ts)
 	}
 }

@@ -106,7 +106,7 @@ func (m *model) commitLocked() {
 	if m.mark.TS = tso.Add(now(), -m.lag); len(block) > 0 {
 		m.log.Append(block)
 		if m.mark.Blocks++; m.mark.Blocks%16 == 0 {
-			m.log.Stamp(m.mark.TS)
+			m.log.Stamp(keys.Timeline{{Range: keys.Everything, TS: m.mark.TS}})
 		}
 	}
 	m.log.Keep(tso.Add(now(), -3*time.Second))

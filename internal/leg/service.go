@@ -170,6 +170,9 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 		return nil, err
 	}
 	since, resolved := s.config.Feed.Coverage(legRanges(sub, request), sub.PreviousValues)
+	if resolved <= since {
+		resolved = 0 // it has only been told to start there
+	}
 	return &pullerv1.ProbeResponse{ResolvedTs: resolved, LogStartTs: since, LayoutVersion: s.config.Layout().Version}, nil
 }
 

@@ -79,7 +79,9 @@ func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 			return errSilent
 		case stalled > stallAfter && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
 			compared = time.Now()
-			if best := p.choose(ctx, ts); best != p.puller {
+			best, answered := p.choose(ctx, ts)
+			// A puller that is busy sending may be too busy to answer a probe.
+			if _, silent, _, delivering = pulse.read(); best != p.puller && (answered || silent > stallAfter && !delivering) {
 				return &betterPuller{best}
 			}
 		}
@@ -87,8 +89,8 @@ func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 	return ctx.Err()
 }
 
-// choose returns the puller to read from above ts.
-func (p *piece) choose(ctx context.Context, ts uint64) string {
+// choose returns the puller to read from above ts, and whether the current one answered.
+func (p *piece) choose(ctx context.Context, ts uint64) (_ string, answered bool) {
 	candidates := *p.pullers.Load()
 	if p.puller != "" && !slices.Contains(candidates, p.puller) {
 		candidates = append(slices.Clip(candidates), p.puller)
@@ -98,7 +100,7 @@ func (p *piece) choose(ctx context.Context, ts uint64) string {
 		candidates = append(slices.Clip(candidates), layout.Slices[rand.N(len(layout.Slices))].Pullers[0])
 	}
 	if len(candidates) == 1 {
-		return candidates[0]
+		return candidates[0], false
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -118,10 +120,10 @@ func (p *piece) choose(ctx context.Context, ts uint64) string {
 	if best < 0 {
 		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
 		p.merger.layouts.refresh()
-		return candidates[max(current, 0)]
+		return candidates[max(current, 0)], false
 	}
 	p.unansweredSince = time.Time{}
-	return candidates[best]
+	return candidates[best], current >= 0 && answers[current] != nil
 }
 
 // pick returns the first fresh answer whose log reaches back to ts, or else the first fresh one, or -1.

@@ -125,7 +125,7 @@ func (p *piece) run(ctx context.Context) error {
 	for {
 		began := time.Now()
 		if next == "" {
-			next = p.choose(ctx, p.progress.ts)
+			next, _ = p.choose(ctx, p.progress.ts)
 		}
 		p.puller = next
 		err := p.read(ctx)

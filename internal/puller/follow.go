@@ -76,6 +76,11 @@ func (p *Puller) followAssigned() keys.Set {
 	standby := view.Standby(p.config.Advertise)
 	wanted := keys.NewSet(subscribed...).Intersect(view.Owned(p.config.Advertise).Union(standby))
 	p.feed.LogPreviousValues(previousValues)
+	slices := make([]keys.Range, len(view.Layout.Slices))
+	for i, slice := range view.Layout.Slices {
+		slices[i] = keys.FromProto(slice.Range)
+	}
+	p.feed.SetSlices(slices)
 	p.feed.SetStandby(standby)
 	p.feed.Follow(wanted, p.resumeTS(subs))
 	p.followCost = time.Since(began)

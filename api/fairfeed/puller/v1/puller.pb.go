@@ -569,7 +569,7 @@ func (x *ReadResponse) GetWaitingFor() string {
 
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How far this puller has received the leg's shards; 0 if it does not follow them all.
+	// How far this puller has received the leg's shards; 0 until it has them all.
 	ResolvedTs uint64 `protobuf:"varint,1,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
 	// Its log holds every change above this.
 	LogStartTs    uint64 `protobuf:"varint,2,opt,name=log_start_ts,json=logStartTs,proto3" json:"log_start_ts,omitempty"`
