@@ -55,6 +55,6 @@ func (s *Store) witness(ctx context.Context, upTo uint64) error {
 // store retains anyway, except in an outage, so it does not cover for the pullers' holds.
 func (s *Store) hold(ctx context.Context) error {
 	const ttlSeconds = 600
-	_, err := s.client.GetPDClient().UpdateServiceGCSafePoint(ctx, "history-check", ttlSeconds, s.witnessed) //nolint:staticcheck // the store has no newer call
+	_, err := s.client.GetPDClient().UpdateServiceGCSafePoint(ctx, "history-check", ttlSeconds, s.witnessed)
 	return err
 }
