@@ -21,6 +21,7 @@ type Evidence struct {
 	// Queues has the pullers' own count of waiting tasks by class. It is plotted, never judged.
 	Queues                  []report.Series
 	StoreCPUS, ConsumerCPUS float64
+	ColdStartS              float64
 	// Invalid lists what went wrong with the lab itself.
 	Invalid []string
 }
@@ -33,6 +34,7 @@ func (e *Evidence) Add(other Evidence) {
 	e.Invalid = append(e.Invalid, other.Invalid...)
 	e.StoreCPUS += other.StoreCPUS
 	e.ConsumerCPUS += other.ConsumerCPUS
+	e.ColdStartS = max(e.ColdStartS, other.ColdStartS)
 	if other.Store != nil {
 		e.Store = other.Store
 	}

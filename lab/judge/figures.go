@@ -19,6 +19,7 @@ func (j *judge) figures() map[string]float64 {
 		"task_wait_max_s":    j.taskWait(scenario.Check{Subs: scenario.Selector{"all"}}).Value,
 		"consumer_cpu_s":     j.ConsumerCPUS,
 		"store_cpu_s":        j.StoreCPUS,
+		"cold_start_s":       j.ColdStartS,
 		"go_live_s":          0,
 		"scan_floor_s":       0,
 	}

@@ -35,6 +35,8 @@ type consumerRole struct {
 	subscriptions []*subscription
 	dealt         int
 	cpu           time.Duration
+	// coldStart is how long the standing subscriptions took to be created and go live.
+	coldStart time.Duration
 
 	mu struct {
 		sync.Mutex
@@ -58,6 +60,7 @@ func (r *consumerRole) start(ctx context.Context) (err error) {
 		r.stopReading()
 		_ = r.api.Close()
 	})
+	began := time.Now()
 	creating, ctx := errgroup.WithContext(ctx)
 	creating.SetLimit(callsAtOnce)
 	for _, group := range r.scenario.Subscriptions {
@@ -72,6 +75,7 @@ func (r *consumerRole) start(ctx context.Context) (err error) {
 	if err := r.awaitLive(r.lifetime); err != nil {
 		return err
 	}
+	r.coldStart = time.Since(began)
 	return post(r.lifetime, r.machine, topicLive, Consumer, true)
 }
 
@@ -241,7 +245,7 @@ func (r *consumerRole) finish(ctx context.Context, evidence *judge.Evidence) err
 	for _, c := range readers {
 		evidence.Traces = append(evidence.Traces, c.trace)
 	}
-	evidence.ConsumerCPUS = r.cpu.Seconds()
+	evidence.ConsumerCPUS, evidence.ColdStartS = r.cpu.Seconds(), r.coldStart.Seconds()
 	return post(ctx, r.machine, topicChecked, Consumer, true)
 }
 

@@ -24,7 +24,8 @@ func TestEveryCommittedScenarioLoads(t *testing.T) {
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no scenarios: %v", err)
 	}
-	for _, path := range paths {
+	nested, _ := filepath.Glob("../../scenarios/*/*.yaml")
+	for _, path := range append(paths, nested...) {
 		if _, err := Load(path); err != nil {
 			t.Error(err)
 		}
