@@ -23,7 +23,7 @@ pullers: {count: 1, cores: 8, memory_gib: 4, disk_gib: 6}
 writes:
   - {id: load, range: [0, 20000], changes_per_s: 410000, zipf_s: 0, delete_share: 0, txn_rows: 4, txn_ms: 20}
 subscriptions:
-  - {id: all, range: [0, 20000]}
+  - {id: sink, range: [0, 20000]}
 pass:
   - {check: safety, subs: all, basis: promise}
   - {check: drained, subs: all, basis: derived}
