@@ -25,8 +25,10 @@ import (
 const (
 	// maxFeedCatchUp is how far back a leg may start a shared feed. Older changes are its own to fetch.
 	maxFeedCatchUp = 2 * time.Minute
-	// historyWindow is how long the shards of a history read are spread over.
-	historyWindow = 8 * time.Minute
+	// A history read is due at once for a stream that is nearly up to date, which
+	// has only met a gap. For a laggard it is spread over this long, behind other work.
+	laggardAfter  = 15 * time.Second
+	laggardWindow = 8 * time.Minute
 	resolvePoll   = 50 * time.Millisecond
 	// rateSteps is how many messages a second a rate-limited scan is cut into.
 	rateSteps = 10
@@ -137,7 +139,11 @@ func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) e
 	for {
 		// A feed starts at upTo by decree; only the store moves it further.
 		if _, resolved := config.Feed.Coverage(missing, false); resolved > upTo {
-			return l.fetchHistory(ctx, missing, resolved, historyWindow)
+			var window time.Duration
+			if tso.Sub(resolved, l.ts) > laggardAfter {
+				window = laggardWindow
+			}
+			return l.fetchHistory(ctx, missing, resolved, window)
 		}
 		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {
 			return err
