@@ -54,6 +54,7 @@ func newGeneration(h *record.History, recorded *record.Generation, t *truth, res
 			takeovers[s.Consumer] = s
 		}
 		s.takeover = takeovers[s.Consumer]
+		s.stale = s.Reconnect && s.fencedBy(s.Began)
 		g.streams = append(g.streams, s)
 	}
 	return g

@@ -14,9 +14,6 @@ func (s *stream) checkResume(e *record.Event) {
 	if e.Generation != 0 && e.Generation != g.Number && !g.Retried {
 		s.fail(Fenced, "it opened in generation %d", e.Generation)
 	}
-	if s.current == 0 && s.Reconnect && s.fencedBy(s.Began) {
-		s.fail(Fenced, "a session reconnected after another had taken over")
-	}
 	if s.place != nil {
 		s.scanned.Or(&s.scanned, g.scanned[*s.place])
 		if want := g.event(*s.place).TS; e.TS != want {

@@ -17,7 +17,9 @@ type stream struct {
 	part  *part
 	// takeover is the stream that began this one's session; often itself.
 	takeover *stream
-	failed   map[Promise]bool
+	// stale says that its session had certainly been taken over when it reconnected.
+	stale  bool
+	failed map[Promise]bool
 	// current is the index of the event being checked.
 	current int
 
@@ -52,6 +54,10 @@ func (s *stream) receive(index int) {
 	if s.Events[0].Kind != record.Opened {
 		s.fail(Resume, "the stream began with %s", s.Events[0].Kind)
 		return
+	}
+	// It must fail, which it may do after its Opened event.
+	if s.stale && (e.Kind == record.Rows || e.Kind == record.Checkpoint) {
+		s.fail(Fenced, "a session that reconnected after another had taken over was served")
 	}
 	switch e.Kind {
 	case record.Opened:
