@@ -21,6 +21,9 @@ The first "after" includes another change: a scan's first pages are no longer re
 | The same share for pages among registrations | Not built. A page holds its slot 40 times as long, so it would take nearly all the time |
 | One slot on demand for pages, unless a recovery waits | Chosen. It costs first registrations one slot in the cap |
 
+History reads had the same fault, being the last class. In `out-of-order.yaml` a standing subscription that had to replay
+a range waited for another's whole scan: lag p99 14.6 s. With one slot on demand for history too it was 1.6 s.
+
 ## Still open
 
 A small subscription on keys that nobody follows yet registers them in the same queue as a large one created just before it.

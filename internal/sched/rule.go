@@ -24,10 +24,12 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 		return inTurn
 	}
 
-	// So do pages while no recovery waits, or a small scan would sit out the
-	// seconds in which a large one's shards are first registered.
-	if page := q.inTurnOf(Page); page != nil && q.running[Page] == 0 && q.cap > 1 && inTurn.Class != Recovery && inTurn.Class.Registers() {
-		return page
+	// So do pages and history while no recovery waits. Otherwise a small scan would sit
+	// out a large one's registrations, and a gap in a live stream would wait for a whole scan.
+	for class := Page; class < Classes && inTurn.Class != Recovery && q.cap > 1; class++ {
+		if t := q.inTurnOf(class); t != nil && q.running[class] == 0 {
+			return t
+		}
 	}
 
 	// The longest overdue goes first. Recoveries are always overdue, so a slot
