@@ -27,7 +27,9 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 	// So do pages and history while no recovery waits. Otherwise a small scan would sit
 	// out a large one's registrations, and a gap in a live stream would wait for a whole scan.
 	for class := Page; class < Classes && inTurn.Class != Recovery && q.cap > 1; class++ {
-		if t := q.inTurnOf(class); t != nil && q.running[class] == 0 {
+		// With two slots, both on demand would leave none for a registration.
+		crowded := class == History && q.cap == 2 && inTurn.Class.Registers()
+		if t := q.inTurnOf(class); t != nil && q.running[class] == 0 && !crowded {
 			return t
 		}
 	}
