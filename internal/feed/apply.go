@@ -25,6 +25,7 @@ func (n *node) apply(batch *source.Batch) (err error) {
 		n.listed = append(n.listed, n.shards[batch.Events[i].Shard])
 	}
 	n.warmLocked(n.listed)
+	n.warmCommitsLocked(batch.Events)
 	for i := 0; i < len(batch.Events) && err == nil; i++ {
 		err = n.eventLocked(n.listed[i], &batch.Events[i])
 	}
@@ -32,16 +33,6 @@ func (n *node) apply(batch *source.Batch) (err error) {
 		n.resolvedLocked(&batch.Resolved)
 	}
 	return err
-}
-
-// warmLocked reads shards that are about to be used. They are rarely in cache, and
-// in a loop with nothing else to do their misses overlap.
-func (n *node) warmLocked(shards []*shard) {
-	for _, s := range shards {
-		if s != nil {
-			n.warmth += s.resolved + uint64(s.bytes)
-		}
-	}
 }
 
 func (n *node) eventLocked(s *shard, event *source.Event) error {
