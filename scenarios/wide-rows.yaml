@@ -1,7 +1,8 @@
 # One puller on 8 cores delivers 400 MiB a second of 1 KiB rows to one subscription.
+# Time 0 comes while the cold start may still be 5 s behind, so the sustained lag is measured from 5 s on.
 name: wide-rows
 seed: 23
-duration_s: 30
+duration_s: 35
 drain_s: 10
 wall_limit_s: 120
 store:
@@ -28,4 +29,4 @@ pass:
   - {check: safety, subs: all, basis: promise}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
-  - {check: lag, subs: standing, window_s: [0, 30], stat: p99, under_s: 1, basis: goal}
+  - {check: lag, subs: standing, window_s: [5, 35], stat: p99, under_s: 1, basis: goal}
