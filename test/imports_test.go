@@ -20,7 +20,7 @@ func TestProductAndLabStayApart(t *testing.T) {
 			switch {
 			case inLab(importer) && strings.HasPrefix(imported, module+"internal/"):
 				t.Errorf("the lab's %s imports the product's %s", importer, imported)
-			case !inLab(importer) && importer != module+"test" && inLab(imported):
+			case !inLab(importer) && !strings.HasPrefix(importer+"/", module+"test/") && inLab(imported):
 				t.Errorf("the product's %s imports the lab's %s", importer, imported)
 			}
 		}

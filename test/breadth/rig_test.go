@@ -1,0 +1,98 @@
+package breadth
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// patience only ends a hang.
+const patience = 5 * time.Minute
+
+var (
+	bin       = flag.String("bin", "../../bin", "the directory that holds fairfeed and fairfeed-lab")
+	readyLine = regexp.MustCompile(`ready: pd (\S+), pullers (\S+)\n`)
+)
+
+// rig is a running `fairfeed-lab up` with one puller.
+type rig struct {
+	server string
+	api    *client.Client
+	truth  *workload.Workload
+}
+
+func start(b *testing.B, scenarioText string) *rig {
+	dir := b.TempDir()
+	file, log := filepath.Join(dir, "scenario.yaml"), filepath.Join(dir, "lab.log")
+	if err := os.WriteFile(file, []byte(scenarioText), 0o600); err != nil {
+		b.Fatal(err)
+	}
+	lab := must(proc.StartLogged(exec.Command(filepath.Join(*bin, "fairfeed-lab"), "up", "--free-ports", file), log))
+	b.Cleanup(func() {
+		lab.Terminate()
+		<-lab.Done()
+	})
+	var addresses []string
+	await(b, "the lab", func() bool {
+		if !lab.Running() {
+			b.Fatal(proc.LogTail(log))
+		}
+		addresses = readyLine.FindStringSubmatch(string(must(os.ReadFile(log))))
+		return addresses != nil
+	})
+
+	r := &rig{server: addresses[2], api: must(client.New(client.Config{Addrs: addresses[2:]}))}
+	b.Cleanup(func() { _ = r.api.Close() })
+	store := must(control.Dial(addresses[1]))
+	defer store.Close()
+	// As under `up`, writes do not stop by themselves.
+	endless := must(scenario.Load(file, "duration_s=86400"))
+	await(b, "time 0", func() bool {
+		r.truth = must(store.Workload(b.Context(), endless))
+		return r.truth.Zero() != 0
+	})
+	return r
+}
+
+func (r *rig) create(b *testing.B, spec *fairfeedv1.SubscriptionSpec) *fairfeedv1.Subscription {
+	return must(r.api.CreateSubscription(b.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+}
+
+func (r *rig) describe(b *testing.B, name string) *fairfeedv1.Subscription {
+	return must(r.api.DescribeSubscription(b.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name}))
+}
+
+func (r *rig) puller(b *testing.B) *fairfeedv1.PullerStatus {
+	return must(r.api.GetClusterStatus(b.Context(), new(fairfeedv1.GetClusterStatusRequest))).Pullers[0]
+}
+
+// keys returns the range between two positions, which are measured in shards.
+func (r *rig) keys(from, to float64) *fairfeedv1.KeyRange {
+	return &fairfeedv1.KeyRange{Start: r.truth.KeyAt(from), End: r.truth.KeyAt(to)}
+}
+
+func await(b *testing.B, what string, done func() bool) {
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
