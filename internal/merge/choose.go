@@ -26,6 +26,9 @@ const (
 	deadAfter = 4 * time.Second
 	// abandonAfter is how long a slice's own pullers may all be silent before any other is asked to serve it.
 	abandonAfter = 3 * time.Second
+	// ownerPatience is how long a silent owner is preferred to a puller that has nothing yet either.
+	// After a restart of all, legs on standbys would make both copies' registrations urgent.
+	ownerPatience = 1500 * time.Millisecond
 )
 
 var errSilent = errors.New("the leg has gone silent")
@@ -123,6 +126,11 @@ func (p *piece) choose(ctx context.Context, ts uint64) (_ string, answered bool)
 		return candidates[max(current, 0)], false
 	}
 	p.unansweredSince = time.Time{}
+	if best == 0 || answers[best].ResolvedTs != 0 {
+		p.coldSince = time.Time{}
+	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
+		best = 0
+	}
 	return candidates[best], current >= 0 && answers[current] != nil
 }
 

@@ -42,6 +42,8 @@ type piece struct {
 	scanDeadline time.Time
 	// unansweredSince is zero while some candidate answers probes.
 	unansweredSince time.Time
+	// coldSince is zero unless only others than the owner answer, and have nothing yet.
+	coldSince time.Time
 }
 
 // progress is what a piece has handed to the merger.
