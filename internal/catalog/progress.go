@@ -71,7 +71,7 @@ func (p PartProgress) position(part keys.Set) position.Position {
 func (p PartProgress) merge(acked position.Position, part keys.Set, census admission.Census) (PartProgress, bool) {
 	next := p
 	next.TS = max(p.TS, acked.TS)
-	next.Owed = summarize(part.Intersect(acked.Unscanned.Intersect(p.Owed)), p.Owed, part, census)
+	next.Owed = summarize(part.Outline(acked.Unscanned.Intersect(p.Owed)), p.Owed, part, census)
 	if keyBytes(next.Owed) > maxOwedBytes {
 		next.Owed = p.Owed
 	}

@@ -123,19 +123,47 @@ func (t *table) overlapping(set keys.Set) iter.Seq2[*chunk, keys.Set] {
 	}
 }
 
+// runs yields the slots of the shards that overlap set, whose ranges must all overlap c. It
+// leaps through shards and ranges in turn, so the cost follows whichever are fewer.
+func (c *chunk) runs(set keys.Set) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for next, rest := 0, set; len(rest) > 0 && next < len(c.shards); {
+			from, to := c.slots(rest[0])
+			if !yield(max(from, next), to) {
+				return
+			}
+			next, rest = to, rest[1:].From(c.shards[to-1].span().End)
+		}
+	}
+}
+
 // within yields each shard of c that overlaps set, once.
 func (c *chunk) within(set keys.Set) iter.Seq[*shard] {
 	return func(yield func(*shard) bool) {
-		next := 0
-		for _, r := range set {
-			from, to := c.slots(r)
-			for next = max(next, from); next < to; next++ {
-				if !yield(c.shards[next]) {
+		for from, to := range c.runs(set) {
+			for _, s := range c.shards[from:to] {
+				if !yield(s) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// outside returns the entries that do not overlap set.
+func (t *table) outside(set keys.Set) []*shard {
+	var found []*shard
+	for _, c := range t.chunks {
+		if set = set.From(c.span.Start); len(set) > 0 && c.inside(set[0]) {
+			continue
+		}
+		next := 0
+		for from, to := range c.runs(set.Meeting(c.span)) {
+			found, next = append(found, c.shards[next:from]...), to
+		}
+		found = append(found, c.shards[next:]...)
+	}
+	return found
 }
 
 // find returns the shards that overlap set, skipping the chunks that visit refuses.

@@ -2,18 +2,24 @@ package feed
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
+// rangesPerLock keeps a subscription of very many ranges from holding up the rows.
+const rangesPerLock = 1024
+
 // Follow starts following the keys of set that are not followed yet, from ts.
 // A feed that is already running never moves back.
 func (f *Feed) Follow(set keys.Set, ts uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.followLocked(set, ts)
+	for some := range slices.Chunk(set, rangesPerLock) {
+		f.mu.Lock()
+		f.followLocked(some, ts)
+		f.mu.Unlock()
+	}
 }
 
 func (f *Feed) followLocked(set keys.Set, ts uint64) {
@@ -66,13 +72,21 @@ func (f *Feed) Retain(set keys.Set) {
 }
 
 func (f *Feed) unwantedLocked(set keys.Set) []*shard {
-	wanted := slices.Clone(set)
-	for w := range f.watches {
-		wanted = append(wanted, w.ranges...)
+	followed := func(s *shard) bool { return s.state != unfollowed }
+	unwanted := f.table.outside(set)
+	if !slices.ContainsFunc(unwanted, followed) {
+		return nil
 	}
-	wanted = keys.NewSet(wanted...)
-	unwanted := slices.DeleteFunc(f.table.find(keys.Set{keys.Everything}.Subtract(wanted), nil), func(s *shard) bool { return wanted.Overlaps(s.span()) })
-	if !slices.ContainsFunc(unwanted, func(s *shard) bool { return s.state != unfollowed }) {
+	var watched []keys.Range
+	for w := range f.watches {
+		from := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].span().End > w.span.Start })
+		to := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].span().Start >= w.span.End })
+		if from < to {
+			watched = append(watched, w.ranges.Meeting(keys.Range{Start: unwanted[from].span().Start, End: unwanted[to-1].span().End})...)
+		}
+	}
+	kept := keys.NewSet(watched...)
+	if unwanted = slices.DeleteFunc(unwanted, func(s *shard) bool { return kept.Overlaps(s.span()) }); !slices.ContainsFunc(unwanted, followed) {
 		return nil
 	}
 	return unwanted
@@ -82,10 +96,13 @@ func (f *Feed) unwantedLocked(set keys.Set) []*shard {
 func (f *Feed) SetStandby(set keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.standby.Store(&set)
+	var read []keys.Range
 	for w := range f.watches {
-		f.promoteLocked(w)
+		if set.Overlaps(w.span) {
+			read = append(read, w.span)
+		}
 	}
+	f.standby.Store(new(set.Subtract(keys.NewSet(read...))))
 }
 
 // promoteLocked takes the keys that w reads off standby.

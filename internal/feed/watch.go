@@ -25,6 +25,9 @@ type Mark struct{ Blocks, TS uint64 }
 
 // Watch follows ranges, from ts where they are not followed yet.
 func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
+	if len(ranges) > rangesPerLock {
+		f.Follow(ranges, ts) // so that little is left to do under the mutex
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: newSignal()}

@@ -62,6 +62,14 @@ func TestSetMatchesModel(t *testing.T) {
 		wantSet(t, "Clip", a.Clip(r), func(key string) bool { return inA(key) && r.Contains(key) })
 		wantSet(t, "After", a.After(r.Start), func(key string) bool { return inA(key) && key >= r.Start })
 		wantSet(t, "Proto", SetFromProto(a.Proto()), inA)
+		outline := a.Outline(b)
+		wantSet(t, "Outline", outline, outline.Contains)
+		if !slices.Equal(a.Intersect(outline), a.Intersect(b)) || a.Subtract(b) == nil && len(outline) > 1 {
+			t.Fatalf("%v.Outline(%v) = %v", a, b, outline)
+		}
+		if got, want := a.SpanIn(r), a.Clip(r).Span(); got != want && (!got.Empty() || !want.Empty()) {
+			t.Fatalf("%v.SpanIn(%v) = %v", a, r, got)
+		}
 		if got, want := a.Overlaps(r), len(a.Clip(r)) > 0; got != want {
 			t.Fatalf("%v.Overlaps(%v) = %t", a, r, got)
 		}

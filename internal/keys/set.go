@@ -57,7 +57,39 @@ func (s Set) Span() Range {
 
 // From returns the ranges of s that end after key.
 func (s Set) From(key string) Set {
+	if len(s) > 0 && s[0].End > key {
+		return s // the usual case in a walk
+	}
 	return s[sort.Search(len(s), func(i int) bool { return s[i].End > key }):]
+}
+
+// Meeting returns the ranges of s that overlap r, uncut.
+func (s Set) Meeting(r Range) Set {
+	rest := s.From(r.Start)
+	n := sort.Search(len(rest), func(i int) bool { return rest[i].Start >= r.End })
+	if n == 0 || r.Empty() {
+		return nil
+	}
+	return rest[:n:n]
+}
+
+// SpanIn returns the smallest range that covers the part of s inside r.
+func (s Set) SpanIn(r Range) Range { return s.Meeting(r).Span().Intersect(r) }
+
+// Outline returns the fewest and narrowest ranges that select the same keys of s as part does.
+func (s Set) Outline(part Set) Set {
+	var outline Set
+	for _, r := range part {
+		r = s.SpanIn(r)
+		switch last := len(outline) - 1; {
+		case r.Empty():
+		case last >= 0 && !s.Overlaps(Range{outline[last].End, r.Start}):
+			outline[last].End = r.End
+		default:
+			outline = append(outline, r)
+		}
+	}
+	return outline
 }
 
 // Contains reports whether key is in s.
@@ -74,13 +106,11 @@ func (s Set) Overlaps(r Range) bool {
 
 // Clip returns the part of s inside r.
 func (s Set) Clip(r Range) Set {
-	var clipped Set
-	for _, own := range s.From(r.Start) {
-		both := own.Intersect(r)
-		if both.Empty() {
-			break
-		}
-		clipped = append(clipped, both)
+	clipped := s.Meeting(r)
+	if span := clipped.Span(); len(clipped) > 0 && span != span.Intersect(r) {
+		clipped = slices.Clone(clipped)
+		span = span.Intersect(r)
+		clipped[0].Start, clipped[len(clipped)-1].End = span.Start, span.End
 	}
 	return clipped
 }
@@ -90,6 +120,9 @@ func (s Set) Union(other Set) Set { return NewSet(slices.Concat(s, other)...) }
 
 // Intersect returns the keys in both sets.
 func (s Set) Intersect(other Set) Set {
+	if len(other) == 1 {
+		return s.Clip(other[0])
+	}
 	var both Set
 	for _, r := range other {
 		both = append(both, s.Clip(r)...)

@@ -123,6 +123,10 @@ func (c *consumer) event(event *fairfeedv1.SubscribeResponse) error {
 
 func (c *consumer) checkpoint(checkpoint *fairfeedv1.Checkpoint) error {
 	_, at, err := position.Decode(checkpoint.Position)
+	if outline := c.cluster.ranges.Outline(at.Unscanned); len(at.Unscanned) > len(outline) {
+		return fmt.Errorf("the position %v could be as short as %v", at, outline)
+	}
+	at.Unscanned = at.Unscanned.Intersect(c.cluster.ranges) // as a puller reads it
 	watermark := at.TS
 	if c.scanning || at.TS < c.floor {
 		watermark = 0

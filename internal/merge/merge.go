@@ -179,7 +179,8 @@ func (m *merger) tick() error {
 // ahead some are, so that it promises a consumer no more than its watermark does.
 func (m *merger) checkpoint() error {
 	if len(m.at.Unscanned) > 0 {
-		if m.at.Unscanned = m.at.Unscanned.Subtract(keys.NewSet(m.scanned...)); len(m.at.Unscanned) == 0 {
+		// An outline keeps the position small, however many ranges the subscription has.
+		if m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(keys.NewSet(m.scanned...))); len(m.at.Unscanned) == 0 {
 			finished := &fairfeedv1.SnapshotFinished{SnapshotTs: m.at.TS}
 			if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: finished}}); err != nil {
 				return err
