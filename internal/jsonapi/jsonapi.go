@@ -23,7 +23,7 @@ var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProt
 // New returns the handler for the paths under /v1/.
 func New(client fairfeedv1.FairfeedClient) (http.Handler, error) {
 	mux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, changesMarshaler{marshaler}),
 		// Otherwise `curl -d`, which labels JSON as a form, could turn a POST into a GET.
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
