@@ -59,7 +59,7 @@ func (n *node) eventLocked(s *shard, event *source.Event) error {
 		case s.initialized:
 			n.finishLocked(s, row, false)
 		case row.Kind == source.Initialized:
-			n.initializeLocked(s)
+			n.endCatchUpLocked(s)
 		default:
 			n.holdLocked(s, row)
 		}
@@ -93,11 +93,22 @@ func (n *node) holdLocked(s *shard, row *source.Row) {
 	n.chargeLocked(s, heldBytes(row))
 }
 
+// endCatchUpLocked logs the catch-up now, unless previous values are wanted and a
+// change has none: only the safepoint can tell whether the store has collected it.
+func (n *node) endCatchUpLocked(s *shard) {
+	a := s.attempt
+	a.slot.Release()
+	s.odd().verifiedBy = n.feed.awaitVerification()
+	a.inDoubt = n.feed.output.previousValues.Load() &&
+		slices.ContainsFunc(a.held, func(row source.Row) bool { return row.Kind == source.Committed && len(row.OldValue) == 0 })
+	if !a.inDoubt {
+		n.initializeLocked(s)
+	}
+}
+
 // initializeLocked logs the catch-up in order, less what is in the log already.
 func (n *node) initializeLocked(s *shard) {
-	s.attempt.slot.Release()
 	s.initialized, s.round = true, n.pulse.round-1 // its first listing may still be in this round
-	s.odd().verifiedBy = n.feed.awaitVerification()
 	n.effects.initialized = append(n.effects.initialized, s)
 
 	held := s.attempt.held
@@ -191,8 +202,14 @@ func (n *node) resolvedLocked(resolved *source.Resolved) {
 func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
 	advanced := n.effects.advanced
 	for _, s := range listed {
-		if s == nil || s.group != resolved.Group || !s.initialized {
+		if s == nil || s.group != resolved.Group {
 			continue
+		}
+		if !s.initialized {
+			if !s.attempt.inDoubt || !n.verifyLocked(s) {
+				continue
+			}
+			n.initializeLocked(s)
 		}
 		n.pulse.list(s, resolved.TS)
 		// A group reports its minimum, so a shard's value can fall.
@@ -211,14 +228,8 @@ func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
 // settleLocked ends the oddities that ts outdates, and reports whether s may advance to it.
 func (n *node) settleLocked(s *shard, ts uint64) bool {
 	o := s.oddity
-	if o.verifiedBy != 0 {
-		check := n.feed.history.finished.Load()
-		if check.number < o.verifiedBy {
-			return false
-		}
-		if o.verifiedBy = 0; s.resolved < check.safepoint {
-			n.gapLocked(s, check.safepoint, "history_collected")
-		}
+	if o.verifiedBy != 0 && !n.verifyLocked(s) {
+		return false
 	}
 	if o.shedding {
 		if ts <= o.shedLockTS {

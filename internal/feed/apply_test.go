@@ -168,6 +168,28 @@ func TestHistoryCollectedUnderACatchUp(t *testing.T) {
 	})
 }
 
+// The store keeps a key's last version below the safepoint, but not the one that it replaced.
+func TestCollectedPreviousValueIsNotLoggedAsNone(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		watch := r.Watch(set("a", "m"), 100, true)
+		r.start(left)
+		r.send(left, committed("b", "survivor", 120), committed("c", "insert", 160), initialized, committed("d", "live", 170))
+		r.resolve(200, left)
+		if logged := r.published(); len(logged) > 0 {
+			r.t.Fatalf("logged %+v before the safepoint was read", logged)
+		}
+
+		r.readSafepoint(150)
+		r.resolve(210, left)
+		if logged := r.published(); len(logged) != 2 || logged[0].CommitTS != 160 || logged[1].CommitTS != 170 {
+			r.t.Fatalf("logged %+v, want the two changes above the safepoint", logged)
+		}
+		if r.wantCoverage(left.Range, 150, 210); watch.GapTS() != 150 {
+			r.t.Fatalf("the watch has a gap at %d, want 150", watch.GapTS())
+		}
+	})
+}
+
 func TestPreviousValuesAreCoveredOnlyOnceWanted(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)

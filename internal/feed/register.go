@@ -91,7 +91,7 @@ func (n *node) registerLocked(g grant) {
 	for n.isRetiredLocked(s) {
 		s.group++
 	}
-	s.attempt.slot, s.attempt.quietTicks = g.ticket, 0
+	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt = g.ticket, 0, false
 	n.shards[s.route.Shard] = s
 	n.effects.registered = append(n.effects.registered, s)
 	n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})

@@ -299,6 +299,7 @@ func (r *rig) audit() {
 	r.settle()
 	r.publishNodes()
 	var count [replaced]uint64
+	var inDoubt uint64 // whole catch-ups, which have given their slots back
 	var bytes int64
 	locks := 0
 	for _, s := range auditTable(r.t, &r.table) {
@@ -308,7 +309,9 @@ func (r *rig) audit() {
 		if !r.accountedFor(s) {
 			r.t.Fatalf("nothing will move %v on from state %d", s.span(), s.state)
 		}
-		count[s.state]++
+		if count[s.state]++; s.state == catchingUp && s.attempt.inDoubt {
+			inDoubt++
+		}
 		bytes += s.bytes
 		for l := s.locks; l != nil; l = l.next {
 			locks++
@@ -328,8 +331,8 @@ func (r *rig) audit() {
 	for _, q := range queues {
 		waiting, running = waiting+q.Queued, running+q.Running
 	}
-	if waiting != count[queued] || running != count[catchingUp] {
-		r.t.Fatalf("%d tasks wait and %d run, for %d queued shards and %d catch-ups", waiting, running, count[queued], count[catchingUp])
+	if waiting != count[queued] || running != count[catchingUp]-inDoubt {
+		r.t.Fatalf("%d tasks wait and %d run, for %d queued shards and %d catch-ups", waiting, running, count[queued], count[catchingUp]-inDoubt)
 	}
 }
 

@@ -76,6 +76,8 @@ type attempt struct {
 	quietTicks, stalls int
 	// held is the commits and rollbacks that arrived before it was initialized.
 	held []source.Row
+	// inDoubt says that its catch-up is whole, and is held until its history check is over.
+	inDoubt bool
 }
 
 // oddity is what only a few shards carry, for a short time.

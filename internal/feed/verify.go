@@ -25,6 +25,18 @@ func (f *Feed) awaitVerification() uint64 {
 	return f.history.started.Load() + 1
 }
 
+// verifyLocked reports whether the check that s awaits is over, and gives up on what the store had collected.
+func (n *node) verifyLocked(s *shard) bool {
+	check := n.feed.history.finished.Load()
+	if check.number < s.oddity.verifiedBy {
+		return false
+	}
+	if s.oddity.verifiedBy = 0; s.resolved < check.safepoint {
+		n.gapLocked(s, check.safepoint, "history_collected")
+	}
+	return true
+}
+
 func (f *Feed) verifyHistory(ctx context.Context) {
 	for f.wakeVerifier.wait(ctx) {
 		number := f.history.started.Add(1)
