@@ -13,7 +13,7 @@ const (
 	// chunkBytes is the least that a cursor reads of a block on disk.
 	chunkBytes = 32 << 10
 	// segments is how many files share the disk limit; space is freed a file at a time.
-	segments = 32
+	segments = 64
 )
 
 // chunk is a run of a block's rows on disk.
