@@ -11,12 +11,13 @@ import (
 
 const (
 	// publishInterval is how long a change may wait for its block.
-	publishInterval = 15 * time.Millisecond
+	publishInterval = 10 * time.Millisecond
 	// Every ticksPerStamp, a block says how far each slice is resolved, and
 	// every watch is woken, so that a quiet one does not hold the log back.
-	ticksPerStamp = 32
+	ticksPerStamp = 50
 	// Marks are taken at most once in markCostMultiple times what they cost.
 	markCostMultiple = 5
+	minMarkInterval  = publishInterval * 3 / 2
 	maxMarkInterval  = 250 * time.Millisecond
 )
 
@@ -139,7 +140,7 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 		e.watches = append(e.watches, marked)
 	}
 	if marking {
-		o.advanced, o.nextMarks = false, began.Add(min(markCostMultiple*time.Since(began), maxMarkInterval))
+		o.advanced, o.nextMarks = false, began.Add(min(max(markCostMultiple*time.Since(began), minMarkInterval), maxMarkInterval))
 	}
 	return f.memoryBytes > f.memoryLimit
 }

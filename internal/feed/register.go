@@ -23,6 +23,9 @@ const (
 	maxBackoff    = time.Second
 	// sameRouteBackoff is the least wait before trying a route that just failed.
 	sameRouteBackoff = 60 * time.Millisecond
+	// goneBackoff replaces it when the shard has left its node: a try would only be
+	// in the way when the placement server learns where it went.
+	goneBackoff = 400 * time.Millisecond
 	// overloadBackoff is the least wait after a node says that it is overloaded.
 	overloadBackoff = 250 * time.Millisecond
 
@@ -163,6 +166,8 @@ func (f *Feed) rejectedLocked(s *shard, failure *source.ShardError) {
 		f.backOffLocked(s, due.Add(overloadBackoff))
 	case failure.LeaderNode != 0:
 		s.route.Node, s.route.Peer, s.attempt.hinted = failure.LeaderNode, failure.LeaderPeer, true
+	case failure.Reason != source.NotLeader && s.attempt.failures == 1:
+		s.attempt.retrySameAt = due.Add(goneBackoff)
 	}
 	// A split's children start on their parent's node, long before the placement server knows of them.
 	for _, route := range failure.Current(old.Node) {

@@ -14,7 +14,7 @@ const (
 	// lookupSpacing gathers retries into one look-up.
 	lookupSpacing = 4 * time.Millisecond
 	// routePoll is how often a shard asks whether a stale route has changed.
-	routePoll = 15 * time.Millisecond
+	routePoll = 8 * time.Millisecond
 	// routesPerLock keeps a large look-up from holding up the rows.
 	routesPerLock = 128
 )
@@ -141,7 +141,7 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):
 			f.enqueueLocked(s)
 		default:
-			f.backOffLocked(s, now.Add(min(max(routePoll, now.Sub(s.attempt.began)/16), maxBackoff)))
+			f.backOffLocked(s, now.Add(min(max(routePoll, now.Sub(s.attempt.began)/32), maxBackoff)))
 		}
 	}
 }
