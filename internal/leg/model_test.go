@@ -39,6 +39,8 @@ type model struct {
 	// lag is how far the resolved timestamp trails. One commit in gapEvery is lost to the log; 0 is none.
 	lag      time.Duration
 	gapEvery int
+	// startTS is where the feed began, which it reports as resolved before the store has got there.
+	startTS uint64
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -144,7 +146,9 @@ func (f feedOf) GapTS() (ts uint64) {
 	return ts
 }
 
-func (f feedOf) Coverage(keys.Set, bool) (since, resolved uint64) { return 0, f.Mark().TS }
+func (f feedOf) Coverage(keys.Set, bool) (since, resolved uint64) {
+	return 0, max(f.m.startTS, f.Mark().TS)
+}
 
 func (f feedOf) Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo uint64) {
 	f.m.locked(func() {

@@ -145,3 +145,15 @@ func TestLaggardRejoinsTheLogAfterOneRead(t *testing.T) {
 		})
 	})
 }
+
+// The model's store refuses a read of history that open transactions could still add to.
+func TestHistoryWaitsUntilTheStoreHasPassedANewFeedsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 1, 1<<30, 2*time.Second, 0)
+		r := &reader{model: m, service: service, ts: now()}
+		time.Sleep(5 * time.Second)
+		m.startTS = now()
+		m.locked(func() { m.since.Raise(keys.Everything, m.startTS) })
+		r.readUntil(t, tso.Add(now(), time.Second))
+	})
+}
