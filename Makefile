@@ -4,7 +4,7 @@ PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 STAMP = -X github.com/fairfeed/fairfeed/internal/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 
-.PHONY: build demo test test-release lint generate dist bench clean
+.PHONY: build demo test test-release test-faults lint generate dist bench clean
 
 # Both programs, into bin/.
 build:
@@ -22,6 +22,11 @@ test:
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
+
+# Three seeds of the fault campaign, judged on what holds at any speed.
+test-faults: build
+	for seed in 1 2 3; do bin/fairfeed-lab run cmd/fairfeed-lab/campaign.yaml --set seed=$$seed \
+		--only safety,drained,puller_limits --set drain_s=120 --set wall_limit_s=240 || exit; done
 
 lint:
 	go vet -tags release ./...
