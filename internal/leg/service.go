@@ -53,6 +53,7 @@ type Service struct {
 	pullerv1.UnimplementedPullerServer
 	config                  Config
 	sentBytes, snapshotRows prometheus.Counter
+	recheckTimeout          time.Duration
 
 	mu   sync.Mutex
 	legs map[string]map[*leg]struct{} // by subscription
@@ -62,7 +63,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	with := promauto.With(config.Metrics)
 	return &Service{
-		config: config, legs: make(map[string]map[*leg]struct{}),
+		config: config, recheckTimeout: 500 * time.Millisecond, legs: make(map[string]map[*leg]struct{}),
 		sentBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_delivered_bytes_total", Help: "Encoded changes and snapshot rows sent to consumers and gateways.",
 		}),
@@ -80,7 +81,7 @@ func (s *Service) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*pulle
 // Open admits a consumer. It checks everything before it takes over, so a bad request fences nobody.
 func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	takeOver := request.Session == 0 && !request.Peek
-	get := s.config.Catalog.Get
+	get := s.recheck
 	if takeOver {
 		get = s.config.Catalog.Refresh
 	}
@@ -116,6 +117,17 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		reader.Session = sub.Parts[reader.Part].Session
 	}
 	return s.plan(ctx, sub, reader, at, request.LastWatermark)
+}
+
+// recheck asks etcd, since the cache may have missed a takeover or a seek. If etcd
+// is away the cache must do: streams go on through its outages.
+func (s *Service) recheck(ctx context.Context, name string) (*catalog.Subscription, error) {
+	limited, cancel := context.WithTimeout(ctx, s.recheckTimeout)
+	defer cancel()
+	if sub, err := s.config.Catalog.Refresh(limited, name); err == nil {
+		return sub, nil
+	}
+	return s.config.Catalog.Get(ctx, name)
 }
 
 func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, at position.Position, floor uint64) (*pullerv1.Plan, error) {

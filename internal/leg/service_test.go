@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
@@ -43,14 +44,17 @@ type fixture struct {
 	t       *testing.T
 	catalog *catalog.Catalog
 	sub     *catalog.Subscription
+	// catalogConfig opens another puller's catalog.
+	catalogConfig catalog.Config
 }
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	store := catalogtest.NewStore()
-	c := catalogtest.Must(catalog.Open(t.Context(), catalog.Config{Etcd: catalogtest.Etcd(t), Store: store, Logger: slog.New(slog.DiscardHandler)}))
+	config := catalog.Config{Etcd: catalogtest.Etcd(t), Store: store, Logger: slog.New(slog.DiscardHandler)}
+	c := catalogtest.Must(catalog.Open(t.Context(), config))
 	catalogtest.Background(t, c.Run)
-	f := &fixture{Service: newService(c, clock{fake: store}), t: t, catalog: c}
+	f := &fixture{Service: newService(c, clock{fake: store}), t: t, catalog: c, catalogConfig: config}
 	f.create()
 	return f
 }
@@ -114,6 +118,18 @@ func TestOnlyAValidTakeoverFences(t *testing.T) {
 
 	f.open(new(fairfeedv1.SubscribeRequest))
 	f.refuses(&fairfeedv1.SubscribeRequest{Session: reader.Session}, codes.Aborted, "taken over")
+}
+
+func TestPullerThatMissedATakeoverRefusesTheOldSession(t *testing.T) {
+	f := newFixture(t)
+	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	// Its catalog is never run, as if it were paused.
+	sleeper := newService(catalogtest.Must(catalog.Open(t.Context(), f.catalogConfig)), f.config.Backfill.Store)
+	sleeper.recheckTimeout = time.Minute
+	f.open(new(fairfeedv1.SubscribeRequest))
+
+	_, err := sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders", Session: old.Session})
+	catalogtest.WantError(t, err, codes.Aborted, "taken over")
 }
 
 func TestPositionsDieWithTheirGeneration(t *testing.T) {
