@@ -200,7 +200,7 @@ func (n *node) resolvedLocked(resolved *source.Resolved) {
 }
 
 func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
-	advanced := n.effects.advanced
+	advanced, now := n.effects.advanced, n.feed.Now()
 	for _, s := range listed {
 		if s == nil || s.group != resolved.Group {
 			continue
@@ -211,7 +211,7 @@ func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
 			}
 			n.initializeLocked(s)
 		}
-		n.pulse.list(s, resolved.TS)
+		n.pulse.list(s, resolved.TS, now)
 		// A group reports its minimum, so a shard's value can fall.
 		if s.oddity != nil && !n.settleLocked(s, resolved.TS) || resolved.TS <= s.resolved {
 			continue

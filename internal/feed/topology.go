@@ -187,7 +187,9 @@ func (f *Feed) mergeLocked(parts []*shard) *shard {
 	for _, part := range parts {
 		if part.state == unfollowed {
 			since = max(since, resolved, f.forgottenTS)
-			floors.Raise(part.span(), f.forgottenTS)
+			if f.forgottenTS > resolved {
+				floors.Raise(part.span(), f.forgottenTS)
+			}
 			continue
 		}
 		since = max(since, part.since)

@@ -53,8 +53,12 @@ type pulse struct {
 
 type roundSummary struct {
 	listed int
-	lowTS  uint64
+	// began is the store's time at its first listing.
+	lowTS, began uint64
 }
+
+// lagging reports whether it listed a shard that was already well behind.
+func (r roundSummary) lagging() bool { return tso.Sub(r.began, r.lowTS) >= regroupAfter/2 }
 
 func newPulse() pulse { return pulse{roundTicks: defaultRoundTicks} }
 
@@ -67,15 +71,21 @@ func (p *pulse) heard(ts uint64) {
 // stopped tells a stream whose every group is held back from one that is merely behind.
 func (p *pulse) stopped() bool { return p.round-p.highRound > 2 }
 
-func (p *pulse) list(s *shard, ts uint64) {
+func (p *pulse) list(s *shard, ts, now uint64) {
 	if s.round == p.round {
 		p.round++
 		p.roundTicks, p.ticksInRound = max(min(p.ticksInRound, 2*p.roundTicks+1), p.roundTicks-1, 1), 0
-		p.last, p.current = p.current, roundSummary{lowTS: ts}
+		p.last, p.current = p.current, roundSummary{lowTS: ts, began: now}
 	}
 	s.round = p.round
 	p.current.listed++
 	p.current.lowTS = min(p.current.lowTS, ts)
+}
+
+// suspect reports whether a sweep could find anything: a shard went unlisted, or is far behind.
+// Age alone says nothing, since at TiKV's default interval the last round is always a second old.
+func (p *pulse) suspect(shards int, now uint64) bool {
+	return p.last.listed != shards || tso.Sub(now, p.last.lowTS) >= regroupAfter && (p.last.lagging() || p.current.lagging())
 }
 
 // tick returns why the stream should be given up, if resolved timestamps are expected of it.
@@ -140,8 +150,7 @@ func (n *node) check(placementSteady, sweep bool) {
 	if err := n.pulse.tick(placementSteady && n.anyInitializedLocked()); err != nil {
 		n.cancel(err)
 	}
-	// If the last round listed every shard, and none far behind, there is nothing to find.
-	if last := n.pulse.last; sweep && (last.listed != len(n.shards) || tso.Sub(n.feed.Now(), last.lowTS) >= regroupAfter) {
+	if sweep && n.pulse.suspect(len(n.shards), n.feed.Now()) {
 		n.sweepLocked()
 	}
 }

@@ -16,7 +16,7 @@ type Set []Range
 func NewSet(ranges ...Range) Set {
 	sorted := slices.Clone(ranges)
 	slices.SortFunc(sorted, func(a, b Range) int { return strings.Compare(a.Start, b.Start) })
-	var set Set
+	set := Set(sorted[:0])
 	for _, r := range sorted {
 		switch last := len(set) - 1; {
 		case r.Empty():
@@ -26,7 +26,10 @@ func NewSet(ranges ...Range) Set {
 			set = append(set, r)
 		}
 	}
-	return set
+	if len(set) <= len(sorted)/2 {
+		return append(Set(nil), set...) // lets the rest go
+	}
+	return slices.Clip(set)
 }
 
 // SetFromProto returns the union of ranges from the API.

@@ -74,8 +74,9 @@ func (p *pulse) read() (ts uint64, silent, stalled time.Duration, delivering boo
 // monitor returns why the leg should end.
 func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 	compared := time.Now()
-	for sleep(ctx, monitorInterval) {
+	for pause := monitorInterval; sleep(ctx, pause); {
 		ts, silent, stalled, delivering := pulse.read()
+		pause = max(monitorInterval, stallAfter-stalled) // it cannot stall sooner
 		switch {
 		case delivering && silent > monitorInterval:
 		case silent > deadAfter:

@@ -24,7 +24,9 @@ var grpcOptions = []grpc.ServerOption{
 	grpc.MaxHeaderListSize(maxHeaderBytes),
 	grpc.InitialWindowSize(4 << 20),
 	grpc.InitialConnWindowSize(16 << 20),
-	grpc.WriteBufferSize(256 << 10),
+	// A watermark wakes every connection at once, and each then holds a write buffer.
+	grpc.WriteBufferSize(64 << 10),
+	grpc.ReadBufferSize(4 << 10),
 	grpc.ConnectionTimeout(greetingTimeout),
 	// A silent peer is dropped within ten seconds. The timeout outlasts the five
 	// that gRPC's C library may take to answer while its program is busy elsewhere.

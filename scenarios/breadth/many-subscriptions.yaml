@@ -7,7 +7,7 @@ store:
   nodes: 3
   shards: 10000
   data: [{range: [0, 10000], rows_per_shard: 20, value_bytes: [[100, 1]]}]
-pullers: {count: 1, memory_gib: 8}
+pullers: {count: 1, memory_gib: 2}
 writes:
   - {id: shop, range: [0, 10000], changes_per_s: 5000, zipf_s: 0}
 subscriptions:
