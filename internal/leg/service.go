@@ -82,7 +82,7 @@ func (s *Service) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*pulle
 func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	takeOver := request.Session == 0 && !request.Peek
 	get := s.recheck
-	if takeOver {
+	if takeOver || len(request.Position) == 0 { // only etcd knows the acknowledged one
 		get = s.config.Catalog.Refresh
 	}
 	sub, err := get(ctx, request.Name)

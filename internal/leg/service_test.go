@@ -44,7 +44,7 @@ type fixture struct {
 	t       *testing.T
 	catalog *catalog.Catalog
 	sub     *catalog.Subscription
-	// catalogConfig opens another puller's catalog.
+
 	catalogConfig catalog.Config
 }
 
@@ -62,6 +62,11 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) create() {
 	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Ranges: subscribed.Proto()}))
 	f.sub = catalogtest.Must(f.catalog.Create(f.t.Context(), spec, admission.Census{}))
+}
+
+// sleeper returns another puller, which hears of no later change to the catalog.
+func (f *fixture) sleeper() *Service {
+	return newService(catalogtest.Must(catalog.Open(f.t.Context(), f.catalogConfig)), f.config.Backfill.Store)
 }
 
 func (f *fixture) open(request *fairfeedv1.SubscribeRequest) *pullerv1.Plan {
@@ -123,13 +128,24 @@ func TestOnlyAValidTakeoverFences(t *testing.T) {
 func TestPullerThatMissedATakeoverRefusesTheOldSession(t *testing.T) {
 	f := newFixture(t)
 	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
-	// Its catalog is never run, as if it were paused.
-	sleeper := newService(catalogtest.Must(catalog.Open(t.Context(), f.catalogConfig)), f.config.Backfill.Store)
+	sleeper := f.sleeper()
 	sleeper.recheckTimeout = time.Minute
 	f.open(new(fairfeedv1.SubscribeRequest))
 
-	_, err := sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders", Session: old.Session})
+	_, err := sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders", Session: old.Session, Position: token(old, f.sub.StartTS)})
 	catalogtest.WantError(t, err, codes.Aborted, "taken over")
+}
+
+func TestPullerThatMissedASeekOpensAPeekAfterIt(t *testing.T) {
+	f := newFixture(t)
+	sleeper := f.sleeper()
+	sleeper.recheckTimeout = 0
+	sought := catalogtest.Must(f.catalog.Seek(t.Context(), f.sub, 0, false, admission.Census{}))
+
+	plan := catalogtest.Must(sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders", Peek: true}))
+	if plan.Reader.Generation != sought.Generation || plan.ResumeTs != sought.StartTS {
+		t.Errorf("the plan is %v, want generation %d from %d", plan, sought.Generation, sought.StartTS)
+	}
 }
 
 func TestPositionsDieWithTheirGeneration(t *testing.T) {
