@@ -8,6 +8,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // ackInterval bounds a stream's writes to etcd.
@@ -29,7 +30,7 @@ func (a *acker) set(position []byte) { a.latest.Store(&position) }
 
 // run returns nil when ctx ends, or a refusal.
 func (a *acker) run(ctx context.Context) error {
-	for sleep(ctx, ackInterval) {
+	for wait.Sleep(ctx, ackInterval) {
 		if err := a.send(ctx); merge.Final(err) {
 			return err
 		}
@@ -39,7 +40,7 @@ func (a *acker) run(ctx context.Context) error {
 
 func (a *acker) flush(ctx context.Context) error {
 	for {
-		if err := a.send(ctx); err == nil || merge.Final(err) || !sleep(ctx, retryDelay) {
+		if err := a.send(ctx); err == nil || merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}

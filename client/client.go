@@ -18,7 +18,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -148,14 +147,4 @@ func (a *anyPuller) NewStream(ctx context.Context, desc *grpc.StreamDesc, method
 		return err
 	})
 	return stream, err
-}
-
-// sleep reports false once ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -6,6 +6,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // gatewaySilence is several missed heartbeats.
@@ -16,7 +17,7 @@ func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeR
 	for {
 		address, _ := c.any.pick()
 		err := c.readThrough(ctx, address, request, s)
-		if merge.Final(err) || !sleep(ctx, retryDelay) {
+		if merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
 			return err
 		}
 		c.any.failed(address)

@@ -12,6 +12,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/budget"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -88,7 +89,7 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		plan, err := c.puller.Open(limited, request)
 		cancel()
-		if err == nil || merge.Final(err) || !sleep(ctx, retryDelay) {
+		if err == nil || merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
 			return plan, err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ type writtenHold struct {
 func (c *Catalog) RunHolds(ctx context.Context, leading func() bool) error {
 	k := newKeeper(c)
 	failing := false
-	for pause(ctx, min(roundInterval, max(c.holdTTL/8, roundInterval/10))) {
+	for wait.Sleep(ctx, min(roundInterval, max(c.holdTTL/8, roundInterval/10))) {
 		err := k.round(ctx, leading())
 		if err != nil && !failing && ctx.Err() == nil {
 			c.logger.Warn("cannot maintain GC holds; retrying", "error", err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/position"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -148,7 +149,7 @@ func (c *Catalog) follow(ctx context.Context) {
 		if err := c.watch(ctx); ctx.Err() == nil {
 			c.logger.Warn("the catalog's watch broke; reading it again", "error", err)
 		}
-		for pause(ctx, rewatchDelay) {
+		for wait.Sleep(ctx, rewatchDelay) {
 			if c.Sync(ctx) == nil {
 				break
 			}
@@ -183,14 +184,4 @@ func (c *Catalog) watch(ctx context.Context) error {
 		c.advance(revision, updates)
 	}
 	return errors.New("etcd closed the watch")
-}
-
-// pause waits for d, and reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/scratch"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // ErrTruncated means that a cursor's next block is gone or unreadable.
@@ -32,7 +33,7 @@ type Config struct {
 type Log struct {
 	config  Config
 	sorter  sorter // the appender's
-	crowded chan struct{}
+	crowded wait.Signal
 
 	mu struct {
 		sync.RWMutex
@@ -52,7 +53,7 @@ type Log struct {
 
 // New returns an empty log. Run must be called for it to use its disk.
 func New(config Config) *Log {
-	l := &Log{config: config, crowded: make(chan struct{}, 1)}
+	l := &Log{config: config, crowded: wait.NewSignal()}
 	l.mu.cursors = make(map[*Cursor]struct{})
 	return l
 }
@@ -74,10 +75,7 @@ func (l *Log) Append(encoded []byte) (touches func(keys.Range) bool) {
 		l.dropLocked(1)
 	}
 	if l.crowdedLocked() {
-		select {
-		case l.crowded <- struct{}{}:
-		default:
-		}
+		l.crowded.Raise()
 	}
 	return touches
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // censusReuse is how many times longer a census is kept than it took, so that
@@ -65,7 +66,7 @@ func (t *censusTaker) count(ctx context.Context) {
 		t.cfg.Logger.Warn("cannot list the store's shards to cut slices; retrying", "error", err)
 	}
 	for ; err != nil; err = resume() {
-		if !sleep(ctx, t.cfg.timing.tick) {
+		if !wait.Sleep(ctx, t.cfg.timing.tick) {
 			return
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/peers"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // Store lists the store's shards.
@@ -134,7 +135,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 		m.cfg.Logger.Warn("lost touch with etcd; working from the last known layout", "error", err)
 		for err != nil {
-			if !sleep(ctx, m.cfg.timing.tick) {
+			if !wait.Sleep(ctx, m.cfg.timing.tick) {
 				return nil
 			}
 			// gRPC's own back-off grows to minutes, and members should return together.
@@ -182,14 +183,4 @@ func (m *Member) snapshot() *snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.mu.snapshot
-}
-
-// sleep waits for d and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

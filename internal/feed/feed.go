@@ -23,7 +23,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,6 +30,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // Config connects a feed to its surroundings.
@@ -66,7 +66,7 @@ type Feed struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	wakeRouter, wakeVerifier, wakeResolver signal
+	wakeRouter, wakeVerifier, wakeResolver wait.Signal
 
 	mu      sync.Mutex
 	table   table
@@ -89,7 +89,7 @@ func New(config Config) *Feed {
 	f := &Feed{
 		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
 		logger: config.Logger, metrics: newMetrics(config.Metrics),
-		wakeRouter: newSignal(), wakeVerifier: newSignal(), wakeResolver: newSignal(),
+		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(), wakeResolver: wait.NewSignal(),
 		table:   newTable(),
 		nodes:   make(map[uint64]*node),
 		random:  rand.New(rand.NewPCG(config.Now, 0)),
@@ -118,35 +118,3 @@ func (f *Feed) Run(ctx context.Context) {
 
 // Now returns the store's time, a moment ago.
 func (f *Feed) Now() uint64 { return f.now.Load() }
-
-// signal wakes one goroutine, which then looks at the state under the mutex.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports false once ctx has ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// sleep reports false once ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ type node struct {
 		sync.Mutex
 		grants []grant
 	}
-	wakeSender, wakeDialer signal
+	wakeSender, wakeDialer wait.Signal
 	// overdue says that the publisher found it busy.
 	overdue atomic.Bool
 
@@ -76,7 +77,7 @@ func (f *Feed) nodeLocked(id uint64) *node {
 	n := f.nodes[id]
 	if n == nil {
 		n = &node{
-			id: id, feed: f, wakeSender: newSignal(), wakeDialer: newSignal(),
+			id: id, feed: f, wakeSender: wait.NewSignal(), wakeDialer: wait.NewSignal(),
 			shards: make(map[uint64]*shard), retired: make(map[registration]struct{}),
 			locks: lockTable{open: make(map[lockID]*lock)}, pulse: newPulse(),
 			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
@@ -146,7 +147,7 @@ func (n *node) receive(ctx context.Context) {
 			return
 		}
 		n.markDown(err)
-		if !sleep(ctx, redialDelay) || !n.wakeDialer.wait(ctx) {
+		if !wait.Sleep(ctx, redialDelay) || !n.wakeDialer.Wait(ctx) {
 			return
 		}
 	}
@@ -176,12 +177,12 @@ func (n *node) grant(g grant) {
 	n.granted.Lock()
 	n.granted.grants = append(n.granted.grants, g)
 	n.granted.Unlock()
-	n.wakeSender.raise()
+	n.wakeSender.Raise()
 }
 
 // send turns slots into registrations, and sends those and any other requests.
 func (n *node) send(ctx context.Context) {
-	for n.wakeSender.wait(ctx) {
+	for n.wakeSender.Wait(ctx) {
 		conn, requests := n.takeRequests()
 		for _, r := range requests {
 			if conn.Send(r) != nil {
@@ -215,7 +216,7 @@ func (n *node) markUp(conn *source.Stream, cancel context.CancelCauseFunc) {
 	}
 	n.conn, n.cancel, n.down = conn, cancel, false
 	n.unparkLocked(len(n.parked))
-	n.wakeSender.raise()
+	n.wakeSender.Raise()
 }
 
 // markDown parks all of the node's shards at once. The watchdog finds out when they have new leaders.

@@ -157,7 +157,7 @@ func (f *Feed) release(e *edition) {
 	}
 	for _, marked := range e.watches {
 		if w := marked.watch; w.offer(marked.mark) || e.stamp != nil || w.GapTS() != 0 || touches(w.span) {
-			w.wake.raise()
+			w.wake.Raise()
 		}
 	}
 	clear(e.watches)

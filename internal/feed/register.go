@@ -111,7 +111,7 @@ func (n *node) deregisterLocked(s *shard) {
 		delete(n.shards, s.route.Shard)
 		n.retired[registration{s.group, s.route.Shard}] = struct{}{}
 		n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Deregister: true})
-		n.wakeSender.raise()
+		n.wakeSender.Raise()
 	}
 	n.registrations--
 	n.locks.dropAll(s)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (f *Feed) backOffLocked(s *shard, due time.Time) {
 	s.attempt.due = due
 	heap.Push(&f.retries, retry{due, s})
 	if f.retries[0].shard == s {
-		f.wakeRouter.raise()
+		f.wakeRouter.Raise()
 	}
 }
 
@@ -64,7 +65,7 @@ func (f *Feed) route(ctx context.Context) {
 		// A look-up answers in key order, so one new range could crowd out every recovery behind it.
 		unanswered := len(f.lookUp(ctx, recoveries)) + len(f.lookUp(ctx, starts))
 		if unanswered == 0 {
-			sleep(ctx, lookupSpacing)
+			wait.Sleep(ctx, lookupSpacing)
 		}
 	}
 }

@@ -71,13 +71,13 @@ func (f *Feed) blockLocked(s *shard, startTS uint64) {
 		f.blocked[startTS] = make(map[uint64]source.Route)
 	}
 	f.blocked[startTS][s.route.Shard] = s.route
-	f.wakeResolver.raise()
+	f.wakeResolver.Raise()
 }
 
 // resolveLocks clears the locks of dead transactions from the blocked shards.
 func (f *Feed) resolveLocks(ctx context.Context) {
 	aliveUntil := make(map[uint64]time.Time)
-	for f.wakeResolver.wait(ctx) {
+	for f.wakeResolver.Wait(ctx) {
 		for startTS, until := range aliveUntil {
 			if time.Now().After(until) {
 				delete(aliveUntil, startTS)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const verifyRetryDelay = 100 * time.Millisecond
@@ -21,7 +23,7 @@ type historyCheck struct{ number, safepoint uint64 }
 
 // awaitVerification asks for a check, and returns its number.
 func (f *Feed) awaitVerification() uint64 {
-	defer f.wakeVerifier.raise()
+	defer f.wakeVerifier.Raise()
 	return f.history.started.Load() + 1
 }
 
@@ -38,12 +40,12 @@ func (n *node) verifyLocked(s *shard) bool {
 }
 
 func (f *Feed) verifyHistory(ctx context.Context) {
-	for f.wakeVerifier.wait(ctx) {
+	for f.wakeVerifier.Wait(ctx) {
 		number := f.history.started.Add(1)
 		safepoint, err := f.store.Safepoint(ctx)
 		if err != nil {
-			sleep(ctx, verifyRetryDelay)
-			f.wakeVerifier.raise()
+			wait.Sleep(ctx, verifyRetryDelay)
+			f.wakeVerifier.Raise()
 			continue
 		}
 		f.history.finished.Store(&historyCheck{number, safepoint})

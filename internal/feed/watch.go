@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // Watch is one reader's claim on some ranges: they are followed until it is closed.
@@ -13,7 +14,7 @@ type Watch struct {
 	span           keys.Range
 	previousValues bool
 	gapTS          atomic.Uint64
-	wake           signal
+	wake           wait.Signal
 	mark           atomic.Pointer[Mark]
 
 	minimum minimum // under Feed.mu
@@ -30,7 +31,7 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: newSignal()}
+	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: wait.NewSignal()}
 	w.mark.Store(new(Mark))
 	f.watches[w], f.output.advanced = struct{}{}, true
 	if previousValues {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // The watchdog counts in its own ticks, so a pause of the puller is nobody's silence.
@@ -112,7 +113,7 @@ func (f *Feed) guard(ctx context.Context) {
 	var placementUp atomic.Bool
 	f.workers.Go(func() { f.readClock(ctx, &placementUp) })
 	placementTicks := placementGraceTicks
-	for tick := 1; sleep(ctx, tickInterval); tick++ {
+	for tick := 1; wait.Sleep(ctx, tickInterval); tick++ {
 		if placementTicks++; !placementUp.Load() {
 			placementTicks = 0
 		}
@@ -133,7 +134,7 @@ func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
 		if up.Store(err == nil); err == nil {
 			f.now.Store(now)
 		}
-		if !sleep(ctx, tickInterval) {
+		if !wait.Sleep(ctx, tickInterval) {
 			return
 		}
 	}
@@ -159,7 +160,7 @@ func (n *node) probeParked() {
 	n.feed.mu.Lock()
 	defer n.feed.mu.Unlock()
 	if len(n.parked) > 0 {
-		n.wakeDialer.raise()
+		n.wakeDialer.Raise()
 	}
 	if n.failingOver {
 		n.failingOver = false

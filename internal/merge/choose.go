@@ -11,6 +11,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -74,7 +75,7 @@ func (p *pulse) read() (ts uint64, silent, stalled time.Duration, delivering boo
 // monitor returns why the leg should end.
 func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 	compared := time.Now()
-	for pause := monitorInterval; sleep(ctx, pause); {
+	for pause := monitorInterval; wait.Sleep(ctx, pause); {
 		ts, silent, stalled, delivering := pulse.read()
 		pause = max(monitorInterval, stallAfter-stalled) // it cannot stall sooner
 		switch {

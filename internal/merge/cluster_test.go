@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -147,7 +148,7 @@ func (c *fakeCluster) look(ctx context.Context, puller string, span keys.Range) 
 		case !state.hung:
 			return v, nil
 		}
-		sleep(ctx, 100*time.Millisecond)
+		wait.Sleep(ctx, 100*time.Millisecond)
 	}
 }
 
@@ -192,7 +193,7 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 	if l.err != nil {
 		return
 	}
-	sleep(l.ctx, time.Duration(10+l.roll(100))*time.Millisecond)
+	wait.Sleep(l.ctx, time.Duration(10+l.roll(100))*time.Millisecond)
 	if l.view, l.err = l.look(l.ctx, l.puller, l.span); l.err == nil && l.oneIn(l.breakEvery) {
 		l.err = errUnavailable
 	}
@@ -271,7 +272,7 @@ func encode(dst []byte, k string, commits []uint64) []byte {
 // misbehave recuts, holds shards and breaks pullers for as long as the store takes writes, and then heals all.
 func (c *fakeCluster) misbehave(ctx context.Context) {
 	conditions := []condition{{}, {}, {}, {down: true}, {hung: true}, {lag: 200 * time.Millisecond}, {lag: 2 * time.Second}}
-	for now() < tso.Add(c.startTS, writeFor) && sleep(ctx, time.Duration(1+c.roll(600))*time.Millisecond) {
+	for now() < tso.Add(c.startTS, writeFor) && wait.Sleep(ctx, time.Duration(1+c.roll(600))*time.Millisecond) {
 		switch c.roll(6) {
 		case 0:
 			from := c.roll(keyCount)

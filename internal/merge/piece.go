@@ -12,6 +12,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // reopenSpacing is the least time between a piece's legs.
@@ -140,7 +141,7 @@ func (p *piece) run(ctx context.Context) error {
 		default:
 			next = ""
 			p.merger.layouts.refresh()
-			sleep(ctx, reopenSpacing-time.Since(began))
+			wait.Sleep(ctx, reopenSpacing-time.Since(began))
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -9,6 +9,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -91,25 +92,20 @@ func (m *merger) startPieces(ctx context.Context) {
 // layoutWatcher fetches the layout when a piece has reason to think that it changed.
 type layoutWatcher struct {
 	current atomic.Pointer[pullerv1.Layout]
-	doubt   chan struct{}
+	doubt   wait.Signal
 	changed chan *pullerv1.Layout
 }
 
 // start returns a function that waits for the watcher to end with ctx.
-func (w *layoutWatcher) start(ctx context.Context, cluster Cluster, first *pullerv1.Layout) (wait func()) {
+func (w *layoutWatcher) start(ctx context.Context, cluster Cluster, first *pullerv1.Layout) (join func()) {
 	w.current.Store(first)
-	w.doubt, w.changed = make(chan struct{}, 1), make(chan *pullerv1.Layout)
+	w.doubt, w.changed = wait.NewSignal(), make(chan *pullerv1.Layout)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-w.doubt:
-			}
+		for w.doubt.Wait(ctx) {
 			w.fetch(ctx, cluster)
-			sleep(ctx, layoutSpacing)
+			wait.Sleep(ctx, layoutSpacing)
 		}
 	}()
 	return func() { <-done }
@@ -129,28 +125,10 @@ func (w *layoutWatcher) fetch(ctx context.Context, cluster Cluster) {
 	}
 }
 
-func (w *layoutWatcher) refresh() {
-	select {
-	case w.doubt <- struct{}{}:
-	default:
-	}
-}
+func (w *layoutWatcher) refresh() { w.doubt.Raise() }
 
 func (w *layoutWatcher) heardOf(version uint64) {
 	if version > w.current.Load().Version {
 		w.refresh()
-	}
-}
-
-// sleep reports false once ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

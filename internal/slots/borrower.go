@@ -4,13 +4,14 @@ import (
 	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // borrower holds this puller's own tasks, from Submit to Release.
 type borrower struct {
 	self string
 	// wake is raised when there are tickets to start or news for the own lender.
-	wake signal
+	wake wait.Signal
 
 	mu       sync.Mutex // guards the rest, and every backlog and link
 	nodes    map[uint64]*backlog
@@ -34,7 +35,7 @@ type backlog struct {
 }
 
 func newBorrower(self string) *borrower {
-	b := &borrower{self: self, wake: newSignal(), nodes: make(map[uint64]*backlog)}
+	b := &borrower{self: self, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog)}
 	b.links = map[string]*link{self: {addr: self, wake: b.wake, reachable: true}}
 	return b
 }
@@ -104,7 +105,7 @@ func (n *backlog) start(t *sched.Task[*Ticket]) {
 	n.waiting.Take(t)
 	n.touch(t.Lane)
 	n.borrower.starting = append(n.borrower.starting, t.Value)
-	n.borrower.wake.raise()
+	n.borrower.wake.Raise()
 }
 
 // touch notes that the home must be told about a lane.
@@ -114,7 +115,7 @@ func (n *backlog) touch(lane sched.Lane) {
 	}
 	if len(n.changed) == 0 {
 		n.home.changed = append(n.home.changed, n)
-		n.home.wake.raise()
+		n.home.wake.Raise()
 	}
 	n.changed[lane] = struct{}{}
 }

@@ -15,6 +15,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // horizon bounds a task's times, so that arithmetic on them cannot overflow.
@@ -45,7 +46,7 @@ type Broker struct {
 	metrics  *metrics
 
 	members        atomic.Pointer[[]string]
-	membersChanged signal
+	membersChanged wait.Signal
 }
 
 // New returns a broker. It starts nothing before Run, and uses only its spare
@@ -57,7 +58,7 @@ func New(cfg Config) *Broker {
 		origin:         time.Now(),
 		borrower:       newBorrower(cfg.Self),
 		lender:         newLender(cfg.Self),
-		membersChanged: newSignal(),
+		membersChanged: wait.NewSignal(),
 	}
 	b.SetCap(cfg.Cap)
 	b.metrics = newMetrics(b, cfg.Metrics)
@@ -84,7 +85,7 @@ func (b *Broker) Cap() int {
 func (b *Broker) SetMembers(addrs []string) {
 	members := slices.Compact(slices.Sorted(slices.Values(addrs)))
 	b.members.Store(&members)
-	b.membersChanged.raise()
+	b.membersChanged.Raise()
 }
 
 // Submit queues a task. It never blocks and never calls Start itself, so it may

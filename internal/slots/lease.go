@@ -13,15 +13,3 @@ const (
 	// home. It outlasts a lease, and a connection's back-off.
 	patienceTicks = 10
 )
-
-// signal wakes one goroutine. Raising it never blocks, and raises merge.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

@@ -10,6 +10,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 var (
@@ -59,7 +60,7 @@ func (l *lender) setMembers(members []string, now time.Duration) {
 }
 
 // open begins a session in place of the borrower's previous one.
-func (l *lender) open(addr string, wake signal, now time.Duration) (*session, error) {
+func (l *lender) open(addr string, wake wait.Signal, now time.Duration) (*session, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.lending {
@@ -69,13 +70,13 @@ func (l *lender) open(addr string, wake signal, now time.Duration) (*session, er
 }
 
 // openOwn begins this puller's own session, which never expires.
-func (l *lender) openOwn(wake signal, now time.Duration) *session {
+func (l *lender) openOwn(wake wait.Signal, now time.Duration) *session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.openLocked(l.self, wake, now)
 }
 
-func (l *lender) openLocked(addr string, wake signal, now time.Duration) *session {
+func (l *lender) openLocked(addr string, wake wait.Signal, now time.Duration) *session {
 	if old := l.sessions[addr]; old != nil {
 		l.endLocked(old)
 	}
@@ -149,7 +150,7 @@ func (l *lender) tick(now time.Duration) (expired []string) {
 			l.endLocked(s)
 			expired = append(expired, addr)
 		}
-		s.wake.raise()
+		s.wake.Raise()
 	}
 	for _, p := range l.pools {
 		p.disputeTicks++

@@ -6,12 +6,13 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // link is the borrower's end of its conversation with one lender.
 type link struct {
 	addr string
-	wake signal // raised when there is something to report
+	wake wait.Signal // raised when there is something to report
 	// reachable starts out true, so that a new member is not passed over while
 	// the first connection is being made.
 	reachable bool
@@ -31,7 +32,7 @@ func (b *borrower) setMembers(members []string) (added []*link) {
 	b.members = members
 	for _, addr := range members {
 		if b.links[addr] == nil {
-			b.links[addr] = &link{addr: addr, wake: newSignal(), reachable: true}
+			b.links[addr] = &link{addr: addr, wake: wait.NewSignal(), reachable: true}
 			added = append(added, b.links[addr])
 		}
 	}
@@ -65,7 +66,7 @@ func (b *borrower) rehomeLocked() {
 	}
 	for _, l := range b.links {
 		l.resync, l.changed = true, nil
-		l.wake.raise()
+		l.wake.Raise()
 	}
 }
 
@@ -74,7 +75,7 @@ func (b *borrower) open(l *link, hangUp func()) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l.hangUp, l.silence, l.grantsSeen, l.resync = hangUp, 0, 0, true
-	l.wake.raise()
+	l.wake.Raise()
 	return b.links[l.addr] == l
 }
 
@@ -96,7 +97,7 @@ func (b *borrower) tick() {
 		if l.silence++; l.silence > leaseTicks && l.hangUp != nil {
 			l.hangUp()
 		}
-		l.wake.raise()
+		l.wake.Raise()
 	}
 }
 

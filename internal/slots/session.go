@@ -6,6 +6,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/sched"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // session is the lender's end of one borrower's stream. It outlives the stream
@@ -14,7 +15,7 @@ type session struct {
 	addr      string
 	homes     []string // the borrower's view; empty for a member not heard from yet
 	ticksLeft int
-	wake      signal        // raised when there is something to send
+	wake      wait.Signal   // raised when there is something to send
 	ended     chan struct{} // closed when the lender has forgotten the session
 
 	unsent  []*peerv1.SlotGrant
@@ -22,7 +23,7 @@ type session struct {
 	settled uint64   // how many grants came before those
 }
 
-func newSession(addr string, wake signal) *session {
+func newSession(addr string, wake wait.Signal) *session {
 	return &session{addr: addr, ticksLeft: patienceTicks, wake: wake, ended: make(chan struct{})}
 }
 
@@ -33,7 +34,7 @@ func (s *session) grant(c *claim) {
 		Class:  uint32(c.task.Class),
 		Owner:  c.task.Owner,
 	})
-	s.wake.raise()
+	s.wake.Raise()
 }
 
 // settle accounts for the oldest n grants in flight, and returns their pools.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 // runLink keeps a stream open to one lender for as long as it is a member.
@@ -80,7 +81,7 @@ func (v service) Borrow(stream peerv1.Slots_BorrowServer) error {
 	if addr == "" || addr == lender.self {
 		return status.Errorf(codes.InvalidArgument, "the first request must name another puller, not %q", addr)
 	}
-	s, err := lender.open(addr, newSignal(), v.broker.now())
+	s, err := lender.open(addr, wait.NewSignal(), v.broker.now())
 	if err != nil {
 		return err
 	}
