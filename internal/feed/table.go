@@ -150,10 +150,10 @@ func (c *chunk) within(set keys.Set) iter.Seq[*shard] {
 	}
 }
 
-// outside returns the entries that do not overlap set.
-func (t *table) outside(set keys.Set) []*shard {
+// outside returns the entries that do not overlap set, in the chunks that overlap span.
+func (t *table) outside(set keys.Set, span keys.Range) []*shard {
 	var found []*shard
-	for _, c := range t.chunks {
+	for c := range t.overlapping(keys.Set{span}) {
 		if set = set.From(c.span.Start); len(set) > 0 && c.inside(set[0]) {
 			continue
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
-// rangesPerLock keeps a subscription of very many ranges from holding up the rows.
-const rangesPerLock = 1024
+// These keep a very large subscription from holding up the rows as it comes and goes.
+const rangesPerLock, dropsPerLock = 1024, 2048
 
 // Follow starts following the keys of set that are not followed yet, from ts.
 // A feed that is already running never moves back.
@@ -46,16 +46,26 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 
 // Retain stops following the shards that overlap neither set nor a watch.
 func (f *Feed) Retain(set keys.Set) {
+	var spans []keys.Range
 	f.mu.Lock()
-	unwanted := len(f.unwantedLocked(set))
-	f.mu.Unlock()
-	if unwanted == 0 {
-		return
+	unwanted := f.unwantedLocked(set, keys.Everything)
+	for i := 0; i < len(unwanted); i += dropsPerLock {
+		// Each span ends with the next one's first entry, so that what they free is joined.
+		last := unwanted[min(i+dropsPerLock, len(unwanted)-1)]
+		spans = append(spans, keys.Range{Start: unwanted[i].span().Start, End: last.span().End})
 	}
+	f.mu.Unlock()
+	for _, span := range spans {
+		f.drop(set, span)
+	}
+}
+
+// drop does the work of Retain within span.
+func (f *Feed) drop(set keys.Set, span keys.Range) {
 	defer f.lockEverything()()
 	f.forgottenTS = f.output.highTS
 	var freed []keys.Range
-	for _, s := range f.unwantedLocked(set) {
+	for _, s := range f.unwantedLocked(set, span) {
 		f.interruptLocked(s)
 		f.forgetLocked(s)
 		if s.attempt != nil {
@@ -71,9 +81,9 @@ func (f *Feed) Retain(set keys.Set) {
 	}
 }
 
-func (f *Feed) unwantedLocked(set keys.Set) []*shard {
+func (f *Feed) unwantedLocked(set keys.Set, span keys.Range) []*shard {
 	followed := func(s *shard) bool { return s.state != unfollowed }
-	unwanted := f.table.outside(set)
+	unwanted := f.table.outside(set, span)
 	if !slices.ContainsFunc(unwanted, followed) {
 		return nil
 	}

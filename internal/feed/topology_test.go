@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
@@ -78,6 +79,27 @@ func TestRangeFollowedAgainIsNotLoggedAgain(t *testing.T) {
 		r.start(left)
 		r.send(left, committed("b", "3", 130), committed("b", "2", 120), committed("b", "1", 110), initialized)
 		r.wantLogged("PUT b=1@110", "PUT b=2@120", "PUT b=3@130")
+	})
+}
+
+func TestManyRangesComeAndGoInSteps(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		var many keys.Set
+		for i := range 3 * dropsPerLock {
+			many = append(many, keys.Prefix(fmt.Appendf(nil, "k%05d/", i)))
+		}
+		everything := keys.Set{keys.Everything}
+		watch := r.Watch(many[:1], 100, false)
+		defer watch.Close()
+		r.Follow(many, 100)
+		if followed := r.Count(everything).Total; followed != uint64(len(many)) {
+			t.Fatalf("%d of %d ranges are followed", followed, len(many))
+		}
+		r.Retain(many[len(many)-1:])
+		// One range is watched and one retained, with an unfollowed entry on each side.
+		if followed, entries := r.Count(everything).Total, len(r.table.find(everything, nil)); followed != 2 || entries != 5 {
+			t.Errorf("%d ranges are followed, in %d entries", followed, entries)
+		}
 	})
 }
 
