@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/check"
 )
@@ -64,32 +62,6 @@ func step(b *testing.B, name string, do func()) {
 	began := time.Now()
 	do()
 	b.ReportMetric(time.Since(began).Seconds()*1000, name+"-ms")
-}
-
-// BenchmarkList lists many small subscriptions, as every scrape of the metrics does.
-func BenchmarkList(b *testing.B) {
-	for _, count := range []int{5000, 50_000} {
-		b.Run(fmt.Sprint("subscriptions=", count), func(b *testing.B) {
-			r := start(b, fmt.Sprintf(quietScenario, count))
-			began := time.Now()
-			var creating errgroup.Group
-			creating.SetLimit(32)
-			for i := range count {
-				creating.Go(func() error {
-					keys := []*fairfeedv1.KeyRange{r.keys(float64(i), float64(i)+0.5)}
-					r.create(b, &fairfeedv1.SubscriptionSpec{Name: fmt.Sprint("small-", i), Ranges: keys, Start: fairfeedv1.SubscriptionSpec_NOW})
-					return nil
-				})
-			}
-			_ = creating.Wait()
-			await(b, "every shard", func() bool { return r.puller(b).Shards.GetLive() == uint64(count) })
-			creation := time.Since(began)
-			for b.Loop() {
-				r.listLive(b, count, 1)
-			}
-			b.ReportMetric(creation.Seconds()*1000, "create-all-ms")
-		})
-	}
 }
 
 func (r *rig) listLive(b *testing.B, count int, shardsEach uint64) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"hash/maphash"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -68,30 +67,11 @@ func BenchmarkCatchUp(b *testing.B) {
 }
 
 // awaitBacklog makes a subscription that nobody acknowledges, and returns what it is owed once writes have stopped.
-func (r *rig) awaitBacklog(b *testing.B) (owed digest) {
+func (r *rig) awaitBacklog(b *testing.B) digest {
 	from := r.create(b, &fairfeedv1.SubscriptionSpec{Name: backlog, Ranges: []*fairfeedv1.KeyRange{{}}, Start: fairfeedv1.SubscriptionSpec_NOW}).StartTs
 	to := r.truth.Zero() + (writeS+1)*workload.Second
 	await(b, "the last write", func() bool { return r.describe(b, backlog).ResolvedTs > to })
-	for history := range r.truth.Histories(nil, nil) {
-		for n := history.At(from) + 1; n <= history.At(to); n++ {
-			version := history.Version(n)
-			owed.add(history.AppendKey(nil), version.CommitTS, version.AppendValue(nil))
-		}
-	}
-	return owed
-}
-
-// digest stands for some changes, in any order.
-type digest struct {
-	rows int
-	sum  uint64
-}
-
-var seed = maphash.MakeSeed()
-
-func (d *digest) add(key []byte, commitTS uint64, value []byte) {
-	d.rows++
-	d.sum += workload.Hash(workload.Hash(maphash.Bytes(seed, key), commitTS), maphash.Bytes(seed, value))
+	return r.written(new(fairfeedv1.KeyRange), from, to)
 }
 
 func (d *digest) addResponse(response *fairfeedv1.SubscribeResponse) {

@@ -2,6 +2,7 @@ package breadth
 
 import (
 	"flag"
+	"hash/maphash"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -80,6 +81,30 @@ func (r *rig) puller(b *testing.B) *fairfeedv1.PullerStatus {
 // keys returns the range between two positions, which are measured in shards.
 func (r *rig) keys(from, to float64) *fairfeedv1.KeyRange {
 	return &fairfeedv1.KeyRange{Start: r.truth.KeyAt(from), End: r.truth.KeyAt(to)}
+}
+
+// digest stands for some changes, in any order.
+type digest struct {
+	rows int
+	sum  uint64
+}
+
+var seed = maphash.MakeSeed()
+
+func (d *digest) add(key []byte, commitTS uint64, value []byte) {
+	d.rows++
+	d.sum += workload.Hash(workload.Hash(maphash.Bytes(seed, key), commitTS), maphash.Bytes(seed, value))
+}
+
+// written returns the changes that the store commits in keys above from, up to to.
+func (r *rig) written(keys *fairfeedv1.KeyRange, from, to uint64) (all digest) {
+	for history := range r.truth.Histories(keys.Start, keys.End) {
+		for n, last := history.At(from)+1, history.At(to); n <= last; n++ {
+			version := history.Version(n)
+			all.add(history.AppendKey(nil), version.CommitTS, version.AppendValue(nil))
+		}
+	}
+	return all
 }
 
 func await(b *testing.B, what string, done func() bool) {

@@ -1,0 +1,111 @@
+package breadth
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+const (
+	// The store resolves once a second, as TiKV does by default.
+	smallScenario = `
+duration_s: 60
+store:
+  nodes: 3
+  shards: %[1]d
+  data: [{range: [0, %[1]d], rows_per_shard: 10, value_bytes: [[100, 1]]}]
+  resolved_interval_ms: 1000
+pullers: {count: 1, memory_gib: 4}
+writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
+`
+	callsAtOnce = 32
+	consumeFor  = 20 * time.Second
+)
+
+// BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
+// share a connection, since one each would pass the limits on files and ports.
+func BenchmarkSmallSubscriptions(b *testing.B) {
+	for _, count := range []int{5000, 50_000} {
+		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
+			r := start(b, fmt.Sprintf(smallScenario, count, count/5))
+			for b.Loop() {
+				r.serveSmall(b, count)
+			}
+		})
+	}
+}
+
+func (r *rig) serveSmall(b *testing.B, count int) {
+	subs, streams := make([]*fairfeedv1.Subscription, count), make([]*client.Stream, count)
+	step(b, "create", func() {
+		each(count, func(i int) {
+			keys := []*fairfeedv1.KeyRange{r.keys(float64(i), float64(i+1))}
+			subs[i] = r.create(b, &fairfeedv1.SubscriptionSpec{Name: fmt.Sprint("small-", i), Ranges: keys, Start: fairfeedv1.SubscriptionSpec_NOW})
+		})
+	})
+	await(b, "every shard", func() bool { return r.puller(b).Shards.GetLive() == uint64(count) })
+	step(b, "list", func() { r.listLive(b, count, 1) })
+	step(b, "subscribe", func() {
+		each(count, func(i int) { streams[i] = must(r.api.Subscribe(b.Context(), subs[i].Spec.Name, client.Options{})) })
+	})
+	r.consumeAll(b, subs, streams)
+	each(count, func(i int) { streams[i].Close() })
+	each(count, func(i int) {
+		must(r.api.DeleteSubscription(b.Context(), &fairfeedv1.DeleteSubscriptionRequest{Name: subs[i].Spec.Name}))
+	})
+}
+
+func each(count int, do func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(callsAtOnce)
+	for i := range count {
+		group.Go(func() error { do(i); return nil })
+	}
+	_ = group.Wait()
+}
+
+// consumeAll reports the worst lag of the consumers in the second half of their reading.
+func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams []*client.Stream) {
+	settled, until := workload.TS(time.Now().Add(consumeFor/2)), workload.TS(time.Now().Add(consumeFor))
+	lags := make([]time.Duration, len(subs))
+	var consumers sync.WaitGroup
+	for i, sub := range subs {
+		consumers.Go(func() {
+			var got digest
+			got, lags[i] = consume(b.Context(), streams[i], settled, until)
+			if want := r.written(sub.Spec.Ranges[0], sub.StartTs, until); got != want {
+				b.Errorf("%s read %+v, and the store wrote %+v", sub.Spec.Name, got, want)
+			}
+		})
+	}
+	consumers.Wait()
+	b.ReportMetric(slices.Max(lags).Seconds(), "max-lag-s")
+}
+
+func consume(ctx context.Context, stream *client.Stream, settled, until uint64) (got digest, worstLag time.Duration) {
+	for watermark := uint64(0); watermark < until; {
+		event := must(stream.Next(ctx))
+		for c := range event.Changes() {
+			if c.CommitTS <= until {
+				got.add(c.Key, c.CommitTS, c.Value)
+			}
+		}
+		if event.Kind == client.Checkpoint {
+			if workload.TS(time.Now()) > settled {
+				worstLag = max(worstLag, time.Since(workload.Time(watermark)))
+			}
+			watermark = event.TS
+			stream.Ack(event.Position)
+		}
+	}
+	return got, worstLag
+}
