@@ -65,7 +65,6 @@ scanner, GC's compaction filter, and how a leader is confirmed before it resolve
 
 ## Where the stand-in still differs
 
-- It checks the store id of a read but not the peer id, and clips a scan's end key where TiKV refuses one beyond the shard.
 - Its snapshot pages take scan slots, and it frees a slot at once on a deregistration. TiKV's pages take none, and a cancelled catch-up finishes its batch first.
 - Cancelling the catch-up that builds a shard's lock table ends no other registration. In TiKV it ends them all, which costs a retry.
 

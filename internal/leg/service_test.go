@@ -168,6 +168,25 @@ func TestMalformedLegIsRefused(t *testing.T) {
 	catalogtest.WantError(t, f.Serve(t.Context(), new(pullerv1.ReadRequest), nil), codes.InvalidArgument, "name")
 }
 
+// covering is a feed whose log holds every key between two timestamps.
+type covering struct {
+	Feed
+	since, resolved uint64
+}
+
+func (c covering) Coverage(keys.Set, bool) (since, resolved uint64) { return c.since, c.resolved }
+
+func TestProbeClaimsNothingUntilTheStoreHasMovedTheFeed(t *testing.T) {
+	f := newFixture(t)
+	leg := &pullerv1.Leg{Reader: f.open(new(fairfeedv1.SubscribeRequest)).Reader}
+	for resolved, want := range map[uint64]uint64{99: 0, 100: 0, 101: 101} {
+		f.config.Feed = covering{since: 100, resolved: resolved}
+		if got := catalogtest.Must(f.Probe(t.Context(), leg)); got.ResolvedTs != want || got.LogStartTs != 100 {
+			t.Errorf("a feed from 100 that is at %d answered %v", resolved, got)
+		}
+	}
+}
+
 func TestOpenLegObeysPauseAndTakeover(t *testing.T) {
 	f := newFixture(t)
 	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader

@@ -35,6 +35,23 @@ func TestPagesAreTheTruthOrALock(t *testing.T) {
 	}
 }
 
+func TestReadsNameTheirPeerAndStayInTheShard(t *testing.T) {
+	c := newCluster(t, "store.failover_s=60")
+	kv, where := c.kv(c.regionAt(3))
+	request := &kvrpcpb.ScanRequest{Context: where, StartKey: c.truth.KeyAt(3), EndKey: c.truth.KeyAt(4), Limit: 1, Version: c.now()}
+	if reply := must(kv.KvScan(c.ctx, request)); len(reply.Pairs) != 1 {
+		t.Errorf("a scan to the shard's end got %v", reply)
+	}
+	request.EndKey = append(request.EndKey, 0)
+	if reply := must(kv.KvScan(c.ctx, request)); reply.Error.GetAbort() == "" {
+		t.Errorf("a scan past the shard's end got %v", reply)
+	}
+	where.Peer.Id++
+	if reply := must(kv.KvScanLock(c.ctx, &kvrpcpb.ScanLockRequest{Context: where})); reply.RegionError.GetMismatchPeerId() == nil {
+		t.Errorf("a read for another peer got %v", reply)
+	}
+}
+
 func TestPagesShareSlotsAndAreRecorded(t *testing.T) {
 	c := newCluster(t, "store.nodes=1", "store.initial_setup_ms=600000")
 	ctx, cancel := context.WithCancel(c.ctx)

@@ -1569,7 +1569,9 @@ type SubscribeRequest struct {
 	// watermarks are withheld until the stream reaches the present, so that none goes backward.
 	LastWatermark uint64 `protobuf:"varint,4,opt,name=last_watermark,json=lastWatermark,proto3" json:"last_watermark,omitempty"`
 	// From an earlier Opened event: reconnects as that consumer, and fails if
-	// another has taken over. Without it, this consumer takes over.
+	// another has taken over. Without it, this consumer takes over. That fences
+	// the old consumer's acknowledgements at once, and ends its stream as soon as
+	// its pullers hear of it: one that is cut off from etcd goes on sending.
 	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	// Reads without taking over. Its positions cannot be acknowledged.
 	Peek          bool `protobuf:"varint,6,opt,name=peek,proto3" json:"peek,omitempty"`

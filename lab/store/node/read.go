@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -181,6 +182,9 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	r, err := k.open(ctx, request.Context, request.Version)
 	if err != nil {
 		return &kvrpcpb.ScanResponse{RegionError: err}, nil
+	}
+	if _, end := k.layout.Bounds(r.shard.Span); end != nil && bytes.Compare(request.EndKey, end) > 0 {
+		return &kvrpcpb.ScanResponse{Error: &kvrpcpb.KeyError{Abort: "the request's range exceeds the region"}}, nil
 	}
 	k.mu.Lock()
 	if r.shard.firstPage(r.ts) {

@@ -76,6 +76,9 @@ func (n *node) leadForLocked(c *kvrpcpb.Context, keys ...[]byte) (*shard, *error
 		return nil, &errorpb.Error{Message: "store not match", StoreNotMatch: mismatch}
 	}
 	s, err := n.leadLocked(c.GetRegionId(), c.GetRegionEpoch().GetVersion())
+	if own := topology.Peer(c.GetRegionId(), n.number).Id; err == nil && c.Peer.Id != own {
+		return nil, &errorpb.Error{Message: "mismatch peer id", MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: c.Peer.Id, StorePeerId: own}}
+	}
 	for _, key := range keys {
 		if err == nil && !s.Span.Contains(n.layout.Floor(key)) {
 			region, _ := s.Describe(n.layout)
