@@ -23,7 +23,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/version"
 )
 
-const minMemoryLimit = 16 << 20
+const minMemoryLimit = 64 << 20
 
 type serveOptions struct {
 	puller              puller.Config

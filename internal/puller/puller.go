@@ -114,7 +114,12 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 	}
 }
 
-func (p *Puller) memoryShare(sixteenths int64) int64 { return p.config.MemoryLimit / 16 * sixteenths }
+// programBytes is the program's own code, which is resident but outside the runtime's limit.
+const programBytes = 32 << 20
+
+func (p *Puller) memoryShare(sixteenths int64) int64 {
+	return (p.config.MemoryLimit - programBytes) / 16 * sixteenths
+}
 
 func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 	config := &p.config
