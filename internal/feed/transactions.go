@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -19,10 +20,15 @@ const (
 	resolveAfter    = 3 * time.Second
 	hiddenLockAfter = 30 * time.Second
 	// A live transaction is asked after again within these bounds.
-	minLivenessCheck, maxLivenessCheck = time.Second, 5 * time.Second
+	minLivenessCheck, maxLivenessCheck = 250 * time.Millisecond, 5 * time.Second
 
-	resolveTimeout = 30 * time.Second
-	resolvers      = 16
+	// The first try at a shard is brief, since the transaction's primary key may be
+	// on a node that has just frozen. Each that times out gets twice as long.
+	minResolveTimeout, maxResolveTimeout = 400 * time.Millisecond, 30 * time.Second
+	// resolvers is how many transactions are resolved at once, and how many shards of each.
+	resolvers = 16
+	// reregisterAfter is the least time between registrations behind a lock.
+	reregisterAfter = 5 * time.Second
 	// groupSlack allows for the groups that were skipped because their names were in use.
 	groupSlack = 16
 
@@ -36,22 +42,17 @@ func (n *node) examineLocksLocked(s *shard) {
 	f, startTS := n.feed, s.oldestLock()
 	if startTS == never {
 		// The store hides the prewrites of some transactions, but not their hold.
-		if tso.Sub(n.pulse.highTS, s.resolved) >= hiddenLockAfter {
+		if n.heldForLocked(s.resolved) >= hiddenLockAfter {
 			f.blockLocked(s, s.resolved)
 		}
 		return
 	}
-	// A stream may itself be behind, so go by its own clock, unless the lock has stopped that.
-	age := tso.Sub(f.Now(), startTS)
-	if n.pulse.highTS > startTS {
-		age = tso.Sub(n.pulse.highTS, startTS)
-	} else if age < resolveAfter || !n.pulse.stopped() {
-		return
-	}
+	age := n.heldForLocked(startTS)
 	if age < regroupAfter {
 		return
 	}
-	if s.group > groupSlack && tso.Sub(startTS, s.group) < maxLivenessCheck || tso.Sub(f.Now(), s.liveAt) < regroupAfter {
+	apart, liveFor := s.group > groupSlack, tso.Sub(f.Now(), s.liveAt)
+	if apart && tso.Sub(startTS, s.group) < reregisterAfter || liveFor < regroupAfter || (apart || s.recovered) && liveFor < reregisterAfter {
 		if age >= resolveAfter {
 			f.blockLocked(s, startTS)
 		}
@@ -61,6 +62,15 @@ func (n *node) examineLocksLocked(s *shard) {
 	f.interruptLocked(s)
 	s.group, s.attempt.cause = max(startTS, s.resolved), heldByTransaction
 	f.enqueueLocked(s)
+}
+
+// heldForLocked returns the age of ts. A stream may itself be behind, so it goes
+// by the stream's own clock, unless a lock has stopped that.
+func (n *node) heldForLocked(ts uint64) time.Duration {
+	if age := tso.Sub(n.feed.Now(), ts); age >= resolveAfter && n.pulse.stopped() {
+		return age
+	}
+	return tso.Sub(n.pulse.highTS, ts)
 }
 
 func (f *Feed) blockLocked(s *shard, startTS uint64) {
@@ -74,20 +84,26 @@ func (f *Feed) blockLocked(s *shard, startTS uint64) {
 	f.wakeResolver.Raise()
 }
 
+// inquiry is the resolver's dealings with one transaction.
+type inquiry struct {
+	next    time.Time
+	timeout time.Duration
+}
+
 // resolveLocks clears the locks of dead transactions from the blocked shards.
 func (f *Feed) resolveLocks(ctx context.Context) {
-	aliveUntil := make(map[uint64]time.Time)
+	inquiries := make(map[uint64]*inquiry)
 	for f.wakeResolver.Wait(ctx) {
-		for startTS, until := range aliveUntil {
-			if time.Now().After(until) {
-				delete(aliveUntil, startTS)
-			}
-		}
+		maps.DeleteFunc(inquiries, func(_ uint64, q *inquiry) bool { return time.Since(q.next) > maxLivenessCheck })
+		var group errgroup.Group
+		group.SetLimit(resolvers)
 		for startTS, routes := range f.takeBlocked() {
-			if _, known := aliveUntil[startTS]; !known {
-				aliveUntil[startTS] = time.Now().Add(f.resolveTransaction(ctx, startTS, slices.Collect(maps.Values(routes))))
+			q := cmp.Or(inquiries[startTS], &inquiry{timeout: minResolveTimeout})
+			if inquiries[startTS] = q; time.Now().After(q.next) {
+				group.Go(func() error { f.inquire(ctx, q, startTS, slices.Collect(maps.Values(routes))); return nil })
 			}
 		}
+		_ = group.Wait()
 	}
 }
 
@@ -99,25 +115,26 @@ func (f *Feed) takeBlocked() map[uint64]map[uint64]source.Route {
 	return blocked
 }
 
-// resolveTransaction returns how long to leave it alone. One shard tells whether it is alive.
-func (f *Feed) resolveTransaction(ctx context.Context, startTS uint64, routes []source.Route) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	resolve := func(route source.Route) time.Duration {
-		alive, err := f.store.ResolveLocks(ctx, route, startTS)
-		if err != nil {
-			f.logger.Warn("cannot resolve a shard's locks", "shard", route.Shard, "error", err)
-		}
-		return alive
+// inquire resolves a transaction's locks unless it is alive, which one shard tells.
+func (f *Feed) inquire(ctx context.Context, q *inquiry, startTS uint64, routes []source.Route) {
+	resolve := func(route source.Route) (time.Duration, error) {
+		ctx, cancel := context.WithTimeout(ctx, q.timeout)
+		defer cancel()
+		return f.store.ResolveLocks(ctx, route, startTS)
 	}
-	alive := resolve(routes[0])
-	if alive == 0 {
+	alive, err := resolve(routes[0])
+	if alive == 0 && err == nil {
 		var group errgroup.Group
 		group.SetLimit(resolvers)
 		for _, route := range routes[1:] {
-			group.Go(func() error { resolve(route); return nil })
+			group.Go(func() error { _, err := resolve(route); return err })
 		}
-		_ = group.Wait()
+		err = group.Wait()
 	}
-	return min(max(alive, minLivenessCheck), maxLivenessCheck)
+	if err != nil {
+		f.logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
+		q.next, q.timeout = time.Now(), min(2*q.timeout, maxResolveTimeout)
+		return
+	}
+	q.next = time.Now().Add(min(max(alive, minLivenessCheck), maxLivenessCheck))
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
-	"github.com/tikv/pd/client/opt"
+	pd "github.com/tikv/pd/client"
 )
 
 const (
@@ -27,11 +27,12 @@ type Bypass struct {
 // ResolveForRead settles the locks that a read as of ts met. If blocked, a
 // transaction that may still commit below ts is open, and the read must wait.
 func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.LockInfo, known Bypass) (_ Bypass, blocked bool, _ error) {
-	resolver, err := s.lockResolver()
+	kv, err := s.transactional()
 	if err != nil {
 		return known, false, err
 	}
-	waitMS, later, committed, err := resolver.ResolveLocksForRead(tikv.NewBackoffer(ctx, resolveBackoffMS), ts, newLocks(locks), false)
+	met := newLocks(locks)
+	waitMS, later, committed, err := resolverFor(kv, met).ResolveLocksForRead(tikv.NewBackoffer(ctx, resolveBackoffMS), ts, met, false)
 	if err != nil {
 		return known, false, fmt.Errorf("resolving locks: %w", err)
 	}
@@ -42,7 +43,7 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 // ended or expired. The feed never does, and until then they hold its resolved
 // timestamp. It stops at a transaction that is alive, and says for how long at least.
 func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive time.Duration, _ error) {
-	resolver, err := s.lockResolver()
+	kv, err := s.transactional()
 	if err != nil {
 		return 0, err
 	}
@@ -66,7 +67,7 @@ func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive
 		holding := slices.DeleteFunc(newLocks(response.Locks), func(l *txnlock.Lock) bool {
 			return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del
 		})
-		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
+		aliveMS, err := resolverFor(kv, holding).ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
 		if err != nil || aliveMS > 0 || len(response.Locks) < locksPerScan {
 			return time.Duration(aliveMS) * time.Millisecond, err
 		}
@@ -74,18 +75,36 @@ func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive
 	}
 }
 
-func (s *Store) lockResolver() (*txnlock.LockResolver, error) {
+// transactional returns the official client, whose lock resolver is all that is used. It is made at the first lock.
+func (s *Store) transactional() (*tikv.KVStore, error) {
 	s.locks.Lock()
 	defer s.locks.Unlock()
-	if s.locks.resolver == nil {
-		resolver, err := tikv.NewLockResolver(s.config.PD, s.config.TLS.security(),
-			opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(1), opt.WithGRPCDialOptions(Reconnect))
+	if s.locks.client == nil {
+		client, err := tikv.NewKVStore("fairfeed", tikv.NewCodecPDClient(tikv.ModeTxn, borrowedPD{s.pd}),
+			tikv.NewMockSafePointKV(), tikv.NewRPCClient(tikv.WithSecurity(s.config.TLS.security())))
 		if err != nil {
 			return nil, fmt.Errorf("starting the lock resolver: %w", err)
 		}
-		s.locks.resolver = resolver
+		s.locks.client = client
 	}
-	return s.locks.resolver, nil
+	return s.locks.client, nil
+}
+
+// borrowedPD is a placement client that its user does not close.
+type borrowedPD struct{ pd.Client }
+
+func (borrowedPD) Close() {}
+
+// resolverFor first makes the client forget where the locks' primary keys are. A lock is often
+// left because their node froze, and the client would wait ten seconds for it before looking again.
+func resolverFor(kv *tikv.KVStore, locks []*txnlock.Lock) *txnlock.LockResolver {
+	cache := kv.GetRegionCache()
+	for _, l := range locks {
+		if location := cache.TryLocateKey(l.Primary); location != nil {
+			cache.InvalidateCachedRegion(location.Region)
+		}
+	}
+	return kv.GetLockResolver()
 }
 
 func newLocks(infos []*kvrpcpb.LockInfo) []*txnlock.Lock {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tikv/client-go/v2/config"
-	"github.com/tikv/client-go/v2/txnkv/txnlock"
+	"github.com/tikv/client-go/v2/tikv"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
@@ -66,7 +66,7 @@ type Store struct {
 	}
 	locks struct {
 		sync.Mutex
-		resolver *txnlock.LockResolver // made at the first lock
+		client *tikv.KVStore
 	}
 }
 
@@ -102,10 +102,10 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 // Close ends every connection.
 func (s *Store) Close() {
 	s.stop()
-	s.pd.Close()
+	defer s.pd.Close()
 	s.locks.Lock()
-	if s.locks.resolver != nil {
-		s.locks.resolver.Close()
+	if s.locks.client != nil {
+		_ = s.locks.client.Close()
 	}
 	s.locks.Unlock()
 	s.mu.Lock()
