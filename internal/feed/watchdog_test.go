@@ -134,6 +134,29 @@ func TestLongTransactionIsSetApartOnceAndReported(t *testing.T) {
 	})
 }
 
+// The shard was resolved a little past the transaction's start before the lock came.
+func TestDeadTransactionThatStopsAWholeStreamGoesToTheResolver(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		startTS := r.Now()
+		lock := prewrite("b", "1", startTS)
+		r.send(left, lock)
+		for range 30 {
+			r.resolve(startTS+1, left, right)
+			r.round()
+			for _, request := range r.requests(1) {
+				if !request.Deregister {
+					r.send(request.Route, lock, initialized)
+					r.readSafepoint(0)
+				}
+			}
+		}
+		if blocked := r.takeBlocked(); len(blocked[startTS]) != 1 {
+			r.t.Fatalf("the lock resolver is given %v", blocked)
+		}
+	})
+}
+
 // TiKV hides the prewrites of bulk loads, and lets their locks hold the shard all the same.
 func TestShardHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
@@ -144,6 +167,20 @@ func TestShardHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 			r.round(right)
 		}
 		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+			r.t.Fatalf("the lock resolver is given %v", blocked)
+		}
+	})
+}
+
+func TestWholeStreamHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		startTS := r.Now()
+		for range 60 {
+			r.resolve(startTS, left, right)
+			r.round()
+		}
+		if blocked := r.takeBlocked(); len(blocked[startTS]) != 2 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
