@@ -84,6 +84,12 @@ func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 	for {
 		head := proto.CloneOf(sub.head)
 		head.Generation++
+		// A consumer that reconnects without a position has only its session to be known by.
+		for part, session := range head.Sessions {
+			if session != 0 {
+				head.Sessions[part]++
+			}
+		}
 		head.AcceptTs, head.StartTs, head.Snapshot, head.Failure = staged.AcceptTs, staged.StartTs, snapshot, ""
 		head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.Shape, staged.ShapeChunks, 0
 		a.head = head

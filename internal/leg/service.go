@@ -170,7 +170,7 @@ func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.
 	case sub.Generation != reader.Generation:
 		return nil, status.Errorf(codes.Aborted, "a seek has moved subscription %q; subscribe again without a position", sub.Name)
 	case reader.Session != 0 && sub.Parts[part].Session != reader.Session:
-		return nil, status.Errorf(codes.Aborted, "another consumer has taken over subscription %q", sub.Name)
+		return nil, status.Errorf(codes.Aborted, "another consumer has taken over subscription %q, or a seek has moved it", sub.Name)
 	}
 	return sub, nil
 }

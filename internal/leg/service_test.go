@@ -150,9 +150,11 @@ func TestPullerThatMissedASeekOpensAPeekAfterIt(t *testing.T) {
 
 func TestPositionsDieWithTheirGeneration(t *testing.T) {
 	f := newFixture(t)
-	old := &fairfeedv1.SubscribeRequest{Position: token(f.open(new(fairfeedv1.SubscribeRequest)).Reader, f.sub.StartTS)}
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	old := &fairfeedv1.SubscribeRequest{Position: token(reader, f.sub.StartTS)}
 	catalogtest.Must(f.catalog.Seek(t.Context(), f.sub, 0, false, admission.Census{}))
 	f.refuses(old, codes.Aborted, "a seek")
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: reader.Session}, codes.Aborted, "a seek")
 
 	if err := f.catalog.Delete(t.Context(), "orders"); err != nil {
 		t.Fatal(err)
