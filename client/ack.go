@@ -24,8 +24,6 @@ type acker struct {
 	durable *[]byte
 }
 
-func newAcker(c *Client, name string) *acker { return &acker{client: c, name: name} }
-
 func (a *acker) set(position []byte) { a.latest.Store(&position) }
 
 // run returns nil when ctx ends, or a refusal.

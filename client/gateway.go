@@ -15,12 +15,12 @@ const gatewaySilence = 4 * time.Second
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
 func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, s *Stream) error {
 	for {
-		address, _ := c.any.pick()
+		address, _ := c.conn.pick()
 		err := c.readThrough(ctx, address, request, s)
 		if merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
 			return err
 		}
-		c.any.failed(address)
+		c.conn.failed(address)
 	}
 }
 
@@ -29,7 +29,7 @@ func (c *Client) readThrough(ctx context.Context, address string, request *fairf
 	defer cancel()
 	silence := time.AfterFunc(gatewaySilence, cancel)
 	defer silence.Stop()
-	stream, err := fairfeedv1.NewFairfeedClient(c.any.pool.Conn(address)).Subscribe(streamCtx, request)
+	stream, err := fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(streamCtx, request)
 	if err != nil {
 		return err
 	}

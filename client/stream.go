@@ -63,7 +63,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 		return nil, err
 	}
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	s := &Stream{events: make(chan Event, bufferedEvents), acks: newAcker(c, name), cancel: cancel}
+	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, cancel: cancel}
 	s.workers.Go(func() {
 		if err := s.acks.run(life); err != nil {
 			cancel(err)
@@ -96,25 +96,26 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 }
 
 func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, s *Stream) error {
-	c.any.learn(plan.Layout)
+	c.conn.learn(plan.Layout)
 	return merge.Run(ctx, merge.Config{
-		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.any.pool}, c}, Memory: budget.New(replayMemoryBytes),
+		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(replayMemoryBytes),
 		Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
 		Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
 	})
 }
 
+// directCluster reads from each puller itself, and asks any of them for the layout.
 type directCluster struct {
 	merge.Remote
 	client *Client
 }
 
 func (d directCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
-	address, _ := d.client.any.pick()
+	address, _ := d.client.conn.pick()
 	layout, err := d.client.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
-	if err == nil && !d.client.any.learn(layout) {
+	if err == nil && !d.client.conn.learn(layout) {
 		// It may be the one that is out of date.
-		d.client.any.failed(address)
+		d.client.conn.failed(address)
 	}
 	return layout, err
 }

@@ -143,12 +143,13 @@ func (s *spill) push(disk *scratch.Disk, changes []byte) {
 }
 
 func (s *spill) remove() {
-	if s != nil && s.file != nil {
+	if s == nil {
+		return
+	}
+	if s.file != nil {
 		s.file.Remove()
 	}
-	if s != nil {
-		s.file, s.extents = nil, nil
-	}
+	s.file, s.extents = nil, nil
 }
 
 // nextFromSpill replaces r's page by the next one, if there is one.
@@ -158,7 +159,7 @@ func (r *result) nextFromSpill() bool {
 		return false
 	}
 	if last := len(s.extents) - 1; last >= 0 {
-		changes, err := s.file.Read(s.extents[last], nil)
+		changes, err := s.file.Read(s.extents[last])
 		if s.extents = s.extents[:last]; err == nil {
 			r.page = partialPage(changes)
 			return true

@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/admission"
@@ -130,3 +131,29 @@ func closed(c <-chan struct{}) bool {
 }
 
 func noCensus(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
+
+// Fail marks sub as failed, as the keeper would, unless its generation is over.
+func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) error {
+	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+		if current.sameAcceptance(sub) && head.Failure == "" {
+			head.Failure = reason
+		}
+		return nil
+	})
+	return err
+}
+
+// ReadAcked is a linearizable Acked. It fails if sub was deleted or sought.
+func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32) (position.Position, error) {
+	if err := sub.checkPart(part); err != nil {
+		return position.Position{}, err
+	}
+	if _, err := c.Refresh(ctx, sub.Name); err != nil {
+		return position.Position{}, err
+	}
+	e := c.entry(sub.Name)
+	if err := checkGeneration(e.sub, sub.Name, sub.ID, sub.Generation); err != nil {
+		return position.Position{}, err
+	}
+	return e.progress[part].position(sub.Parts[part].Ranges), nil
+}

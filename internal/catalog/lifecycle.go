@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -160,18 +159,6 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		}
 		return nil
 	})
-}
-
-// Fail records that sub's acknowledged position is unusable, unless its
-// generation is over. A seek, or acknowledging a usable position, clears it.
-func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) error {
-	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
-		if current.sameAcceptance(sub) && head.Failure == "" {
-			head.Failure = strings.ToValidUTF8(reason, "?")
-		}
-		return nil
-	})
-	return err
 }
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.

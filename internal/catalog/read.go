@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/position"
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
@@ -83,21 +82,6 @@ func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.O
 			"etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
 	}
 	return resp, err
-}
-
-// ReadAcked is a linearizable Acked. It fails if sub was deleted or sought.
-func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32) (position.Position, error) {
-	if err := sub.checkPart(part); err != nil {
-		return position.Position{}, err
-	}
-	if _, err := c.Refresh(ctx, sub.Name); err != nil {
-		return position.Position{}, err
-	}
-	e := c.entry(sub.Name)
-	if err := checkGeneration(e.sub, sub.Name, sub.ID, sub.Generation); err != nil {
-		return position.Position{}, err
-	}
-	return e.progress[part].position(sub.Parts[part].Ranges), nil
 }
 
 // Sync reads the whole catalog, so that the cache reflects every write that came before.

@@ -137,7 +137,7 @@ func (c *Cursor) readChunks(b *block) error {
 			continue
 		}
 		var err error
-		if c.chunk.data, err = b.file.Read(chunk.extent, nil); err != nil {
+		if c.chunk.data, err = b.file.Read(chunk.extent); err != nil {
 			return err
 		}
 		c.chunk.index(func(*change.Change) {})

@@ -90,8 +90,8 @@ func (l *Log) Stamp(resolved keys.Timeline) {
 	}
 }
 
-// Retract lowers every stamp to at most ts. It is
-// called when a new range is followed from ts, as those blocks know nothing of it.
+// Retract lowers every stamp to at most ts. It is called when a new range is
+// followed from ts, as the blocks so far know nothing of it.
 func (l *Log) Retract(ts uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

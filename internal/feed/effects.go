@@ -33,26 +33,6 @@ type rejection struct {
 	err   *source.ShardError
 }
 
-// unlockAndYield releases the node's mutex, first publishing if the publisher
-// found it busy or it has gathered much. It then waits while the log is behind.
-func (n *node) unlockAndYield() {
-	if !n.overdue.Load() && int64(len(n.effects.encoded))+n.effects.memoryBytes < maxUnpublishedBytes {
-		n.mu.Unlock()
-		return
-	}
-	f := n.feed
-	n.lockFeed()
-	n.mu.Unlock()
-	for len(f.output.encoded) > maxOutputBytes/2 && f.life.Err() == nil {
-		f.output.drained.Wait()
-	}
-	overLimit := f.memoryBytes > f.memoryLimit
-	f.mu.Unlock()
-	if overLimit {
-		f.shed()
-	}
-}
-
 // publishLocked makes the node's effects visible, all at once: so no reader sees
 // a resolved timestamp before its changes, or a change before the gap below it.
 // Whoever holds both mutexes does this first.

@@ -91,54 +91,6 @@ func (f *Feed) nodeLocked(id uint64) *node {
 	return n
 }
 
-// allNodes returns the nodes in the order in which their mutexes are taken.
-func (f *Feed) allNodes() []*node {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.nodeList
-}
-
-// lockEverything takes every node's mutex and then the feed's, for the rare work that spans nodes.
-func (f *Feed) lockEverything() (unlock func()) {
-	for {
-		nodes := f.allNodes()
-		for _, n := range nodes {
-			n.mu.Lock()
-		}
-		f.mu.Lock()
-		unlock = func() {
-			f.mu.Unlock()
-			for _, n := range nodes {
-				n.mu.Unlock()
-			}
-		}
-		for _, n := range nodes {
-			n.publishLocked()
-		}
-		if len(nodes) == len(f.nodes) {
-			return unlock
-		}
-		unlock()
-	}
-}
-
-// lock takes the node's mutex and the feed's.
-func (n *node) lock() {
-	n.mu.Lock()
-	n.lockFeed()
-}
-
-// lockFeed adds the feed's mutex to the node's.
-func (n *node) lockFeed() {
-	n.feed.mu.Lock()
-	n.publishLocked()
-}
-
-func (n *node) unlock() {
-	n.feed.mu.Unlock()
-	n.mu.Unlock()
-}
-
 // receive keeps a stream open. While the node is down this is all that dials it, whatever its number of shards.
 func (n *node) receive(ctx context.Context) {
 	for {

@@ -73,7 +73,7 @@ type markedWatch struct {
 
 // publish gathers the nodes' changes and marks every watch, in one hold of the
 // feed's mutex. Nodes and readers can therefore leave it alone: thousands of them
-// a second queueing for it formed a convoy. Sorting is a second stage.
+// a second queueing for it would form a convoy. Sorting is a second stage.
 func (f *Feed) publish(ctx context.Context) {
 	editions, spare := make(chan *edition), make(chan *edition, 2)
 	spare <- new(edition)

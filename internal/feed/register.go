@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// How long after a recovery the other registrations are due.
+	// A recovery is due at once, and the other registrations after these.
 	startDelay   = time.Second
 	standbyDelay = 5 * time.Second
 	// standbyHistory is as far back as a standby catches up.
@@ -42,29 +42,28 @@ const (
 
 // enqueueLocked asks the scheduler for a slot in which to register s.
 func (f *Feed) enqueueLocked(s *shard) {
-	s.attempt.hinted = false
-	n := f.nodeLocked(s.route.Node)
+	a, n := s.attempt, f.nodeLocked(s.route.Node)
+	a.hinted = false
 	if n.down {
 		n.parkLocked(s)
 		return
 	}
-	task := slots.Task{Node: s.route.Node, Class: sched.Recovery, Since: s.attempt.began, Due: time.Now()}
+	task := slots.Task{Node: s.route.Node, Class: sched.Recovery, Since: a.began, Due: time.Now()}
 	switch {
 	case f.onStandby(s):
 		task.Class, task.Due = sched.Standby, task.Due.Add(standbyDelay)
-	case s.attempt.cause == "":
+	case a.cause == "":
 		task.Class, task.Due = sched.Start, task.Due.Add(startDelay)
 	}
 	switch {
-	case s.attempt.cause == heldByTransaction:
+	case a.cause == heldByTransaction:
 		task.Owner = heldShards
 	case s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow:
 		task.Owner = flappingShards
 	}
-	a := s.attempt
 	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }
 	s.setState(queued)
-	s.attempt.ticket = f.slots.Submit(task)
+	a.ticket = f.slots.Submit(task)
 }
 
 // registerLocked uses a slot that s was given, and keeps it until s is initialized or interrupted.
@@ -88,7 +87,7 @@ func (n *node) registerLocked(g grant) {
 		n.gapLocked(s, recent, "standby_behind")
 		s.resolved, n.effects.advanced = recent, append(n.effects.advanced, s)
 	}
-	if s.group < s.resolved {
+	if s.group < s.resolved { // the transaction that it was named after is over
 		s.group = sharedGroup
 	}
 	for n.isRetiredLocked(s) {

@@ -36,7 +36,7 @@ type Cluster interface {
 type Config struct {
 	Plan    *pullerv1.Plan
 	Cluster Cluster
-	// Memory bounds the record of delivered changes. Without it, a change of leg is a rewind.
+	// Memory bounds the record of delivered changes. When it runs out, the next change of leg is a rewind.
 	Memory *budget.Bytes
 	// Changes takes encoded changes, which it may keep but not write to. Event takes
 	// everything else. They are called in order, and may block to slow the stream.

@@ -52,7 +52,7 @@ type progress struct {
 	// Every change at or below ts, and at or below ahead where that is later.
 	ts    uint64
 	ahead keys.Timeline
-	// Every snapshot row but those in unscanned and not in scanned.
+	// Every snapshot row but those in unscanned and not in scanned, a timeline that serves as a set.
 	unscanned keys.Set
 	scanned   keys.Timeline
 }
@@ -132,9 +132,8 @@ func (p *piece) run(ctx context.Context) error {
 		}
 		p.puller = next
 		err := p.read(ctx)
-		var better *betterPuller
-		switch {
-		case errors.As(err, &better):
+		switch better, moving := errors.AsType[*betterPuller](err); {
+		case moving:
 			next = better.address
 		case Final(err):
 			return err

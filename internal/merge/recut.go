@@ -4,25 +4,20 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
-const (
-	layoutSpacing = 200 * time.Millisecond
-	layoutTimeout = time.Second
-	// minScanWindow keeps a late piece's pages from all being overdue at once.
-	minScanWindow = 10 * time.Second
-)
+// minScanWindow keeps a late piece's pages from all being overdue at once.
+const minScanWindow = 10 * time.Second
 
 // recut makes one piece per slice. A piece whose keys are unchanged carries on;
 // the others stop, and their successors take over their progress.
 func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 	if m.pieces == nil {
+		// The first pieces succeed one that has no merger, never runs, and only carries the plan's position.
 		m.pieces = []*piece{{span: keys.Everything, progress: progress{ts: m.at.TS, unscanned: m.at.Unscanned}}}
 	}
 	var pieces, retired []*piece
@@ -47,6 +42,7 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 	m.startPieces(ctx)
 }
 
+// succeed stops parents, and returns a piece that carries on from them within ranges.
 func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
 	p := &piece{merger: m, ranges: ranges, span: ranges.Span(), progress: progress{ts: math.MaxUint64}, delivered: delivered{memory: m.Memory}}
 	for _, parent := range parents {
@@ -86,49 +82,5 @@ func (m *merger) startPieces(ctx context.Context) {
 			p.scanDeadline = time.Now().Add(time.Until(m.scanDeadline) / time.Duration(unscanned[p.owner()]))
 		}
 		p.start(ctx)
-	}
-}
-
-// layoutWatcher fetches the layout when a piece has reason to think that it changed.
-type layoutWatcher struct {
-	current atomic.Pointer[pullerv1.Layout]
-	doubt   wait.Signal
-	changed chan *pullerv1.Layout
-}
-
-// start returns a function that waits for the watcher to end with ctx.
-func (w *layoutWatcher) start(ctx context.Context, cluster Cluster, first *pullerv1.Layout) (join func()) {
-	w.current.Store(first)
-	w.doubt, w.changed = wait.NewSignal(), make(chan *pullerv1.Layout)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for w.doubt.Wait(ctx) {
-			w.fetch(ctx, cluster)
-			wait.Sleep(ctx, layoutSpacing)
-		}
-	}()
-	return func() { <-done }
-}
-
-func (w *layoutWatcher) fetch(ctx context.Context, cluster Cluster) {
-	limited, cancel := context.WithTimeout(ctx, layoutTimeout)
-	defer cancel()
-	layout, err := cluster.Layout(limited)
-	if err != nil || layout.Version <= w.current.Load().Version {
-		return
-	}
-	w.current.Store(layout)
-	select {
-	case w.changed <- layout:
-	case <-ctx.Done():
-	}
-}
-
-func (w *layoutWatcher) refresh() { w.doubt.Raise() }
-
-func (w *layoutWatcher) heardOf(version uint64) {
-	if version > w.current.Load().Version {
-		w.refresh()
 	}
 }

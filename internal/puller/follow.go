@@ -33,6 +33,7 @@ func (p *Puller) followCluster(ctx context.Context) {
 	defer keep.Stop()
 	var wanted, wantedLately keys.Set
 	var viewChanged, catalogChanged <-chan struct{}
+	// A change arms rested, and the changes that come before it fires are taken together.
 	rested := time.After(0)
 	for {
 		select {

@@ -89,12 +89,9 @@ func (f *File) Append(data []byte) (Extent, error) {
 	return extent, err
 }
 
-// Read returns what was written, in buffer if that is large enough.
-func (f *File) Read(extent Extent, buffer []byte) ([]byte, error) {
-	if cap(buffer) < int(extent.size) {
-		buffer = make([]byte, extent.size)
-	}
-	data := buffer[:extent.size]
+// Read returns what was written.
+func (f *File) Read(extent Extent) ([]byte, error) {
+	data := make([]byte, extent.size)
 	if _, err := f.file.ReadAt(data, extent.offset); err != nil {
 		return nil, err
 	}

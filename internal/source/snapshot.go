@@ -96,9 +96,10 @@ type pageCodec struct{ feedCodec }
 func (pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	response := v.(*kvrpcpb.ScanResponse)
 	encoded := data.Materialize()
+	const pairsField = 2
 	count := 0
 	for f := (fields{rest: encoded}); f.next(); count++ {
-		if f.number != 2 {
+		if f.number != pairsField {
 			return response.Unmarshal(encoded) // it has an error
 		}
 	}

@@ -1,0 +1,69 @@
+package feed
+
+// allNodes returns the nodes in the order in which their mutexes are taken.
+func (f *Feed) allNodes() []*node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.nodeList
+}
+
+// lockEverything takes every node's mutex and then the feed's, for the rare work that spans nodes.
+func (f *Feed) lockEverything() (unlock func()) {
+	for {
+		nodes := f.allNodes()
+		for _, n := range nodes {
+			n.mu.Lock()
+		}
+		f.mu.Lock()
+		unlock = func() {
+			f.mu.Unlock()
+			for _, n := range nodes {
+				n.mu.Unlock()
+			}
+		}
+		for _, n := range nodes {
+			n.publishLocked()
+		}
+		if len(nodes) == len(f.nodes) {
+			return unlock
+		}
+		unlock()
+	}
+}
+
+// lock takes the node's mutex and the feed's.
+func (n *node) lock() {
+	n.mu.Lock()
+	n.lockFeed()
+}
+
+// lockFeed adds the feed's mutex to the node's.
+func (n *node) lockFeed() {
+	n.feed.mu.Lock()
+	n.publishLocked()
+}
+
+func (n *node) unlock() {
+	n.feed.mu.Unlock()
+	n.mu.Unlock()
+}
+
+// unlockAndYield releases the node's mutex, first publishing if the publisher
+// found it busy or it has gathered much. It then waits while the log is behind.
+func (n *node) unlockAndYield() {
+	if !n.overdue.Load() && int64(len(n.effects.encoded))+n.effects.memoryBytes < maxUnpublishedBytes {
+		n.mu.Unlock()
+		return
+	}
+	f := n.feed
+	n.lockFeed()
+	n.mu.Unlock()
+	for len(f.output.encoded) > maxOutputBytes/2 && f.life.Err() == nil {
+		f.output.drained.Wait()
+	}
+	overLimit := f.memoryBytes > f.memoryLimit
+	f.mu.Unlock()
+	if overLimit {
+		f.shed()
+	}
+}

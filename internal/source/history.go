@@ -1,0 +1,72 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/keys"
+)
+
+// historyGroup may be any: a history read has a stream to itself.
+const historyGroup = 1
+
+// History calls visit with each change committed in span above from and at or
+// below to, until visit returns false. Keys ascend, and each key's changes come
+// newest first. The store must already have resolved the span up to to.
+// heard is called for each message, as a sign of life.
+func (s *Store) History(ctx context.Context, route Route, span keys.Range, from, to uint64, heard func(), visit func(*Row) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := s.readConn(ctx, route.Node)
+	if err != nil {
+		return err
+	}
+	stream, err := s.openStream(ctx, conn)
+	if err != nil {
+		return err
+	}
+	route.Range = span
+	if err := stream.Send(Request{Group: historyGroup, Route: route, Checkpoint: from}); err != nil {
+		return fmt.Errorf("registering shard %d: %w", route.Shard, err)
+	}
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		heard()
+		for _, event := range batch.Events {
+			if event.Err != nil {
+				return event.Err
+			}
+			for i := range event.Rows {
+				row := &event.Rows[i]
+				if row.Kind == Prewrite && row.StartTS <= to && Unfed.Contains(string(row.Key)) {
+					// Such a lock does not hold the resolved timestamp, and may yet commit below it.
+					return &OpenTransactionError{StartTS: row.StartTS}
+				}
+				if row.Kind == Initialized {
+					return nil
+				}
+				// Live rows are above to, which is resolved, so only the scan's pass.
+				if row.Kind == Committed && from < row.CommitTS && row.CommitTS <= to && !visit(row) {
+					stream.withdraw(route)
+					return nil
+				}
+			}
+		}
+	}
+}
+
+// withdraw ends a history read's registration and waits until the node has, which
+// frees its scan slot. After a mere cancellation the next task could overlap it.
+func (s *Stream) withdraw(route Route) {
+	err := s.Send(Request{Group: historyGroup, Route: route, Deregister: true})
+	for err == nil {
+		var batch *Batch
+		if batch, err = s.Recv(); err == nil && slices.ContainsFunc(batch.Events, func(e Event) bool { return e.Err != nil }) {
+			return
+		}
+	}
+}
