@@ -22,7 +22,8 @@ The first "after" includes another change: a scan's first pages are no longer re
 | One slot on demand for pages, unless a recovery waits | Chosen. It costs first registrations one slot in the cap |
 
 History reads had the same fault, being the last class. In `out-of-order.yaml` a standing subscription that had to replay
-a range waited for another's whole scan: lag p99 14.6 s. With one slot on demand for history too it was 1.6 s.
+a range waited for another's whole scan: lag p99 14.6 s. With one slot on demand for history too,
+and a healthy stream's reads due at once, it was 1.6 s.
 
 ## Still open
 

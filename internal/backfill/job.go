@@ -60,7 +60,7 @@ type Request struct {
 	History *History
 	// Owner takes turns with others at the scheduler.
 	Owner uint64
-	// The shards fall due evenly over Window. Shards estimates their number.
+	// A snapshot's shards fall due over Window, and history's after it. Shards estimates their number.
 	Window time.Duration
 	Shards func() int
 }

@@ -101,8 +101,7 @@ func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
 			return nil
 		}
 		if t.due.IsZero() {
-			j.planned++
-			t.due = j.began.Add(time.Duration(float64(j.request.Window) * float64(j.planned) / float64(max(shards, j.planned))))
+			t.due = j.nextDue(shards)
 		}
 		return &t
 	}
@@ -129,6 +128,18 @@ func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
 		}
 	}
 	hole(keys.Range{Start: covered, End: parent.span.End})
+}
+
+// nextDue spreads a snapshot's shards over the window. A history read's all fall
+// due together, so that laggards are served one by one, small and old ones first:
+// by turns they could all take longer than the log lasts, and none would rejoin it.
+func (j *Job) nextDue(shards int) time.Time {
+	window := j.request.Window
+	if j.request.History != nil {
+		return j.began.Add(window + min(time.Duration(shards)*time.Millisecond, window))
+	}
+	j.planned++
+	return j.began.Add(time.Duration(float64(window) * float64(j.planned) / float64(max(shards, j.planned))))
 }
 
 // retry looks t up again after a jittered back-off.

@@ -26,9 +26,9 @@ const (
 	// maxFeedCatchUp is how far back a leg may start a shared feed. Older changes are its own to fetch.
 	maxFeedCatchUp = 2 * time.Minute
 	// A history read is due at once for a stream that is nearly up to date, which
-	// has only met a gap. For a laggard it is spread over this long, behind other work.
+	// has only met a gap. For a laggard it falls due after this long, behind other work.
 	laggardAfter  = 15 * time.Second
-	laggardWindow = 8 * time.Minute
+	laggardWindow = 4 * time.Minute
 	resolvePoll   = 50 * time.Millisecond
 	// rateSteps is how many messages a second a rate-limited scan is cut into.
 	rateSteps = 10
@@ -49,6 +49,7 @@ type leg struct {
 	ranges  keys.Set
 	watch   watch
 	out     sender
+	opened  time.Time
 
 	sub       *catalog.Subscription
 	heartbeat *time.Ticker
@@ -62,7 +63,7 @@ type leg struct {
 }
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
-	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), out: send, ts: request.ResumeTs}
+	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), out: send, ts: request.ResumeTs, opened: time.Now()}
 	l.setSubscription(sub)
 	for _, step := range request.Ahead {
 		l.ahead.Raise(keys.FromProto(step.Range), step.Ts)
@@ -105,7 +106,7 @@ func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 
 	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
 		window := time.Duration(l.request.ScanWindowMs) * time.Millisecond
-		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Window: window}); err != nil {
+		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Owner: l.sub.ID, Window: window}); err != nil {
 			return nil, err
 		}
 	}
@@ -141,7 +142,8 @@ func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) e
 		if _, resolved := config.Feed.Coverage(missing, false); resolved > upTo {
 			var window time.Duration
 			if tso.Sub(resolved, l.ts) > laggardAfter {
-				window = laggardWindow
+				// A leg that the log outran while it waited keeps its place, or it would be outrun again.
+				window = max(laggardWindow-time.Since(l.opened), 0)
 			}
 			return l.fetchHistory(ctx, missing, resolved, window)
 		}
@@ -159,7 +161,6 @@ func (l *leg) fetchHistory(ctx context.Context, ranges keys.Set, ts uint64, wind
 // fetch sends the pages of one backfill.
 func (l *leg) fetch(ctx context.Context, request backfill.Request) error {
 	config := &l.service.config
-	request.Owner = l.sub.ID
 	request.Shards = func() int { return int(config.Feed.Count(request.Ranges).Total) }
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
