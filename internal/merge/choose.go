@@ -23,6 +23,9 @@ const (
 	// A puller is fresh within freshMargin of the best. The one in use is given stayMargin, so that streams do not flap.
 	freshMargin = 150 * time.Millisecond
 	stayMargin  = 500 * time.Millisecond
+	// storePatience is how long a leg may stall before it moves to a puller whose log does not
+	// reach back. That is a read of every shard, for every stream: slower than the owner's cold start.
+	storePatience = 25 * time.Second
 	// deadAfter is several missed heartbeats.
 	deadAfter = 4 * time.Second
 	// abandonAfter is how long a slice's own pullers may all be silent before any other is asked to serve it.
@@ -84,20 +87,37 @@ func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 			return errSilent
 		case stalled > stallAfter && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
 			compared = time.Now()
-			best, answered := p.choose(ctx, ts)
-			// A puller that is busy sending may be too busy to answer a probe.
-			if _, silent, _, delivering = pulse.read(); best != p.puller && (answered || silent > stallAfter && !delivering) {
-				return &betterPuller{best}
+			if best := p.choose(ctx, ts); best.puller != p.puller && worthMoving(best, pulse) {
+				return &betterPuller{best.puller}
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-// choose returns the puller to read from above ts, and whether the current one answered.
-func (p *piece) choose(ctx context.Context, ts uint64) (_ string, answered bool) {
+// choice is the puller to read from.
+type choice struct {
+	puller string
+	// costly says that it would read from the store, and the current one is still the slice's.
+	costly bool
+	// compared says that the current one answered too.
+	compared bool
+}
+
+func worthMoving(to choice, pulse *pulse) bool {
+	_, silent, stalled, delivering := pulse.read()
+	if to.costly && stalled < storePatience {
+		return false
+	}
+	// A puller that is busy sending may be too busy to answer a probe.
+	return to.compared || silent > stallAfter && !delivering
+}
+
+// choose compares the pullers that could serve the piece above ts.
+func (p *piece) choose(ctx context.Context, ts uint64) choice {
 	candidates := *p.pullers.Load()
-	if p.puller != "" && !slices.Contains(candidates, p.puller) {
+	listed := slices.Contains(candidates, p.puller)
+	if p.puller != "" && !listed {
 		candidates = append(slices.Clip(candidates), p.puller)
 	}
 	layout := p.merger.layouts.current.Load()
@@ -105,7 +125,7 @@ func (p *piece) choose(ctx context.Context, ts uint64) (_ string, answered bool)
 		candidates = append(slices.Clip(candidates), layout.Slices[rand.N(len(layout.Slices))].Pullers[0])
 	}
 	if len(candidates) == 1 {
-		return candidates[0], false
+		return choice{puller: candidates[0]}
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -125,7 +145,7 @@ func (p *piece) choose(ctx context.Context, ts uint64) (_ string, answered bool)
 	if best < 0 {
 		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
 		p.merger.layouts.refresh()
-		return candidates[max(current, 0)], false
+		return choice{puller: candidates[max(current, 0)]}
 	}
 	p.unansweredSince = time.Time{}
 	if best == 0 || answers[best].ResolvedTs != 0 {
@@ -133,7 +153,7 @@ func (p *piece) choose(ctx context.Context, ts uint64) (_ string, answered bool)
 	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
 		best = 0
 	}
-	return candidates[best], current >= 0 && answers[current] != nil
+	return choice{puller: candidates[best], costly: listed && answers[best].GetLogStartTs() > ts, compared: current >= 0 && answers[current] != nil}
 }
 
 // pick returns the first fresh answer whose log reaches back to ts, or else the first fresh one, or -1.

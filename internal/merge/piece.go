@@ -128,7 +128,7 @@ func (p *piece) run(ctx context.Context) error {
 	for {
 		began := time.Now()
 		if next == "" {
-			next, _ = p.choose(ctx, p.progress.ts)
+			next = p.choose(ctx, p.progress.ts).puller
 		}
 		p.puller = next
 		err := p.read(ctx)
