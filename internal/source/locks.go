@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/config"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 	pd "github.com/tikv/pd/client"
@@ -80,6 +81,8 @@ func (s *Store) transactional() (*tikv.KVStore, error) {
 	s.locks.Lock()
 	defer s.locks.Unlock()
 	if s.locks.client == nil {
+		// Its defaults suit a busy SQL server: four connections and thirty goroutines a node.
+		config.UpdateGlobal(func(c *config.Config) { c.TiKVClient.GrpcConnectionCount, c.TiKVClient.MaxBatchSize = 1, 0 })
 		client, err := tikv.NewKVStore("fairfeed", tikv.NewCodecPDClient(tikv.ModeTxn, borrowedPD{s.pd}),
 			tikv.NewMockSafePointKV(), tikv.NewRPCClient(tikv.WithSecurity(s.config.TLS.security())))
 		if err != nil {
