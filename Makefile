@@ -44,8 +44,13 @@ dist:
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
 	rm -rf $(DIST)/$(RELEASE)
 
+# The one-machine figures of docs/performance.md: about 15 minutes on 32 cores.
+# Every run is made, and the target fails if any of them missed.
 bench: build
-	bin/fairfeed-lab run scenarios/larkspur.yaml
+	status=0; for run in \
+		'steady.yaml --bare-reader' many-rows.yaml wide-rows.yaml larkspur.yaml larkspur-faults.yaml \
+		'larkspur.yaml --set store.resolved_interval_ms=1000 --basis promise,derived'; \
+	do bin/fairfeed-lab run scenarios/$$run || status=1; done; exit $$status
 
 clean:
 	rm -rf bin dist
