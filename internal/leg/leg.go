@@ -222,8 +222,8 @@ func (l *leg) sendSnapshotPage(ctx context.Context, page backfill.Page) error {
 
 // sendHistoryPage sends a page's changes like the log's, and then its progress.
 func (l *leg) sendHistoryPage(ctx context.Context, page backfill.Page, ranges keys.Set) error {
-	// Keys between the job's ranges were not read.
-	done := ranges.Clip(page.Range)
+	// The leg's keys between the job's ranges were not read.
+	done := keys.Set{page.Range}.Subtract(l.ranges.Clip(page.Range).Subtract(ranges))
 	message := &pullerv1.ReadResponse{Changes: page.Changes}
 	for _, r := range done {
 		message.Page = &pullerv1.Progress{Range: r.Proto(), Ts: page.TS}

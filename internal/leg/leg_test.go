@@ -81,13 +81,18 @@ func TestEachSnapshotMessageCarriesItsOwnProgress(t *testing.T) {
 }
 
 func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
-	r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(5, 40, 100<<10)
-	if err := r.sendHistoryPage(t.Context(), page, subscribed); err != nil {
-		t.Fatal(err)
-	}
-	read := subscribed.Clip(page.Range)
-	if r.wantWhole(t, page, read); !slices.Equal(r.ahead.Reached(page.TS), read) {
-		t.Errorf("the leg is ahead in %v, want %v", r.ahead, read)
+	for _, c := range []struct{ job, claims keys.Set }{
+		// Keys that the leg does not have cost no message.
+		{subscribed, keys.Set{{Start: "b", End: "g"}}},
+		{keys.Set{subscribed[0], {Start: "f", End: "i"}}, keys.Set{{Start: "b", End: "e"}, {Start: "f", End: "g"}}},
+	} {
+		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(5, 40, 100<<10)
+		if err := r.sendHistoryPage(t.Context(), page, c.job); err != nil {
+			t.Fatal(err)
+		}
+		if r.wantWhole(t, page, c.claims); !slices.Equal(r.ahead.Reached(page.TS), c.claims) {
+			t.Errorf("the leg is ahead in %v, want %v", r.ahead, c.claims)
+		}
 	}
 }
 
