@@ -41,8 +41,9 @@ const (
 func (n *node) examineLocksLocked(s *shard) {
 	f, startTS := n.feed, s.oldestLock()
 	if startTS == never {
-		// The store hides the prewrites of some transactions, but not their hold.
-		if n.heldForLocked(s.resolved) >= hiddenLockAfter {
+		// The store hides the prewrites of some transactions, but not their hold. A
+		// shard that has only just caught up is as far behind, and a slow start has millions.
+		if n.heldForLocked(s.resolved) >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= resolveAfter {
 			f.blockLocked(s, s.resolved)
 		}
 		return

@@ -57,7 +57,7 @@ func (w *Watch) Mark() Mark { return *w.mark.Load() }
 
 // offer shows the reader a mark, if that is an advance.
 func (w *Watch) offer(mark Mark) bool {
-	if mark.TS <= w.mark.Load().TS {
+	if mark.TS == 0 || mark.TS <= w.mark.Load().TS {
 		return false
 	}
 	w.mark.Store(new(mark))

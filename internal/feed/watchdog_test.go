@@ -185,3 +185,26 @@ func TestWholeStreamHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 		}
 	})
 }
+
+// A slow start leaves its last shards far behind when they go live, and each could cost a scan for locks.
+func TestLateStarterIsNotTakenForAHiddenLock(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.startLive(right)
+		r.pass(2 * hiddenLockAfter)
+		r.reject(right, source.ShardError{Reason: source.NotLeader, LeaderNode: right.Node})
+		r.reroute()
+		r.initializeAll()
+		r.round(left)
+		if len(r.blocked) > 0 {
+			r.t.Fatalf("it looks for the locks of %v", r.blocked)
+		}
+		for began := time.Now(); time.Since(began) <= resolveAfter; {
+			r.resolve(100, right)
+			r.round(left)
+		}
+		if len(r.blocked) != 1 {
+			r.t.Errorf("it looks for the locks of %v", r.blocked)
+		}
+	})
+}
