@@ -28,11 +28,12 @@ pullers: {count: 1, memory_gib: 4}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
 	callsAtOnce = 32
+	connections = 50
 	consumeFor  = 20 * time.Second
 )
 
 // BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
-// share a connection, since one each would pass the limits on files and ports.
+// share connections, since one each would pass the limits on files and ports.
 func BenchmarkSmallSubscriptions(b *testing.B) {
 	for _, count := range []int{5000, 50_000} {
 		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
@@ -54,8 +55,15 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 	})
 	await(b, "every shard", func() bool { return r.puller(b).Shards.GetLive() == uint64(count) })
 	step(b, "list", func() { r.listLive(b, count, 1) })
+	var clients [connections]*client.Client
+	for i := range clients {
+		clients[i] = must(client.New(client.Config{Addrs: []string{r.server}}))
+		b.Cleanup(func() { _ = clients[i].Close() })
+	}
 	step(b, "subscribe", func() {
-		each(count, func(i int) { streams[i] = must(r.api.Subscribe(b.Context(), subs[i].Spec.Name, client.Options{})) })
+		each(count, func(i int) {
+			streams[i] = must(clients[i%connections].Subscribe(b.Context(), subs[i].Spec.Name, client.Options{}))
+		})
 	})
 	r.consumeAll(b, subs, streams)
 	each(count, func(i int) { streams[i].Close() })
