@@ -71,7 +71,8 @@ func newConsumer(w *workload.Workload) *Consumer {
 func TestBatchesVerifiedAtOnceStillReachTheLedgerInOrder(t *testing.T) {
 	w, events, rows := record(t, 7)
 	for i, e := range events { // as a consumer's own process would pass them on
-		events[i] = eventOf(responseOf(e))
+		m := new(relayed).set(e)
+		events[i] = event{m.Event, m.changes}
 	}
 	c, source := newConsumer(w), &recording{events: events}
 	if err := c.read(t.Context(), source); !errors.Is(err, io.EOF) {

@@ -1,8 +1,8 @@
 package consumer
 
 import (
-	"bufio"
 	"context"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,24 +11,26 @@ import (
 	"os/exec"
 	"time"
 
-	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protodelim"
-	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/lab/proc"
 )
+
+const pipeBytes = 1 << 20
 
 // relay reads through a process of its own, so that killing the consumer is a
 // real SIGKILL while its checker lives on.
 //
 // The child is sent a target and then positions to acknowledge, as JSON. It
-// answers with delimited responses; an empty one is followed by a final status.
+// answers with relayed events, and at last with a status.
 type relay struct {
 	process *proc.Process
 	acks    *json.Encoder
-	events  *bufio.Reader
+	events  *gob.Decoder
 	pipes   []*os.File
 	unwatch func() bool
 	// spent is told the child's CPU time.
@@ -44,12 +46,13 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, spent func(time.Dur
 	if err != nil {
 		return nil, errors.Join(err, childIn.Close(), in.Close())
 	}
+	_, _ = unix.FcntlInt(childOut.Fd(), unix.F_SETPIPE_SZ, pipeBytes) // a small pipe only costs speed
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = childIn, childOut, os.Stderr
 	process, err := proc.Start(cmd)
 	if err := errors.Join(err, childIn.Close(), childOut.Close()); err != nil {
 		return nil, errors.Join(err, in.Close(), out.Close())
 	}
-	r := &relay{process: process, acks: json.NewEncoder(in), events: bufio.NewReader(out), pipes: []*os.File{in, out}, spent: spent}
+	r := &relay{process: process, acks: json.NewEncoder(in), events: gob.NewDecoder(out), pipes: []*os.File{in, out}, spent: spent}
 	r.unwatch = context.AfterFunc(ctx, process.Kill)
 	if err := r.acks.Encode(t); err != nil {
 		r.close()
@@ -58,23 +61,12 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, spent func(time.Dur
 	return r, nil
 }
 
-func (r *relay) read(m proto.Message) error {
-	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(r.events, m); err != nil {
-		return fmt.Errorf("the consumer's process ended: %w", err)
-	}
-	return nil
-}
-
 func (r *relay) next() (event, error) {
-	var response fairfeedv1.SubscribeResponse
-	if err := r.read(&response); err != nil || response.Event != nil {
-		return eventOf(&response), err
+	var m relayed
+	if err := r.events.Decode(&m); err != nil {
+		return event{}, fmt.Errorf("the consumer's process ended: %w", err)
 	}
-	var last statuspb.Status
-	if err := r.read(&last); err != nil {
-		return event{}, err
-	}
-	return event{}, status.ErrorProto(&last)
+	return event{m.Event, m.changes}, status.Error(m.Code, m.Failure)
 }
 
 // ack can fail only if the child is gone, which next reports.
@@ -96,15 +88,12 @@ func ServeRelay(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := requests.Decode(&t); err != nil {
 		return err
 	}
-	last := status.Convert(forward(ctx, t, requests, out))
-	if _, err := protodelim.MarshalTo(out, &fairfeedv1.SubscribeResponse{}); err != nil {
-		return err
-	}
-	_, err := protodelim.MarshalTo(out, last.Proto())
-	return err
+	events := gob.NewEncoder(out)
+	last := status.Convert(forward(ctx, t, requests, events))
+	return events.Encode(relayed{Code: last.Code(), Failure: last.Message()})
 }
 
-func forward(ctx context.Context, t target, acks *json.Decoder, out io.Writer) error {
+func forward(ctx context.Context, t target, acks *json.Decoder, out *gob.Encoder) error {
 	s, err := open(ctx, t)
 	if err != nil {
 		return err
@@ -119,13 +108,43 @@ func forward(ctx context.Context, t target, acks *json.Decoder, out io.Writer) e
 			s.ack(position)
 		}
 	}()
-	for {
+	for m := new(relayed); ; {
 		e, err := s.next()
 		if err != nil {
 			return err
 		}
-		if _, err := protodelim.MarshalTo(out, responseOf(e)); err != nil {
+		if err := out.Encode(m.set(e)); err != nil {
 			return err
+		}
+	}
+}
+
+// relayed is an event or a final status. Changes go in two columns, so that
+// relaying them allocates nothing per row and does not limit a catch-up.
+type relayed struct {
+	Event client.Event
+	// Data is each change's key and value, and Numbers their lengths, its timestamp and its operation.
+	Data    []byte
+	Numbers []uint64
+	Code    codes.Code
+	Failure string
+}
+
+func (m *relayed) set(e event) *relayed {
+	m.Event, m.Data, m.Numbers = e.Event, m.Data[:0], m.Numbers[:0]
+	if e.Kind == client.Rows {
+		for c := range e.changes {
+			m.Data = append(append(m.Data, c.Key...), c.Value...)
+			m.Numbers = append(m.Numbers, uint64(len(c.Key)), uint64(len(c.Value)), c.CommitTS, uint64(c.Op))
+		}
+	}
+	return m
+}
+
+func (m *relayed) changes(yield func(client.Change) bool) {
+	for data, n := m.Data, m.Numbers; len(n) > 0; data, n = data[n[0]+n[1]:], n[4:] {
+		if !yield(client.Change{Key: data[:n[0]], Value: data[n[0] : n[0]+n[1]], CommitTS: n[2], Op: fairfeedv1.Change_Op(n[3])}) {
+			return
 		}
 	}
 }

@@ -99,27 +99,3 @@ func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
 	}
 	return e
 }
-
-// responseOf is the inverse of eventOf.
-func responseOf(e event) *fairfeedv1.SubscribeResponse {
-	r := &fairfeedv1.SubscribeResponse{}
-	switch e.Kind {
-	case client.Opened:
-		r.Event = &fairfeedv1.SubscribeResponse_Opened{Opened: &fairfeedv1.Opened{}}
-	case client.Rows:
-		changes := &fairfeedv1.Changes{}
-		for c := range e.changes {
-			changes.Changes = append(changes.Changes, &fairfeedv1.Change{Key: c.Key, Value: c.Value, CommitTs: c.CommitTS, Op: c.Op})
-		}
-		r.Event = &fairfeedv1.SubscribeResponse_Changes{Changes: changes}
-	case client.Checkpoint:
-		r.Event = &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: &fairfeedv1.Checkpoint{Position: e.Position, ResumeTs: e.TS, Watermark: e.Watermark}}
-	case client.SnapshotFinished:
-		r.Event = &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: &fairfeedv1.SnapshotFinished{}}
-	case client.Rewind:
-		r.Event = &fairfeedv1.SubscribeResponse_Rewind{Rewind: &fairfeedv1.Rewind{Ranges: e.Ranges, Ts: e.TS}}
-	case client.Heartbeat:
-		r.Event = &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: e.WaitingFor}}
-	}
-	return r
-}
