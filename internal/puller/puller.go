@@ -114,11 +114,15 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 	}
 }
 
-// programBytes is the program's own code, which is resident but outside the runtime's limit.
-const programBytes = 32 << 20
+const (
+	// programBytes is the program's own code, which is resident but outside the runtime's limit.
+	programBytes = 32 << 20
+	// With less than minWorkingBytes, a few large rows keep the garbage collector running and nothing catches up.
+	minWorkingBytes = 64 << 20
+)
 
 func (p *Puller) memoryShare(sixteenths int64) int64 {
-	return (p.config.MemoryLimit - programBytes) / 16 * sixteenths
+	return max(p.config.MemoryLimit-programBytes, minWorkingBytes) / 16 * sixteenths
 }
 
 func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
