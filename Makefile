@@ -14,10 +14,12 @@ build:
 demo: build
 	bin/fairfeed-lab up
 
-# Uncached, since Go cannot see what the tests' child processes depend on.
-# Vetting takes a sixth of a first run, and lint does it.
+# Most of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
+# The tests mostly wait, so more run than there are cores, the longest first.
+# They are uncached, since Go cannot see what their child processes depend on.
 test:
-	go test -count=1 -vet=off ./...
+	GOGC=400 go build ./...
+	go test -count=1 -vet=off -p $$(($$(nproc) + 2)) ./cmd/... ./test/... ./lab/... ./...
 
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:

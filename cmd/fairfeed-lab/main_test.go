@@ -21,7 +21,7 @@ var bin string
 func TestMain(m *testing.M) {
 	bin = must(os.MkdirTemp("", "fairfeed-lab-test-"))
 	defer func() { _ = os.RemoveAll(bin) }()
-	if out, err := exec.Command("go", "build", "-o", bin, "../...").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-ldflags=-s", "-o", bin, "../...").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("building: %v\n%s", err, out))
 	}
 	m.Run()

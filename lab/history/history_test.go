@@ -26,7 +26,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		Seed: 2, Duration: 12 * time.Second, FaultGap: time.Second, Shards: 16, Writers: 2, Subscriptions: 9,
 		Dir: t.TempDir(), PullerBin: filepath.Join(t.TempDir(), "fairfeed"),
 	}
-	if output, err := exec.Command("go", "build", "-o", o.PullerBin, "github.com/fairfeed/fairfeed/cmd/fairfeed").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-ldflags=-s", "-o", o.PullerBin, "github.com/fairfeed/fairfeed/cmd/fairfeed").CombinedOutput(); err != nil {
 		t.Fatalf("build the puller: %v\n%s", err, output)
 	}
 	report, err := history.Run(t.Context(), o)
