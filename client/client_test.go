@@ -151,6 +151,9 @@ func TestGatewayStreamResumesAsTheSameConsumer(t *testing.T) {
 	f.servers[0].Stop()
 	f.until(stream, func(event client.Event) bool { return event.Kind == client.Opened })
 	f.locked(func() {
+		if len(f.subscribes[0].Position) == 0 {
+			t.Error("its first request has no position, and would be served after a seek")
+		}
 		if again := f.subscribes[len(f.subscribes)-1]; again.Session != session || again.LastWatermark != f.watermark {
 			t.Errorf("after watermark %d, it asked for %v", f.watermark, again)
 		}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"time"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/position"
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
@@ -13,7 +16,14 @@ import (
 const gatewaySilence = 4 * time.Second
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
-func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, s *Stream) error {
+func (c *Client) readGateway(ctx context.Context, plan *pullerv1.Plan, request *fairfeedv1.SubscribeRequest, s *Stream) error {
+	// A position names its generation, so the stream cannot carry on across a seek.
+	unscanned := keys.SetFromProto(plan.Ranges).Outline(keys.SetFromProto(plan.Unscanned))
+	start, err := position.Encode(plan.Reader, position.Position{TS: plan.ResumeTs, Unscanned: unscanned})
+	if err != nil {
+		return err
+	}
+	request.Session, request.Position = plan.Reader.Session, start
 	for {
 		address, _ := c.conn.pick()
 		err := c.readThrough(ctx, address, request, s)

@@ -72,8 +72,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 	s.workers.Go(func() {
 		defer close(s.events)
 		if options.Gateway {
-			request.Session = plan.Reader.Session
-			s.err = c.readGateway(life, request, s)
+			s.err = c.readGateway(life, plan, request, s)
 		} else {
 			s.err = c.readDirect(life, plan, s)
 		}
