@@ -17,6 +17,8 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// maxMessageBytes keeps a message within every gRPC client's default limit, unless one row is not.
 	maxMessageBytes = 1 << 20
+	// rateSteps is how many messages a second a rate-limited scan is cut into.
+	rateSteps = 10
 )
 
 type sender func(*pullerv1.ReadResponse) error

@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/change"
@@ -17,6 +20,12 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// maxMarks bounds the marks that wait for a slow consumer.
 	maxMarks = 1024
+)
+
+// The errors with which a leg asks to be opened again from the consumer's position.
+var (
+	errGap        = status.Error(codes.Unavailable, "some changes must be fetched from the store")
+	errFellBehind = status.Error(codes.Unavailable, changelog.ErrTruncated.Error())
 )
 
 // marks are the resolved timestamps that a leg may report once its cursor gets to them.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
@@ -126,5 +127,5 @@ func (s *Store) Now(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("asking the placement server for a timestamp: %w", err)
 	}
-	return uint64(physical<<18 + logical), nil
+	return oracle.ComposeTS(physical, logical), nil
 }
