@@ -17,7 +17,8 @@ const (
 	// regroupAfter is the age at which a transaction's shards stop holding back their group.
 	regroupAfter = time.Second
 	// resolveAfter is the age at which a transaction may be dead: the store's shortest lock lifetime.
-	resolveAfter    = 3 * time.Second
+	resolveAfter = 3 * time.Second
+	// hiddenLockAfter is how far a shard with no known lock may trail before one is looked for.
 	hiddenLockAfter = 30 * time.Second
 	// A live transaction is asked after again within these bounds.
 	minLivenessCheck, maxLivenessCheck = 250 * time.Millisecond, 5 * time.Second
@@ -53,7 +54,9 @@ func (n *node) examineLocksLocked(s *shard) {
 		return
 	}
 	apart, liveFor := s.group > groupSlack, tso.Sub(f.Now(), s.liveAt)
-	if apart && tso.Sub(startTS, s.group) < reregisterAfter || liveFor < regroupAfter || (apart || s.recovered) && liveFor < reregisterAfter {
+	groupFits := apart && tso.Sub(startTS, s.group) < reregisterAfter
+	tooSoon := liveFor < regroupAfter || (apart || s.recovered) && liveFor < reregisterAfter
+	if groupFits || tooSoon {
 		if age >= resolveAfter {
 			f.blockLocked(s, startTS)
 		}

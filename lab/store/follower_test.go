@@ -67,7 +67,7 @@ func (f *follower) spawn(ctx context.Context, p *piece, checkpoint uint64) {
 	defer f.mu.Unlock()
 	f.resolved[p] = checkpoint
 	f.group.Go(func() {
-		// The cluster's helpers panic once the test's context ends.
+		// The cluster's methods panic once the test's context ends.
 		defer func() {
 			if r := recover(); r != nil && ctx.Err() == nil {
 				panic(r)

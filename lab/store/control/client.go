@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fairfeed/fairfeed/lab/clock"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -71,8 +72,8 @@ func (c *Client) WaitReady(ctx context.Context) (Status, error) {
 		if err != nil || status.Ready {
 			return status, err
 		}
-		if err := sleep(ctx, 20*time.Millisecond); err != nil {
-			return status, err
+		if !clock.Sleep(ctx, 20*time.Millisecond) {
+			return status, ctx.Err()
 		}
 	}
 }
@@ -118,8 +119,8 @@ func (c *Client) TakeBack(ctx context.Context, node int, over time.Duration) err
 		if node < 0 || node >= len(status.Nodes) || status.Nodes[node] != "" {
 			return c.handover(ctx, Handover{Node: node, Back: true}, over)
 		}
-		if err := sleep(ctx, stepGap); err != nil {
-			return err
+		if !clock.Sleep(ctx, stepGap) {
+			return ctx.Err()
 		}
 	}
 }
@@ -191,21 +192,12 @@ const stepGap = 20 * time.Millisecond
 func spread(ctx context.Context, over time.Duration, steps int, step func(i int) error) error {
 	start := time.Now()
 	for i := range steps {
-		if err := sleep(ctx, time.Until(start.Add(over/time.Duration(steps)*time.Duration(i)))); err != nil {
-			return err
+		if !clock.Sleep(ctx, time.Until(start.Add(over/time.Duration(steps)*time.Duration(i)))) {
+			return ctx.Err()
 		}
 		if err := step(i); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
 }
