@@ -6,6 +6,7 @@ package source
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -124,6 +125,10 @@ func (s *Store) Now(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	physical, logical, err := s.pd.GetTS(ctx)
+	if err == nil && physical == 0 {
+		// The client library has answered so under overload.
+		err = errors.New("the request was dropped")
+	}
 	if err != nil {
 		return 0, fmt.Errorf("asking the placement server for a timestamp: %w", err)
 	}
