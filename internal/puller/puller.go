@@ -117,7 +117,7 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 const (
 	// programBytes is the program's own code, which is resident but outside the runtime's limit.
 	programBytes = 32 << 20
-	// With less than minWorkingBytes, a few large rows keep the garbage collector running and nothing catches up.
+	// With less than minWorkingBytes, a few large rows crowd out everything else and nothing catches up.
 	minWorkingBytes = 64 << 20
 )
 

@@ -1,0 +1,73 @@
+# What broke
+
+The data path was written first and attacked afterwards, in five ways: reading it, simulating each package against a model,
+the scenarios, the [history check](../docs/history-check.md), and the [fault campaign](../docs/lab.md#fault-campaigns).
+Reading and simulation found every lost or misordered change. The rest took real processes, and some took hundreds of seeds.
+
+## Wrong answers
+
+| What broke | Found by | Fix |
+|---|---|---|
+| A lost change. A newly followed range counted as resolved at its start, so history was read up to there past an open lock, and the feed dropped that commit as old | Reading | History waits until the store has moved the range on |
+| Repeats out of order. A range that was dropped and followed again was logged twice | Reading, twice over. The first fix missed a merge with a dropped neighbour | It starts above everything logged |
+| Lost changes. TiKV sends no live writes for keys that begin with `r` | Reading TiKV | They are polled as history |
+| That poll lost open transactions, whose locks hold nothing back on such keys. The stand-in hid it | Reading TiKV again | A poll waits for them, and the stand-in behaves as TiKV does |
+| Invented snapshot rows. A page that ended between two of a job's ranges was followed by the rows in between | Reading | The rest of the shard is clipped to the ranges |
+| A consumer left on an old value. Both halves of a split stream remembered all that their parent had delivered. One rewound, they merged, and the other's memory stripped the replay | The merge simulation | A rewind voids what was inherited |
+| A watermark of 0. Unfollowed keys counted as resolved at 0, so pullers reported no lag and a new one never got a slice | Using the command line, and the feed's tests | They count as never |
+| An update sent as an insert. A catch-up from below the GC safepoint lacks previous values, and it was logged before the safepoint was read. The right error came a moment too late | The history check, seed 1209 | If previous values are wanted and a change has none, the catch-up is held until that read |
+| A replaced consumer was served. A puller woke from a pause and admitted its session from an old cache | The history check, seed 2907. An earlier sign, an `Opened` with no rows, had been put down to a check that was too strict | A reconnection asks etcd, and settles for the cache only after 500 ms |
+| After a seek, a new stream opened in the old generation, or was aborted for no reason | The history check, seeds 8049, 8074, 8119, 10104 and 11104 | A stream with no position always asks etcd |
+| A consumer with a session but no position outlived a seek | The history check, seed 10069 | A seek ends the sessions |
+| So did the Go client's peek through a gateway, which has no session | The history check, seeds 11004 and 12089 | It gives the gateway a position from the start |
+
+## Stalls and unbounded memory
+
+| What broke | Found by | Fix |
+|---|---|---|
+| On a backlogged stream a new shard looked silent and was registered again, which added to the backlog | A cold start with silences but no faults | Rounds older than the registration do not count |
+| A split's children took their parent's peer id, so a dead lock there could never be resolved | Reading TiKV | Each takes its own |
+| A shared lock failed the resolver's whole call, and an old pessimistic one made a dead transaction look alive | Reading TiKV | Only puts and deletes are passed on |
+| A dead transaction whose prewrites TiKV hides held its shard for ever | Reading TiKV | A shard 30 s behind its stream is searched for locks |
+| A catch-up rejoined the back of a long queue every 10 s | Reading TiKV | Its patience doubles |
+| Reading the safepoint filled PD's log and took its GC mutex | Reading PD | A call that only reads |
+| A half-open connection with no live shard was kept | Reading | Keepalive pings |
+| A recovery's route waited for those of a large new range | Reading | They are looked up apart |
+| Spare locks and emptied maps stayed with each node, uncounted | Reading | Fewer spares; the map is rebuilt |
+| The record of delivered changes had no bound during a replay under a long transaction | Reading | It gives way, at the price of a rewind |
+| A scan that held no memory waited for ever if its page needed more than was free | Reading | Every job may have one page |
+| A sparse cursor read the whole disk log in one call, was taken for dead, and began again | Reading | It reads in steps, with heartbeats |
+| The log dropped what a leg was about to need, so it read history for ever | Reading | One pin lasts from the first read until the cursor exists |
+| One mutex for the feed held a cold start to 3,000 registrations a second | Larkspur | A mutex for each node |
+| A paced scan was always overdue and shut out newcomers | A scenario | Overdue tasks get only so many slots out of turn |
+| A cancelled read gave its slot back before the node had stopped it: 11 ran under a cap of 7 | A scenario | It keeps the slot for 200 ms |
+| That fix held history to 9 reads a second when legs were reopened often | The history check | An unwanted read may finish, and then costs nothing |
+| Behind a 3 GiB transaction every lock looked old, and 690 innocent shards were registered again | A scenario | A stream's backlog is not taken for a transaction |
+| Asking for huge pages touched them: 909 MB resident instead of 63 | A scenario | They are only advised |
+| A puller that started while placement was away exited | The history check and the campaign | It keeps trying for `--connect-timeout` |
+| Watermarks stopped for ever. The fix for the 3 GiB transaction aged a lock by its stream's clock. An abandoned one that held all of a node's shards stopped that clock 2 ms after its own start | The history check, seed 11039 | A stopped stream goes by the store's time |
+| A standing subscription lagged 40 s because seven history reads, the last class, waited for two scans to end | The campaign, seeds 75 and 125, and a scenario | History has one slot on demand |
+| With a cap of two, pages and history on demand would have left registrations nothing | Reading that fix | There, history yields |
+| Twenty laggards took turns, so all finished after the log had moved on, and began again | The history check, seed 100 | They are served one by one |
+| A puller reached 133 MiB under a limit of 128. The runtime's limit leaves out 29 MiB of code | The campaign with small limits, 15 seeds of 15 | The shares are of what is left after 32 MiB |
+| That fix left 32 MiB to work in under a limit of 64. With rows of 5 MiB, consumers took minutes to recover, or never did | The history check, six seeds | There are always 64 MiB, so a limit under 96 may be passed |
+
+[tikv-audit.md](tikv-audit.md) has more on those found in TiKV's and PD's source.
+
+## Planted bugs
+
+Each was built into the product alone, and given five seeds of the campaign and five of the history check. The table counts the seeds that failed.
+
+| Planted bug | Campaign | History check | Seen as |
+|---|---|---|---|
+| The right half of a split resumes from the present, not from its parent's timestamp | 2 | 2 | A change missing at a watermark |
+| A merged shard resumes from its faster half | 0 | 2 | The same |
+| A leg sends its resolved timestamp just before the rows that came with it | 5 | 5 | A change after its watermark |
+| A page of history keeps the store's order, newest first | 5 | 5 | A key out of order |
+| A new leg's replay is not stripped | 5 | 5 | A key out of order; a repeat with no rewind |
+| A watermark is sent although it is below the consumer's last | 0 | 5 | A watermark going backward |
+| The feed does not sort a catch-up | 0 | 0 | Nothing |
+
+We expected the last to be caught. The feed takes the disorder for inverted commits, declares a gap and has the changes read again as
+history, so no promise is broken; three of its unit tests fail. That is why the order of history pages was planted as well.
+The lab's consumers always resume from their last checkpoint, so only the history check can see the sixth. One checker would not have been enough.
