@@ -13,7 +13,7 @@ import (
 const (
 	// A recovery is due at once, and the other registrations after these.
 	startDelay   = time.Second
-	standbyDelay = 5 * time.Second
+	standbyDelay = 30 * time.Second
 	// standbyHistory is as far back as a standby catches up.
 	standbyHistory = 5 * time.Second
 

@@ -25,7 +25,7 @@ const (
 	stayMargin  = 500 * time.Millisecond
 	// storePatience is how long a leg may stall before it moves to a puller whose log does not
 	// reach back. That is a read of every shard, for every stream: slower than the owner's cold start.
-	storePatience = 25 * time.Second
+	storePatience = time.Minute
 	// deadAfter is several missed heartbeats.
 	deadAfter = 4 * time.Second
 	// abandonAfter is how long a slice's own pullers may all be silent before any other is asked to serve it.
