@@ -35,7 +35,7 @@ writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 // BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
 // share connections, since one each would pass the limits on files and ports.
 func BenchmarkSmallSubscriptions(b *testing.B) {
-	for _, count := range []int{5000, 50_000} {
+	for _, count := range []int{5000, 20_000, 50_000} {
 		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
 			r := start(b, fmt.Sprintf(smallScenario, count, count/5))
 			for b.Loop() {
@@ -89,7 +89,7 @@ func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams 
 	for i, sub := range subs {
 		consumers.Go(func() {
 			var got digest
-			got, lags[i] = consume(b.Context(), streams[i], settled, until)
+			got, lags[i] = consume(b.Context(), streams[i], sub.StartTs, settled, until)
 			if want := r.written(sub.Spec.Ranges[0], sub.StartTs, until); got != want {
 				b.Errorf("%s read %+v, and the store wrote %+v", sub.Spec.Name, got, want)
 			}
@@ -99,8 +99,8 @@ func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams 
 	b.ReportMetric(slices.Max(lags).Seconds(), "max-lag-s")
 }
 
-func consume(ctx context.Context, stream *client.Stream, settled, until uint64) (got digest, worstLag time.Duration) {
-	for watermark := uint64(0); watermark < until; {
+func consume(ctx context.Context, stream *client.Stream, from, settled, until uint64) (got digest, worstLag time.Duration) {
+	for watermark := from; watermark < until; {
 		event := must(stream.Next(ctx))
 		for c := range event.Changes() {
 			if c.CommitTS <= until {
