@@ -15,20 +15,22 @@ demo: build
 	bin/fairfeed-lab up
 
 # Most of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
-# The tests mostly wait, so more run than there are cores, the longest first.
+# The tests mostly wait, so more run than there are cores. The long ones go first, but for
+# ./test, whose demo takes CPU for as long as it runs.
 # They are uncached, since Go cannot see what their child processes depend on.
 test:
 	GOGC=400 go build ./...
-	go test -count=1 -vet=off -p $$(($$(nproc) + 2)) ./cmd/... ./test/... ./lab/... ./...
+	go test -count=1 -vet=off -p $$(($$(nproc) + 2)) ./cmd/... ./lab/... ./...
 
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
 
-# Three seeds of the fault campaign, judged on what holds at any speed.
+# A few seeds of the fault campaign and of the history check, judged on what holds at any speed.
 test-faults: build
-	for seed in 1 2 3; do bin/fairfeed-lab run cmd/fairfeed-lab/campaign.yaml --set seed=$$seed \
-		--only safety,drained,puller_limits --set drain_s=120 --set wall_limit_s=240 || exit; done
+	bin/fairfeed-lab campaign --seeds 1-3 --set drain_s=120 --set wall_limit_s=240 \
+		--set 'pass=[{check: safety, basis: promise}, {check: drained, basis: derived}, {check: puller_limits, basis: derived}]'
+	for seed in 3 4; do go run ./lab/history/cmd --puller-bin bin/fairfeed --seed $$seed || exit; done
 
 lint:
 	go vet -tags release ./...

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"runtime"
 	"testing"
 )
@@ -13,8 +14,8 @@ var quickScenarios = []string{
 
 func TestQuickScenarios(t *testing.T) {
 	const minCores = 8
-	if testing.Short() || runtime.GOMAXPROCS(0) < minCores {
-		t.Skipf("it plays many stores at once, which takes %d cores and a minute", minCores)
+	if testing.Short() || runtime.GOMAXPROCS(0) < minCores && os.Getenv("CI") != "true" {
+		t.Skipf("it takes minutes on fewer than %d cores; set CI=true to play it all the same", minCores)
 	}
 	for _, name := range quickScenarios {
 		t.Run(name, func(t *testing.T) {
