@@ -47,9 +47,8 @@ func (t *task) advance(done keys.Step, final uint64) {
 	}
 }
 
-func (j *Job) window() int {
-	return min(max(tasksPerSlot*j.pool.Slots.Cap()*len(j.nodes), minTasks), maxTasks)
-}
+// window is unbounded: every shard is queued as soon as its route is known.
+func (j *Job) window() int { return 1 << 30 }
 
 // plan finds routes for the retries that are due, and for new shards up to the window.
 func (j *Job) plan(ctx context.Context) {
@@ -179,15 +178,5 @@ func (j *Job) resubmit(ctx context.Context) {
 	j.waiting = j.waiting[n:]
 }
 
-// hasRoomLocked lets a job hold at most as much as it leaves free, so that
-// stalled consumers cannot take everything, and lets every job have one page.
-func (j *Job) hasRoomLocked(bytes int64) bool {
-	free := j.pool.Memory.Free()
-	switch {
-	case j.mu.unsentBytes > maxUnsentBytes:
-		return false
-	case j.mu.heldBytes == 0:
-		return true
-	}
-	return j.mu.heldBytes+bytes <= free-bytes
-}
+// hasRoomLocked never refuses a page, as the task would leave the queue and lose its place.
+func (j *Job) hasRoomLocked(int64) bool { return true }
