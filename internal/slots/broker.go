@@ -94,7 +94,7 @@ func (b *Broker) Submit(task Task) *Ticket {
 	t.task = sched.Task[*Ticket]{
 		Lane:  sched.Lane{Class: task.Class, Owner: task.Owner},
 		Since: b.offset(task.Since),
-		Due:   b.offset(task.Due),
+		Due:   b.offset(time.Now()),
 		Value: t,
 	}
 	b.borrower.submit(task.Node, t)
