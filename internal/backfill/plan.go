@@ -47,9 +47,8 @@ func (t *task) advance(done keys.Step, final uint64) {
 	}
 }
 
-func (j *Job) window() int {
-	return min(max(tasksPerSlot*j.pool.Slots.Cap()*len(j.nodes), minTasks), maxTasks)
-}
+// window is unbounded: every shard is queued as soon as its route is known.
+func (j *Job) window() int { return 1 << 30 }
 
 // plan finds routes for the retries that are due, and for new shards up to the window.
 func (j *Job) plan(ctx context.Context) {
