@@ -47,9 +47,8 @@ func (t *task) advance(done keys.Step, final uint64) {
 	}
 }
 
-func (j *Job) window() int {
-	return min(max(tasksPerSlot*j.pool.Slots.Cap()*len(j.nodes), minTasks), maxTasks)
-}
+// window is unbounded: every shard is queued as soon as its route is known.
+func (j *Job) window() int { return 1 << 30 }
 
 // plan finds routes for the retries that are due, and for new shards up to the window.
 func (j *Job) plan(ctx context.Context) {
@@ -91,10 +90,6 @@ func (j *Job) plan(ctx context.Context) {
 
 // divide replaces parent by a task for each shard in its span, and retries the holes.
 func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
-	shards := 0
-	if parent.due.IsZero() {
-		shards = j.request.Shards()
-	}
 	child := func(span keys.Range) *task {
 		t := *parent
 		if t.span = j.request.Ranges.Clip(span.Intersect(parent.span)).Span(); t.span.Empty() {
@@ -102,7 +97,7 @@ func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
 		}
 		if t.due.IsZero() {
 			j.planned++
-			t.due = j.began.Add(time.Duration(float64(j.request.Window) * float64(j.planned) / float64(max(shards, j.planned))))
+			t.due = j.began.Add(time.Minute)
 		}
 		return &t
 	}

@@ -65,26 +65,13 @@ func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
 	return p
 }
 
-// startPieces starts every piece that can run. Each puller scans one piece at
-// a time, so that a finished piece's changes are replayed while others scan.
+// startPieces starts every piece, so that the whole scan is queued at once.
 func (m *merger) startPieces(ctx context.Context) {
-	unscanned, busy := make(map[string]int), make(map[string]bool)
 	for _, p := range m.pieces {
-		if p.merged.scanning {
-			unscanned[p.owner()]++
-			busy[p.owner()] = busy[p.owner()] || p.cancel != nil
+		if p.cancel == nil {
+			p.scanLanes, p.scanDeadline = len(m.pieces), m.scanDeadline
+			p.start(ctx)
 		}
-	}
-	for _, p := range m.pieces {
-		if p.cancel != nil || p.merged.scanning && busy[p.owner()] {
-			continue
-		}
-		if p.merged.scanning {
-			busy[p.owner()] = true
-			p.scanLanes = len(unscanned)
-			p.scanDeadline = time.Now().Add(time.Until(m.scanDeadline) / time.Duration(unscanned[p.owner()]))
-		}
-		p.start(ctx)
 	}
 }
 

@@ -2,41 +2,5 @@ package sched
 
 import "time"
 
-// maxOutOfTurn is how many slots in a row overdue tasks may take out of turn. A
-// paced scan is overdue for hours, and would otherwise shut out every newcomer.
-const maxOutOfTurn = 2
-
-// pick is the whole ordering rule. It returns the waiting task that deserves
-// the next free slot, or nil.
-//
-// Plain aging would let a large scan's pages all grow old together and pass
-// every fresh recovery; strict priority would let endless errors starve them.
-// So tasks age by a due time, which callers spread so that few are ever overdue.
-func (q *Queue[T]) pick(now time.Duration) *Task[T] {
-	inTurn := q.InTurn()
-	if inTurn == nil {
-		return nil
-	}
-
-	// Recovery has one slot on demand, however much else is overdue. If that is
-	// the only slot, it may claim it every other time.
-	if inTurn.Class == Recovery && q.running[Recovery] == 0 && (q.cap > 1 || !q.afterRecovery) {
-		return inTurn
-	}
-
-	// So do pages while no recovery waits, or a small scan would sit out the
-	// seconds in which a large one's shards are first registered.
-	if page := q.inTurnOf(Page); page != nil && q.running[Page] == 0 && q.cap > 1 && inTurn.Class != Recovery && inTurn.Class.Registers() {
-		return page
-	}
-
-	// The longest overdue goes first. Recoveries are always overdue, so a slot
-	// that they win goes by turns, lest one owner's errors bury another's.
-	if t := q.earliest(); t.Due <= now && t.Class != Recovery {
-		if q.outOfTurn[t.Class] >= maxOutOfTurn {
-			return q.inTurnOf(t.Class)
-		}
-		return t
-	}
-	return inTurn
-}
+// pick returns the task that is due first.
+func (q *Queue[T]) pick(time.Duration) *Task[T] { return q.earliest() }

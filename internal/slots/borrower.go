@@ -51,7 +51,6 @@ func (b *borrower) submit(node uint64, t *Ticket) {
 	t.node = n
 	n.waiting.Add(&t.task)
 	n.touch(t.task.Lane)
-	n.fillSpare()
 }
 
 func (b *borrower) release(t *Ticket) {
@@ -61,9 +60,6 @@ func (b *borrower) release(t *Ticket) {
 	case t.task.Waiting():
 		n.waiting.Remove(&t.task)
 		n.touch(t.task.Lane)
-	case t == n.spare:
-		n.spare = nil
-		n.fillSpare()
 	default:
 		n.borrowed[t.task.Class]--
 		n.touch(t.task.Lane)
@@ -77,17 +73,6 @@ func (b *borrower) takeStarting() []*Ticket {
 	tickets := b.starting
 	b.starting = nil
 	return tickets
-}
-
-// fillSpare starts a waiting registration without asking the home.
-func (n *backlog) fillSpare() {
-	if n.spare != nil {
-		return
-	}
-	if t := n.waiting.InTurn(); t != nil && t.Class.Registers() {
-		n.spare = t.Value
-		n.start(t)
-	}
 }
 
 // use spends a slot that the home granted. If the lane has emptied meanwhile,
