@@ -33,9 +33,10 @@ func (v *View) Owned(addr string) keys.Set {
 	return v.keysWhere(func(pullers []string) bool { return pullers[0] == addr })
 }
 
-// Standby returns the keys of the slices that list addr after their owner.
+// Standby returns the keys that addr is taking over. A slice's second puller
+// is only its heir, and follows nothing until a leg or the layout asks it to.
 func (v *View) Standby(addr string) keys.Set {
-	return v.keysWhere(func(pullers []string) bool { return slices.Contains(pullers[1:], addr) })
+	return v.keysWhere(func(pullers []string) bool { return slices.Contains(pullers[min(2, len(pullers)):], addr) })
 }
 
 func (v *View) keysWhere(match func(pullers []string) bool) keys.Set {

@@ -74,7 +74,8 @@ func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest
 
 func (l *leg) run(ctx context.Context) error {
 	config := &l.service.config
-	from := l.ts
+	// The first leg to reach an heir starts early enough for the others to share its catch-up.
+	from := tso.Add(l.ts, -2*time.Second)
 	if now := config.Feed.Now(); tso.Sub(now, from) > maxFeedCatchUp {
 		from = now
 	}
