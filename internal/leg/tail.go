@@ -56,6 +56,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	var marks marks
 	var polled time.Time
 	var resolved uint64
+	var held sorter
 	highestAhead, unfed := l.ahead.Max(), l.ranges.Intersect(source.Unfed)
 	for {
 		marks.add(l.watch.Mark())
@@ -71,6 +72,8 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 		if batch.LowTS <= max(l.ts, highestAhead) || batch.HasPrevious && !l.sub.PreviousValues {
 			message.Changes = l.trim(batch.Changes)
 		}
+		held.add(message.Changes)
+		message.Changes = nil
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
 		if resolved > l.ts && (len(unfed) == 0 || time.Since(polled) >= pollInterval) {
 			if len(unfed) > 0 {
@@ -81,7 +84,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 				polled = time.Now()
 			}
 			l.raiseTS(resolved)
-			message.ResolvedTs = resolved
+			message.Changes, message.ResolvedTs = held.release(resolved), resolved
 		}
 		if len(message.Changes) > 0 || message.ResolvedTs != 0 {
 			if err := l.sendChanges(ctx, message); err != nil {
