@@ -27,7 +27,9 @@ const (
 	maxFeedCatchUp = 2 * time.Minute
 	// historyWindow is how long the shards of a history read are spread over.
 	historyWindow = 8 * time.Minute
-	resolvePoll   = 50 * time.Millisecond
+	// replayWindow makes a replay pass the pages of other slices, as it pins the log while it runs.
+	replayWindow = 5 * time.Second
+	resolvePoll  = 50 * time.Millisecond
 	// rateSteps is how many messages a second a rate-limited scan is cut into.
 	rateSteps = 10
 )
@@ -55,6 +57,9 @@ type leg struct {
 	// The consumer has every change at or below ts, and at or below ahead where that is later.
 	ts    uint64
 	ahead keys.Timeline
+
+	// replaying is set while the changes since a snapshot are fetched.
+	replaying bool
 
 	progress progress
 }
@@ -98,15 +103,16 @@ func (l *leg) serve(ctx context.Context, watch watch) error {
 // catchUp reads from the store until the log can take over.
 func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 	log := l.service.config.Log
-	// The log keeps what will be read next, as far as it can. The store has the rest.
-	defer log.Pin(l.ts).Close()
-
 	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
 		window := time.Duration(l.request.ScanWindowMs) * time.Millisecond
 		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Window: window}); err != nil {
 			return nil, err
 		}
+		l.replaying = true
+		defer func() { l.replaying = false }()
 	}
+	// The log keeps nothing for a scan, only what comes after it. The store has the rest.
+	defer log.Pin(l.ts).Close()
 	for {
 		l.raiseTS(l.ahead.Min(l.ranges))
 		if err := l.send(ctx, &pullerv1.ReadResponse{ResolvedTs: l.ts}); err != nil {
@@ -147,6 +153,9 @@ func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) e
 
 func (l *leg) fetchHistory(ctx context.Context, ranges keys.Set, ts uint64, window time.Duration) error {
 	history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.PreviousValues}
+	if l.replaying {
+		window = replayWindow
+	}
 	return l.fetch(ctx, backfill.Request{Ranges: ranges, TS: ts, History: history, Window: window})
 }
 

@@ -3,6 +3,7 @@ package puller
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/catalog"
@@ -113,5 +114,8 @@ func (p *Puller) resumeTS(subs []*catalog.Subscription) uint64 {
 
 // oldestUseful returns the timestamp above which the log could still spare a consumer a read from the store.
 func (p *Puller) oldestUseful(subs []*catalog.Subscription) uint64 {
+	subs = slices.DeleteFunc(slices.Clone(subs), func(sub *catalog.Subscription) bool {
+		return sub.Snapshot && len(p.catalog.Acked(sub, 0).Unscanned) > 0
+	})
 	return p.lowestAcked(subs, p.log.Floor(), tso.Add(p.feed.Now(), -recentFor))
 }
