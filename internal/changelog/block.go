@@ -9,9 +9,10 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/scratch"
 )
 
 // block is guarded by Log.mu; what its fields point to never changes.
@@ -24,7 +25,7 @@ type block struct {
 	hasPrevious bool
 
 	rows   rows // empty once on disk
-	file   *scratch.File
+	file   *pebble.DB
 	chunks []chunk
 }
 

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"os"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
@@ -89,7 +90,7 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 		if b.file == nil {
 			b.rows.pick(c.ranges, c.take)
 		} else if err := c.readChunks(&b); err != nil {
-			if !errors.Is(err, os.ErrClosed) {
+			if !errors.Is(err, pebble.ErrNotFound) {
 				c.log.config.Logger.Warn("cannot read the change log from disk; reading from the store instead", "error", err)
 			}
 			c.log.dropBefore(c.next.Load() + 1)
@@ -136,10 +137,12 @@ func (c *Cursor) readChunks(b *block) error {
 		if !c.ranges.Overlaps(span) {
 			continue
 		}
-		var err error
-		if c.chunk.data, err = b.file.Read(chunk.extent, nil); err != nil {
+		data, closer, err := b.file.Get(chunk.key)
+		if err != nil {
 			return err
 		}
+		c.chunk.data = bytes.Clone(data)
+		_ = closer.Close()
 		c.chunk.index(func(*change.Change) {})
 		c.chunk.pick(c.ranges, c.take)
 	}

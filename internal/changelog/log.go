@@ -15,7 +15,6 @@ import (
 	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/scratch"
 )
 
 // ErrTruncated means that a cursor's next block is gone or unreadable.
@@ -23,7 +22,7 @@ var ErrTruncated = errors.New("the change log no longer holds this position")
 
 // Config sizes a log.
 type Config struct {
-	Disk                   *scratch.Disk
+	Dir                    string
 	MemoryBytes, DiskBytes int64
 	Logger                 *slog.Logger
 }

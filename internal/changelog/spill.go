@@ -2,10 +2,12 @@ package changelog
 
 import (
 	"context"
+	"encoding/binary"
+	"os"
 	"sort"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/scratch"
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -19,18 +21,19 @@ const (
 // chunk is a run of a block's rows on disk.
 type chunk struct {
 	firstKey string
-	extent   scratch.Extent
+	key      []byte
 }
 
-// segment is a file that holds blocks before the sequence number end.
+// segment is the unit in which space is freed: the blocks before the sequence number end.
 type segment struct {
-	file *scratch.File
+	size int64
 	end  uint64
 }
 
 // spiller owns the segments.
 type spiller struct {
 	*Log
+	db       *pebble.DB
 	segments []*segment
 }
 
@@ -43,9 +46,7 @@ func (l *Log) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
-			for _, seg := range s.segments {
-				seg.file.Remove()
-			}
+			// Cursors may still be reading, so the database stays open until the process ends.
 			return
 		case <-ticker.C:
 		case <-l.crowded:
@@ -102,46 +103,72 @@ func (s *spiller) spillOldest() bool {
 	return true
 }
 
-func (s *spiller) write(seq uint64, r rows) (*scratch.File, []chunk, error) {
-	if n := len(s.segments); n == 0 || s.segments[n-1].file.Size() >= s.config.DiskBytes/segments {
-		file, err := s.config.Disk.Create()
-		if err != nil {
+// open tunes Pebble for a cache of ascending keys: no write-ahead log, no compression, one chunk to a block.
+func (s *spiller) open() (err error) {
+	if err := os.RemoveAll(s.config.Dir); err != nil {
+		return err
+	}
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 8 << 20, FormatMajorVersion: pebble.FormatNewest}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Levels[0].BlockSize, options.TargetFileSizes[0] = chunkBytes, 32<<20
+	options.FlushSplitBytes = 32 << 20
+	s.db, err = pebble.Open(s.config.Dir, options)
+	return err
+}
+
+func chunkKey(seq uint64, i int) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, seq), uint32(i))
+}
+
+func (s *spiller) write(seq uint64, r rows) (*pebble.DB, []chunk, error) {
+	if s.db == nil {
+		if err := s.open(); err != nil {
 			return nil, nil, err
 		}
-		s.segments = append(s.segments, &segment{file: file})
+	}
+	if n := len(s.segments); n == 0 || s.segments[n-1].size >= s.config.DiskBytes/segments {
+		s.segments = append(s.segments, new(segment))
 	}
 	seg := s.segments[len(s.segments)-1]
-	seg.end = seq + 1
+	seg.end, seg.size = seq+1, seg.size+int64(len(r.data))
 
+	batch := s.db.NewBatch()
+	defer batch.Close()
 	var chunks []chunk
 	for from := 0; from < r.count(); {
 		limit := r.starts[from] + chunkBytes
 		to := from + 1 + sort.Search(r.count()-from-1, func(i int) bool { return r.starts[from+1+i] >= limit })
-		extent, err := seg.file.Append(r.data[r.starts[from]:r.starts[to]])
-		if err != nil {
+		key := chunkKey(seq, len(chunks))
+		if err := batch.Set(key, r.data[r.starts[from]:r.starts[to]], nil); err != nil {
 			return nil, nil, err
 		}
-		chunks = append(chunks, chunk{firstKey: string(r.key(from)), extent: extent})
+		chunks = append(chunks, chunk{firstKey: string(r.key(from)), key: key})
 		from = to
 	}
-	return seg.file, chunks, nil
+	return s.db, chunks, batch.Commit(pebble.NoSync)
 }
 
 // freeSegments removes the oldest files while they are unused or over the limit.
 func (s *spiller) freeSegments() {
 	var used int64
 	for _, seg := range s.segments {
-		used += seg.file.Size()
+		used += seg.size
 	}
 	s.mu.RLock()
 	first := s.mu.first
 	s.mu.RUnlock()
+	freed := false
 	for len(s.segments) > 0 && (s.segments[0].end <= first || used > s.config.DiskBytes) {
 		oldest := s.segments[0]
 		s.dropBefore(oldest.end)
-		used -= oldest.file.Size()
-		oldest.file.Remove()
-		s.segments = s.segments[1:]
+		used -= oldest.size
+		if err := s.db.DeleteRange(chunkKey(0, 0), chunkKey(oldest.end, 0), pebble.NoSync); err != nil {
+			s.config.Logger.Warn("cannot free the change log's disk", "error", err)
+		}
+		s.segments, freed = s.segments[1:], true
+	}
+	if freed {
+		_, _ = s.db.AsyncFlush() // a deletion frees nothing until it is flushed
 	}
 	s.mu.Lock()
 	s.mu.diskBytes = used

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -151,7 +152,7 @@ func (p *Puller) assemble(now uint64) {
 	disk := scratch.Open(config.DataDir, config.DiskLimit)
 	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Logger: config.Logger, Metrics: config.Metrics})
 	p.log = changelog.New(changelog.Config{
-		Disk: disk, DiskBytes: config.DiskLimit / 8 * 7, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger,
+		Dir: filepath.Join(config.DataDir, "log"), DiskBytes: config.DiskLimit / 8 * 7, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger,
 	})
 	p.feed = feed.New(feed.Config{
 		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Logger: config.Logger, Metrics: config.Metrics,
