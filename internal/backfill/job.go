@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc"
 
 	"github.com/fairfeed/fairfeed/internal/budget"
 	"github.com/fairfeed/fairfeed/internal/keys"
@@ -44,8 +45,11 @@ type Store interface {
 
 // Pool is what the jobs of one puller share.
 type Pool struct {
-	Store  Store
-	Slots  *slots.Broker
+	Store Store
+	Slots *slots.Broker
+	// Pages wait at Gate, which is this puller's alone, and then at their node's home, through Via.
+	Gate   *slots.Broker
+	Via    func(slots.Task) grpc.ClientConnInterface
 	Memory *budget.Bytes
 	Disk   *scratch.Disk
 	Costs  Costs

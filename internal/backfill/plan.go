@@ -152,7 +152,11 @@ func (j *Job) submit(ctx context.Context, t *task) {
 	j.mu.status.Queued++
 	t.reading = false
 	j.mu.Unlock()
-	t.ticket = j.pool.Slots.Submit(slots.Task{
+	broker := j.pool.Slots
+	if j.request.History == nil {
+		broker = j.pool.Gate
+	}
+	t.ticket = broker.Submit(slots.Task{
 		Node: t.route.Node, Class: j.class, Owner: j.request.Owner, Since: t.since, Due: t.due,
 		Start: func(ticket *slots.Ticket) { j.start(ctx, t, ticket) },
 	})

@@ -143,6 +143,7 @@ func (j *Job) readSnapshot(ctx context.Context, t *task, maxRows, maxBytes int, 
 	defer cancel()
 	page, err := j.pool.Store.ReadPage(ctx, source.PageRequest{
 		Route: t.route, Span: t.span, TS: j.request.TS, MaxRows: maxRows, MaxBytes: maxBytes, Bypass: t.bypass,
+		Via: j.pool.Via(slots.Task{Node: t.route.Node, Owner: j.request.Owner, Due: t.due}),
 	})
 	release()
 	switch {

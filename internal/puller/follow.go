@@ -66,6 +66,7 @@ func (p *Puller) followAssigned() keys.Set {
 	}
 	p.slots.SetMembers(members)
 	p.slots.SetCap(cmp.Or(p.catalog.ScanCap(), p.config.ScanCap))
+	p.gate.SetCap(p.slots.Cap() + relayDepth)
 
 	var subscribed []keys.Range
 	previousValues := false

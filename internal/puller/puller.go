@@ -80,6 +80,7 @@ type Puller struct {
 	catalog  *catalog.Catalog
 	member   *cluster.Member
 	slots    *slots.Broker
+	gate     *slots.Broker
 	log      *changelog.Log
 	feed     *feed.Feed
 	backfill *backfill.Pool
@@ -156,7 +157,9 @@ func (p *Puller) assemble(now uint64) {
 	p.feed = feed.New(feed.Config{
 		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Logger: config.Logger, Metrics: config.Metrics,
 	})
-	p.backfill = &backfill.Pool{Store: p.store, Slots: p.slots, Disk: disk, Memory: budget.New(p.memoryShare(backfillShare))}
+	p.gate = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap + relayDepth, Dial: p.peers.Conn, Logger: config.Logger, Metrics: prometheus.NewRegistry()})
+	p.gate.SetMembers([]string{config.Advertise})
+	p.backfill = &backfill.Pool{Gate: p.gate, Via: p.via, Store: p.store, Slots: p.slots, Disk: disk, Memory: budget.New(p.memoryShare(backfillShare))}
 	p.legs = leg.NewService(leg.Config{
 		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Metrics: config.Metrics,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
@@ -180,6 +183,7 @@ func (p *Puller) Register(server grpc.ServiceRegistrar) {
 	pullerv1.RegisterPullerServer(server, p.legs)
 	peerv1.RegisterPeerServer(server, inspector{puller: p})
 	p.slots.Register(server)
+	server.RegisterService(&relayService, p)
 }
 
 // API returns the public service.
@@ -189,7 +193,7 @@ func (p *Puller) API() fairfeedv1.FairfeedServer { return p.gateway }
 func (p *Puller) Run(ctx context.Context) error {
 	defer p.close()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.keepHolds} {
+	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.gate.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
 	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster} {

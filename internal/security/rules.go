@@ -39,6 +39,7 @@ var callers = map[string]Role{
 	peerv1.Peer_Inspect_FullMethodName: Peer,
 	peerv1.Peer_Load_FullMethodName:    Peer,
 	peerv1.Slots_Borrow_FullMethodName: Peer,
+	"/fairfeed.peer.v1.Relay/Scan":     Peer,
 
 	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      AnyRole,
 	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: AnyRole,

@@ -21,3 +21,10 @@ func homeOf(node uint64, homes []string) string {
 	}
 	return best
 }
+
+// Home returns the puller that holds a node's queue, or "" until members are known.
+func (b *Broker) Home(node uint64) string {
+	b.borrower.mu.Lock()
+	defer b.borrower.mu.Unlock()
+	return homeOf(node, b.borrower.homes)
+}

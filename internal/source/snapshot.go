@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -27,6 +26,8 @@ type PageRequest struct {
 	MaxRows, MaxBytes int
 	// Bypass is what ResolveForRead learned of earlier pages' locks.
 	Bypass Bypass
+	// Via, if not nil, carries the call instead of a connection to the node.
+	Via grpc.ClientConnInterface
 }
 
 // Page is the rows from the start of the span up to End.
@@ -39,9 +40,12 @@ type Page struct {
 
 // ReadPage reads one page of a snapshot. It does not check the GC safepoint.
 func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
-	conn, err := s.readConn(ctx, r.Route.Node)
-	if err != nil {
-		return Page{}, err
+	conn := r.Via
+	if conn == nil {
+		var err error
+		if conn, err = s.readConn(ctx, r.Route.Node); err != nil {
+			return Page{}, err
+		}
 	}
 	request := &kvrpcpb.ScanRequest{
 		Context: r.Route.context(), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
@@ -49,7 +53,8 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	request.Context.NotFillCache = true
-	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(pageCodec{}))
+	response := new(kvrpcpb.ScanResponse)
+	err := conn.Invoke(ctx, "/tikvpb.Tikv/KvScan", request, response, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(pageCodec{}))
 	switch {
 	case status.Code(err) == codes.ResourceExhausted:
 		return Page{}, ErrPageTooLarge
@@ -127,4 +132,9 @@ func decodePair(pair *kvrpcpb.KvPair, encoded []byte) error {
 		}
 	}
 	return f.err
+}
+
+// Conn returns the connection on which a node's pages are read.
+func (s *Store) Conn(ctx context.Context, node uint64) (*grpc.ClientConn, error) {
+	return s.readConn(ctx, node)
 }
