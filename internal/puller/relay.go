@@ -20,8 +20,10 @@ const (
 	// relayDepth is how many pages beyond the cap a puller asks a home for, so that no slot waits for a round trip.
 	relayDepth = 2
 	homePoll   = 200 * time.Millisecond
-	taskHeader = "fairfeed-task"
-	scanMethod = "/tikvpb.Tikv/KvScan"
+	// cancelGrace is how long a cancelled read keeps its slot, as the node does not say when it has stopped.
+	cancelGrace = 200 * time.Millisecond
+	taskHeader  = "fairfeed-task"
+	scanMethod  = "/tikvpb.Tikv/KvScan"
 )
 
 // relayService reads a page for another puller. Both messages pass through undecoded, as unknown fields.
@@ -61,11 +63,17 @@ func (p *Puller) scanHere(ctx context.Context, task slots.Task, request, page an
 	}
 	started := make(chan struct{})
 	task.Class, task.Start = sched.Page, func(*slots.Ticket) { close(started) }
-	defer p.slots.Submit(task).Release()
+	ticket := p.slots.Submit(task)
 	select {
 	case <-started:
-		return conn.Invoke(ctx, scanMethod, request, page, options...)
+		if err = conn.Invoke(ctx, scanMethod, request, page, options...); ctx.Err() != nil {
+			time.AfterFunc(cancelGrace, ticket.Release)
+		} else {
+			ticket.Release()
+		}
+		return err
 	case <-ctx.Done():
+		ticket.Release()
 		return ctx.Err()
 	}
 }
