@@ -11,8 +11,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
-// ackInterval bounds a stream's writes to etcd.
-const ackInterval = time.Second
+const (
+	// ackInterval bounds a stream's writes to etcd.
+	ackInterval = time.Second
+	// A slow acknowledgement puts off the next, so that a crowd of streams asks for no more than etcd can do.
+	restMultiple = 5
+)
 
 // acker sends the latest position, skipping those before it.
 type acker struct {
@@ -28,10 +32,12 @@ func (a *acker) set(position []byte) { a.latest.Store(&position) }
 
 // run returns nil when ctx ends, or a refusal.
 func (a *acker) run(ctx context.Context) error {
-	for wait.Sleep(ctx, ackInterval) {
+	for pause := ackInterval; wait.Sleep(ctx, pause); {
+		began := time.Now()
 		if err := a.send(ctx); merge.Final(err) {
 			return err
 		}
+		pause = max(ackInterval, restMultiple*time.Since(began))
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func (r rows) pick(set keys.Set, emit func(run []byte)) {
 		i, set = r.search(from, set[0].End), set[1:]
 		if i > from {
 			emit(r.data[r.starts[from]:r.starts[i]:r.starts[i]])
-		} else if i < r.count() {
+		} else if i < r.count() && len(set) > 1 {
 			key := r.key(i)
 			set = set[sort.Search(len(set), func(j int) bool { return set[j].End > string(key) }):]
 		}

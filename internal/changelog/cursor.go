@@ -17,6 +17,9 @@ const (
 	batchBlocks = 256
 )
 
+// blocksPerLock keeps thousands of cursors from spending their time on the log's mutex.
+const blocksPerLock = 8
+
 // Cursor reads some key ranges of the log. The log keeps what it has yet to read, as far as its limits allow.
 type Cursor struct {
 	log    *Log
@@ -81,21 +84,27 @@ func (c *Cursor) Passed() uint64 { return c.next.Load() }
 func (c *Cursor) Read() (batch Batch, _ error) {
 	defer func() { batch.Changes = c.join() }()
 	batch.LowTS = math.MaxUint64
+	var space [blocksPerLock]block
+	var ahead []block
 	for blocks := 0; c.runBytes < batchBytes && blocks < batchBlocks; blocks++ {
-		b, found, err := c.peek()
-		if err != nil || !found {
-			return batch, err
+		if len(ahead) == 0 {
+			var err error
+			if ahead, err = c.peek(space[:0]); len(ahead) == 0 {
+				return batch, err
+			}
 		}
+		b := &ahead[0]
+		ahead = ahead[1:]
 		if b.file == nil {
 			b.rows.pick(c.ranges, c.take)
-		} else if err := c.readChunks(&b); err != nil {
+		} else if err := c.readChunks(b); err != nil {
 			if !errors.Is(err, os.ErrClosed) {
 				c.log.config.Logger.Warn("cannot read the change log from disk; reading from the store instead", "error", err)
 			}
 			c.log.dropBefore(c.next.Load() + 1)
 			return batch, ErrTruncated
 		}
-		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(&b))
+		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
 		c.next.Add(1)
 	}
@@ -113,17 +122,18 @@ func (c *Cursor) stampOf(b *block) uint64 {
 	return ts
 }
 
-func (c *Cursor) peek() (_ block, found bool, _ error) {
+// peek fills space with copies of the next blocks.
+func (c *Cursor) peek(space []block) ([]block, error) {
 	c.log.mu.RLock()
 	defer c.log.mu.RUnlock()
 	next := c.next.Load()
 	if next < c.log.mu.first {
-		return block{}, false, ErrTruncated
+		return nil, ErrTruncated
 	}
-	if i := next - c.log.mu.first; i < uint64(len(c.log.mu.blocks)) {
-		return *c.log.mu.blocks[i], true, nil
+	for i := next - c.log.mu.first; i < uint64(len(c.log.mu.blocks)) && len(space) < cap(space); i++ {
+		space = append(space, *c.log.mu.blocks[i])
 	}
-	return block{}, false, nil
+	return space, nil
 }
 
 func (c *Cursor) readChunks(b *block) error {

@@ -12,9 +12,10 @@ import (
 const (
 	// publishInterval is how long a change may wait for its block.
 	publishInterval = 10 * time.Millisecond
-	// Every ticksPerStamp, a block says how far each slice is resolved, and
-	// every watch is woken, so that a quiet one does not hold the log back.
+	// Every ticksPerStamp, a block says how far each slice is resolved.
 	ticksPerStamp = 50
+	// A watch with no news is woken after this many stamps, so that it does not hold the log back.
+	maxIdleStamps = 3
 	// Marks are taken at most once in markCostMultiple times what they cost.
 	markCostMultiple = 5
 	minMarkInterval  = publishInterval * 3 / 2
@@ -156,7 +157,12 @@ func (f *Feed) release(e *edition) {
 		f.stamp(e.stamp)
 	}
 	for _, marked := range e.watches {
-		if w := marked.watch; w.offer(marked.mark) || e.stamp != nil || w.GapTS() != 0 || touches(w.span) {
+		w := marked.watch
+		if e.stamp != nil {
+			w.idleStamps++
+		}
+		if w.offer(marked.mark) || w.idleStamps >= maxIdleStamps || w.GapTS() != 0 || touches(w.span) {
+			w.idleStamps = 0
 			w.wake.Raise()
 		}
 	}

@@ -17,7 +17,8 @@ type Watch struct {
 	wake           wait.Signal
 	mark           atomic.Pointer[Mark]
 
-	minimum minimum // under Feed.mu
+	minimum    minimum // under Feed.mu
+	idleStamps int     // the publisher's own
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change

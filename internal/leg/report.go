@@ -8,10 +8,15 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/backfill"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
-// blockedAfter is how long a send takes before the consumer is named as the cause.
-const blockedAfter = 100 * time.Millisecond
+const (
+	// blockedAfter is how long a send takes before the consumer is named as the cause.
+	blockedAfter = 100 * time.Millisecond
+	// explainAfter is the lag from which a heartbeat names the slowest shard.
+	explainAfter = 1500 * time.Millisecond
+)
 
 // progress is the part of a leg that status requests read.
 type progress struct {
@@ -85,6 +90,10 @@ func (p *progress) obstacle() string {
 func (l *leg) waitingFor() string {
 	if obstacle := l.progress.obstacle(); obstacle != "" {
 		return obstacle
+	}
+	// Every quiet leg asks each second, and the feed's mutex is too dear to tell it that all is well.
+	if tso.Sub(l.service.config.Feed.Now(), l.ts) < explainAfter {
+		return "the store's next resolved timestamp"
 	}
 	for _, shard := range l.service.config.Feed.Slowest(l.ranges, 1) {
 		return fmt.Sprintf("%s, in shard %d on node %d", shard.WaitingFor, shard.ShardId, shard.NodeId)
