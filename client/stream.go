@@ -84,11 +84,14 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 }
 
 func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
-	for {
+	// Naming the session to replace keeps a try that timed out from fencing the next.
+	for request.ReplacesSession = new(uint64); ; {
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		plan, err := c.puller.Open(limited, request)
 		cancel()
-		if err == nil || merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
+		if err == nil && plan.CurrentSession != nil {
+			request.ReplacesSession = plan.CurrentSession
+		} else if err == nil || merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
 			return plan, err
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -138,9 +139,24 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 // TakeOver fences a part's consumer. The result holds the caller's own new
 // session, even if yet another consumer has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32) (*Subscription, error) {
+	return c.TakeOverFrom(ctx, name, part, nil)
+}
+
+// OtherSessionError means that a part's consumer is not the one that a takeover named.
+type OtherSessionError struct{ Current uint64 }
+
+func (e *OtherSessionError) Error() string {
+	return fmt.Sprintf("the current session is %d", e.Current)
+}
+
+// TakeOverFrom is TakeOver, but only from session, unless that is nil.
+func (c *Catalog) TakeOverFrom(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.checkPart(part); err != nil {
 			return err
+		}
+		if session != nil && *session != head.Sessions[part] {
+			return &OtherSessionError{Current: head.Sessions[part]}
 		}
 		head.Sessions[part]++
 		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())

@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -50,7 +51,10 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		at = s.config.Catalog.Acked(sub, reader.Part)
 	}
 	if takeOver {
-		if sub, err = s.config.Catalog.TakeOver(ctx, sub.Name, reader.Part); err != nil {
+		sub, err = s.config.Catalog.TakeOverFrom(ctx, sub.Name, reader.Part, request.ReplacesSession)
+		if other, ok := errors.AsType[*catalog.OtherSessionError](err); ok {
+			return &pullerv1.Plan{CurrentSession: &other.Current}, nil
+		} else if err != nil {
 			return nil, err
 		}
 		reader.Session = sub.Parts[reader.Part].Session

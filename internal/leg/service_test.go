@@ -211,3 +211,14 @@ func TestOpenLegObeysPauseAndTakeover(t *testing.T) {
 	f.open(new(fairfeedv1.SubscribeRequest))
 	catalogtest.WantError(t, l.send(t.Context(), &pullerv1.ReadResponse{ResolvedTs: 6}), codes.Aborted, "taken over")
 }
+
+func TestLateTakeoverDoesNotFenceItsRetry(t *testing.T) {
+	f := newFixture(t)
+	request := &fairfeedv1.SubscribeRequest{ReplacesSession: new(uint64)}
+	retry := f.open(request).Reader
+
+	if late := f.open(request); late.Reader != nil || late.GetCurrentSession() != retry.Session {
+		t.Errorf("the late request got %v", late)
+	}
+	f.open(&fairfeedv1.SubscribeRequest{Session: retry.Session})
+}

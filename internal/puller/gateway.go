@@ -3,6 +3,7 @@ package puller
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -32,6 +33,9 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	plan, err := g.cluster.local.Open(ctx, request)
 	if err != nil {
 		return err
+	}
+	if plan.CurrentSession != nil {
+		return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), *plan.CurrentSession)
 	}
 	err = merge.Run(ctx, merge.Config{
 		Plan: plan, Cluster: g.cluster, Memory: g.memory, Event: stream.Send,

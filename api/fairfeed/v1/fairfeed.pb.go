@@ -1574,9 +1574,12 @@ type SubscribeRequest struct {
 	// its pullers hear of it: one that is cut off from etcd goes on sending.
 	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	// Reads without taking over. Its positions cannot be acknowledged.
-	Peek          bool `protobuf:"varint,6,opt,name=peek,proto3" json:"peek,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Peek bool `protobuf:"varint,6,opt,name=peek,proto3" json:"peek,omitempty"`
+	// Takes over only from this session, 0 being none, and otherwise fails with ABORTED.
+	// A request that a frozen puller gets to late then cannot fence a later one.
+	ReplacesSession *uint64 `protobuf:"varint,7,opt,name=replaces_session,json=replacesSession,proto3,oneof" json:"replaces_session,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -1649,6 +1652,13 @@ func (x *SubscribeRequest) GetPeek() bool {
 		return x.Peek
 	}
 	return false
+}
+
+func (x *SubscribeRequest) GetReplacesSession() uint64 {
+	if x != nil && x.ReplacesSession != nil {
+		return *x.ReplacesSession
+	}
+	return 0
 }
 
 type SubscribeResponse struct {
@@ -2910,14 +2920,16 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
 	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xab\x01\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xf0\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\fR\bposition\x12%\n" +
 	"\x0elast_watermark\x18\x04 \x01(\x04R\rlastWatermark\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x12\n" +
-	"\x04peek\x18\x06 \x01(\bR\x04peek\"\xed\x02\n" +
+	"\x04peek\x18\x06 \x01(\bR\x04peek\x12.\n" +
+	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01B\x13\n" +
+	"\x11_replaces_session\"\xed\x02\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +
 	"\achanges\x18\x02 \x01(\v2\x14.fairfeed.v1.ChangesH\x00R\achanges\x129\n" +
@@ -3156,6 +3168,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		return
 	}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[12].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[20].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),

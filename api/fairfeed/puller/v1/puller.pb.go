@@ -112,10 +112,11 @@ type Plan struct {
 	// Watermarks below this are withheld.
 	WatermarkFloor uint64 `protobuf:"varint,5,opt,name=watermark_floor,json=watermarkFloor,proto3" json:"watermark_floor,omitempty"`
 	// How long the remaining snapshot pages may be spread over.
-	ScanWindowMs  uint64  `protobuf:"varint,6,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
-	Layout        *Layout `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScanWindowMs   uint64  `protobuf:"varint,6,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
+	Layout         *Layout `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
+	CurrentSession *uint64 `protobuf:"varint,8,opt,name=current_session,json=currentSession,proto3,oneof" json:"current_session,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -195,6 +196,13 @@ func (x *Plan) GetLayout() *Layout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *Plan) GetCurrentSession() uint64 {
+	if x != nil && x.CurrentSession != nil {
+		return *x.CurrentSession
+	}
+	return 0
 }
 
 type GetLayoutRequest struct {
@@ -641,7 +649,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x04R\asession\"\xbe\x02\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\"\x80\x03\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -649,7 +657,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12'\n" +
 	"\x0fwatermark_floor\x18\x05 \x01(\x04R\x0ewatermarkFloor\x12$\n" +
 	"\x0escan_window_ms\x18\x06 \x01(\x04R\fscanWindowMs\x122\n" +
-	"\x06layout\x18\a \x01(\v2\x1a.fairfeed.puller.v1.LayoutR\x06layout\"\x12\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.fairfeed.puller.v1.LayoutR\x06layout\x12,\n" +
+	"\x0fcurrent_session\x18\b \x01(\x04H\x00R\x0ecurrentSession\x88\x01\x01B\x12\n" +
+	"\x10_current_session\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
@@ -749,6 +759,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 	if File_fairfeed_puller_v1_puller_proto != nil {
 		return
 	}
+	file_fairfeed_puller_v1_puller_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

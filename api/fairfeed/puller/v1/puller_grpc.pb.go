@@ -33,7 +33,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type PullerClient interface {
-	// Admits a consumer and says what to read.
+	// Admits a consumer and says what to read. If replaces_session is not the
+	// current one, it does nothing, and the plan holds only current_session.
 	Open(ctx context.Context, in *v1.SubscribeRequest, opts ...grpc.CallOption) (*Plan, error)
 	GetLayout(ctx context.Context, in *GetLayoutRequest, opts ...grpc.CallOption) (*Layout, error)
 	// Serves one leg: a subscription's keys within one span.
@@ -103,7 +104,8 @@ func (c *pullerClient) Probe(ctx context.Context, in *Leg, opts ...grpc.CallOpti
 // All implementations must embed UnimplementedPullerServer
 // for forward compatibility.
 type PullerServer interface {
-	// Admits a consumer and says what to read.
+	// Admits a consumer and says what to read. If replaces_session is not the
+	// current one, it does nothing, and the plan holds only current_session.
 	Open(context.Context, *v1.SubscribeRequest) (*Plan, error)
 	GetLayout(context.Context, *GetLayoutRequest) (*Layout, error)
 	// Serves one leg: a subscription's keys within one span.
