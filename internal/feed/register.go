@@ -82,7 +82,7 @@ func (n *node) registerLocked(g grant) {
 		}
 		return
 	}
-	if recent := tso.Add(n.feed.Now(), -standbyHistory); s.resolved < recent && n.feed.onStandby(s) {
+	if recent := tso.Add(n.feed.Now(), -standbyHistory); s.resolved < recent && s.attempt.cause != heldByTransaction && n.feed.onStandby(s) {
 		// Its owner has served those changes, and catching up on them would only slow it down.
 		n.gapLocked(s, recent, "standby_behind")
 		s.resolved, n.effects.advanced = recent, append(n.effects.advanced, s)

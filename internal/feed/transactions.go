@@ -28,8 +28,8 @@ const (
 	minResolveTimeout, maxResolveTimeout = 400 * time.Millisecond, 30 * time.Second
 	// resolvers is how many transactions are resolved at once, and how many shards of each.
 	resolvers = 16
-	// reregisterAfter is the least time between registrations behind a lock.
-	reregisterAfter = 5 * time.Second
+	// reregisterAfter is the least time between registrations behind a lock: five seconds, by a clock that is read ten times a second.
+	reregisterAfter = 5500 * time.Millisecond
 	// groupSlack allows for the groups that were skipped because their names were in use.
 	groupSlack = 16
 
