@@ -83,8 +83,11 @@ func (s *Store) transactional() (*tikv.KVStore, error) {
 	if s.locks.client == nil {
 		// Its defaults suit a busy SQL server: four connections and thirty goroutines a node.
 		config.UpdateGlobal(func(c *config.Config) { c.TiKVClient.GrpcConnectionCount, c.TiKVClient.MaxBatchSize = 1, 0 })
-		client, err := tikv.NewKVStore("fairfeed", tikv.NewCodecPDClient(tikv.ModeTxn, borrowedPD{s.pd}),
-			tikv.NewMockSafePointKV(), tikv.NewRPCClient(tikv.WithSecurity(s.config.TLS.security())))
+		// Without the codec it caches the boundaries in a node's errors still encoded,
+		// and then resolves a lock near one in the wrong shard, which succeeds.
+		placement := tikv.NewCodecPDClient(tikv.ModeTxn, borrowedPD{s.pd})
+		nodes := tikv.NewRPCClient(tikv.WithSecurity(s.config.TLS.security()), tikv.WithCodec(placement.GetCodec()))
+		client, err := tikv.NewKVStore("fairfeed", placement, tikv.NewMockSafePointKV(), nodes)
 		if err != nil {
 			return nil, fmt.Errorf("starting the lock resolver: %w", err)
 		}
