@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `ef8333e`, tagged `baseline`, is the first that runs Larkspur's job on one puller. Later versions are
+Commit `fe57433`, tagged `baseline`, is the first that runs Larkspur's job on one puller. Later versions are
 measured against it; the current comparison is in [docs/performance.md](../docs/performance.md).
 
 ```sh
@@ -9,7 +9,8 @@ bin/fairfeed-lab run scenarios/larkspur.yaml --set pullers.count=1 --set pullers
 ```
 
 One run, on a 32-core AMD EPYC virtual machine that other work kept at a load average of 60 to 100. The figures
-are therefore an upper bound on what this commit costs. It exited 0.
+are therefore an upper bound on what this commit costs. It exited 0. The programs were built from the working tree four
+minutes before the commit, which adds only changes to status text and to how huge pages are asked for.
 
 | Figure | Value | Goal |
 |---|---|---|
@@ -26,4 +27,4 @@ are therefore an upper bound on what this commit costs. It exited 0.
 The scan itself ended 120 s after creation. The other 26 s went on replay: 120 s of changes did not fit the 6 GiB
 disk, so the last slices read theirs from the store.
 
-Five earlier builds failed this command. [feed-concurrency.md](feed-concurrency.md) says why.
+Six earlier builds failed this command. [feed-concurrency.md](feed-concurrency.md) says why.

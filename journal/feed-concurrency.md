@@ -18,7 +18,7 @@ All figures are single runs on a 32-core virtual machine at a load average of 45
 | A mutex per node, and the feed's for a moment after each message | `2d0f522` | 3,400 | 70 legs queued to compute their minimum, on every tick |
 | A publisher computes every minimum; busy nodes publish for themselves | not committed | about 10,000, falling to 600 | The publisher took the mutex once per node, each time behind a hundred waiters |
 | Only the publisher takes the feed's mutex, and waits for busy nodes | `4f9ac7d` | 13,000 | It started. In the scan the publisher, which also sorted, fell 8 s behind |
-| The publisher never waits for a node, and sorting is a second stage | `ef8333e` | 17,000 | Passed |
+| The publisher never waits for a node, and sorting is a second stage | `fe57433` | 17,000 | Passed |
 
 ## The choice
 
