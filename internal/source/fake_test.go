@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/meta_storagepb"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -38,10 +39,13 @@ type fakeStore struct {
 	// locks belong to dead transactions, except that of aliveTS.
 	locks   []*kvrpcpb.LockInfo
 	aliveTS uint64
+	// splitInto is what the one shard has become, which only the node knows.
+	splitInto []*metapb.Region
 
 	mu         sync.Mutex
 	clock      int64
 	rolledBack []uint64
+	resolvedIn []uint64
 }
 
 func connect(t *testing.T, fake *fakeStore) *Store {
@@ -163,6 +167,9 @@ func (f *fakeStore) KvCheckTxnStatus(_ context.Context, r *kvrpcpb.CheckTxnStatu
 func (f *fakeStore) KvResolveLock(_ context.Context, r *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.rolledBack = append(f.rolledBack, r.StartVersion)
+	if f.splitInto != nil && r.Context.RegionId == wholeRoute.Shard {
+		return &kvrpcpb.ResolveLockResponse{RegionError: &errorpb.Error{EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: f.splitInto}}}, nil
+	}
+	f.rolledBack, f.resolvedIn = append(f.rolledBack, r.StartVersion), append(f.resolvedIn, r.Context.RegionId)
 	return new(kvrpcpb.ResolveLockResponse), nil
 }

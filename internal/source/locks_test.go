@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/config"
 )
 
@@ -33,5 +34,21 @@ func TestResolveLocks(t *testing.T) {
 				t.Fatalf("rolled back %v, alive for %v, error %v", fake.rolledBack, alive, err)
 			}
 		})
+	}
+}
+
+// Encoded, the boundary sorts after the lock's key.
+func TestLockJustAfterANewBoundaryIsResolvedInItsOwnShard(t *testing.T) {
+	const deadTS, boundary = 20, "order/12"
+	left, right := region(2, "", boundary), region(3, boundary, "")
+	left.RegionEpoch.Version, right.RegionEpoch.Version = 4, 4
+	lock := &kvrpcpb.LockInfo{Key: []byte(boundary + "3"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: deadTS, TxnSize: 10_000}
+	fake := &fakeStore{locks: []*kvrpcpb.LockInfo{lock}, splitInto: []*metapb.Region{left, right}}
+
+	_, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, deadTS)
+	fake.mu.Lock()
+	defer fake.mu.Unlock()
+	if err != nil || !slices.Equal(fake.resolvedIn, []uint64{right.Id}) {
+		t.Fatalf("resolved in shards %v, with error %v; want shard %d", fake.resolvedIn, err, right.Id)
 	}
 }
