@@ -83,9 +83,24 @@ func (p *Puller) followAssigned() keys.Set {
 	}
 	p.feed.SetSlices(slices)
 	p.feed.SetStandby(standby)
-	p.feed.Follow(wanted, p.resumeTS(subs))
+	for _, slice := range slices {
+		if set := wanted.Clip(slice); len(set) > 0 {
+			p.feed.Follow(set, p.resumeTS(readersOf(slice, subs)))
+		}
+	}
 	p.followCost = time.Since(began)
 	return wanted
+}
+
+// readersOf returns the subscriptions that meet a slice. When the slice is lost
+// they all stop, and beside the ones that carry on they would pass for stragglers.
+func readersOf(slice keys.Range, subs []*catalog.Subscription) (readers []*catalog.Subscription) {
+	for _, sub := range subs {
+		if sub.Ranges.Overlaps(slice) {
+			readers = append(readers, sub)
+		}
+	}
+	return readers
 }
 
 // lowestAcked returns the lowest acknowledged position that is at least floor, or limit if that is lower.
