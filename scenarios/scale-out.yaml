@@ -1,10 +1,10 @@
 # Capacity on many machines: for each pullers.count, raise timeline.0.changes_per_s until the lag check fails.
-# The cold start is at a low rate, so that its backlog is not measured. Every change is delivered once.
+# Standbys are still registering after time 0, so the sustained lag is measured from 30 s on. Every change is delivered once.
 name: scale-out
 seed: 1
-duration_s: 35
+duration_s: 60
 drain_s: 15
-wall_limit_s: 150
+wall_limit_s: 180
 store:
   nodes: 48
   shards: 96000
@@ -22,4 +22,4 @@ pass:
   - {check: scan_cap, basis: promise}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
-  - {check: lag, subs: standing, window_s: [5, 35], stat: p99, under_s: 1, basis: goal}
+  - {check: lag, subs: standing, window_s: [30, 60], stat: p99, under_s: 1, basis: goal}
