@@ -220,7 +220,7 @@ func (r *pullerRole) plan(e scenario.Event) {
 			scenario.AddPuller:      {p.start, stop},
 			scenario.StopPuller:     {stop, p.start},
 			scenario.SavePullerDisk: {p.saveDisk},
-			scenario.RestartPuller:  {func(ctx context.Context) error { return p.restart(ctx, e.Disk) }},
+			scenario.RestartPuller:  {func(ctx context.Context) error { return p.restart(ctx, e.Disk, r.schedule.rejoined) }},
 		}
 		if pair, ok := actions[e.Do]; ok {
 			r.schedule.addFault(e, i, len(e.Pullers), p.name, pair[0], pair[1])
@@ -240,11 +240,12 @@ func (p *puller) saveDisk(ctx context.Context) error {
 	return replaceDir(p.savedDir(), p.dataDir)
 }
 
-func (p *puller) restart(ctx context.Context, disk string) (err error) {
+func (p *puller) restart(ctx context.Context, disk string, rejoined bool) (err error) {
 	p.kill()
 	switch disk {
 	case "saved":
-		if _, err := os.Stat(p.savedDir()); err != nil {
+		// A machine that lost power may have missed the save or lost the copy, which is then empty.
+		if _, err := os.Stat(p.savedDir()); err != nil && !rejoined {
 			return fmt.Errorf("no save_puller_disk came before: %w", err)
 		}
 		err = replaceDir(p.dataDir, p.savedDir())
