@@ -19,7 +19,10 @@ func TestQuickScenarios(t *testing.T) {
 	}
 	for _, name := range quickScenarios {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// Its store keeps ten seconds of history, which a consumer that is short of CPU would outlive.
+			if name != "history-gone" {
+				t.Parallel()
+			}
 			lab(t, 0, "run", "../../scenarios/"+name+".yaml", "--only", untimed,
 				"--set", "pullers.cores=2", "--set", "drain_s=120", "--set", "wall_limit_s=240")
 		})
