@@ -60,6 +60,7 @@ type Feed struct {
 	history historyChecks
 	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
 	standby atomic.Pointer[keys.Set]
+	served  atomic.Pointer[keys.Timeline]
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context
@@ -99,6 +100,7 @@ func New(config Config) *Feed {
 	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}
 	f.now.Store(config.Now)
 	f.standby.Store(new(keys.Set))
+	f.served.Store(new(keys.Timeline))
 	f.history.finished.Store(new(historyCheck))
 	return f
 }

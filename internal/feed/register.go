@@ -14,7 +14,7 @@ const (
 	// A recovery is due at once, and the other registrations after these.
 	startDelay   = time.Second
 	standbyDelay = 30 * time.Second
-	// standbyHistory is as far back as a standby catches up.
+	// standbyHistory is the least that a standby catches up on.
 	standbyHistory = 5 * time.Second
 
 	// The first retry is immediate. After it, a shard is refused about fourteen times in five seconds at most.
@@ -82,10 +82,10 @@ func (n *node) registerLocked(g grant) {
 		}
 		return
 	}
-	if recent := tso.Add(n.feed.Now(), -standbyHistory); s.resolved < recent && s.attempt.cause != heldByTransaction && n.feed.onStandby(s) {
-		// Its owner has served those changes, and catching up on them would only slow it down.
-		n.gapLocked(s, recent, "standby_behind")
-		s.resolved, n.effects.advanced = recent, append(n.effects.advanced, s)
+	if served := n.feed.servedElsewhere(s); s.resolved < served && s.attempt.cause != heldByTransaction {
+		// Catching up on those changes would only slow the standby down.
+		n.gapLocked(s, served, "standby_behind")
+		s.resolved, n.effects.advanced = served, append(n.effects.advanced, s)
 	}
 	if s.group < s.resolved { // the transaction that it was named after is over
 		s.group = sharedGroup

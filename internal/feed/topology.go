@@ -7,6 +7,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
 // These keep a very large subscription from holding up the rows as it comes and goes.
@@ -113,6 +114,17 @@ func (f *Feed) SetStandby(set keys.Set) {
 		}
 	}
 	f.standby.Store(new(set.Subtract(keys.NewSet(read...))))
+}
+
+// SetServed says up to where most consumers of each range have its changes already.
+func (f *Feed) SetServed(served keys.Timeline) { f.served.Store(&served) }
+
+// servedElsewhere returns the timestamp up to which s need not catch up, or 0 unless it is a standby.
+func (f *Feed) servedElsewhere(s *shard) uint64 {
+	if !f.onStandby(s) {
+		return 0
+	}
+	return min(f.served.Load().At([]byte(s.span().Start)), tso.Add(f.Now(), -standbyHistory))
 }
 
 // promoteLocked takes the keys that w reads off standby.

@@ -3,9 +3,11 @@ package puller
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/catalog"
+	"github.com/fairfeed/fairfeed/internal/cluster"
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/tso"
 )
@@ -17,10 +19,10 @@ const (
 	recentFor    = 3 * time.Second
 	keepInterval = time.Second
 
-	// A new feed starts from the acknowledged positions within resumeSpread of the
-	// newest, unless that is older than resumeAge. The stragglers fetch their own.
+	// A new feed starts early enough for about three quarters of its readers, and for any
+	// within resumeSpread of those, but no more than resumeAge ago. The stragglers fetch their own.
 	resumeSpread = 10 * time.Second
-	resumeAge    = 5 * time.Minute
+	resumeAge    = 3 * time.Minute
 
 	// restMultiple keeps a burst of new subscriptions from taking more than a tenth of a core.
 	restMultiple = 10
@@ -40,7 +42,9 @@ func (p *Puller) followCluster(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-keep.C:
-			p.log.Keep(p.oldestUseful(p.catalog.All()))
+			subs := p.catalog.All()
+			p.log.Keep(p.oldestUseful(subs))
+			p.feed.SetServed(p.resumePoints(p.member.View(), subs))
 		case <-linger.C:
 			p.feed.Retain(wantedLately)
 			wantedLately = wanted
@@ -77,57 +81,61 @@ func (p *Puller) followAssigned() keys.Set {
 	standby := view.Standby(p.config.Advertise)
 	wanted := keys.NewSet(subscribed...).Intersect(view.Owned(p.config.Advertise).Union(standby))
 	p.feed.LogPreviousValues(previousValues)
-	slices := make([]keys.Range, len(view.Layout.Slices))
+	spans := make([]keys.Range, len(view.Layout.Slices))
 	for i, slice := range view.Layout.Slices {
-		slices[i] = keys.FromProto(slice.Range)
+		spans[i] = keys.FromProto(slice.Range)
 	}
-	p.feed.SetSlices(slices)
+	p.feed.SetSlices(spans)
 	p.feed.SetStandby(standby)
-	for _, slice := range slices {
-		if set := wanted.Clip(slice); len(set) > 0 {
-			p.feed.Follow(set, p.resumeTS(readersOf(slice, subs)))
-		}
+	points := p.resumePoints(view, subs)
+	p.feed.SetServed(points)
+	for _, point := range points {
+		p.feed.Follow(wanted.Clip(point.Range), point.TS)
 	}
 	p.followCost = time.Since(began)
 	return wanted
 }
 
-// readersOf returns the subscriptions that meet a slice. When the slice is lost
-// they all stop, and beside the ones that carry on they would pass for stragglers.
-func readersOf(slice keys.Range, subs []*catalog.Subscription) (readers []*catalog.Subscription) {
-	for _, sub := range subs {
-		if sub.Ranges.Overlaps(slice) {
-			readers = append(readers, sub)
+// resumePoints returns, for each of this puller's slices, where to start a feed so
+// that one catch-up serves most consumers. Only the slice's own readers count: when it
+// is lost they all stop, and beside the ones that carry on they would pass for stragglers.
+func (p *Puller) resumePoints(view *cluster.View, subs []*catalog.Subscription) (points keys.Timeline) {
+	now := p.feed.Now()
+	for _, slice := range view.Layout.Slices {
+		if slices.Contains(slice.Pullers, p.config.Advertise) {
+			span := keys.FromProto(slice.Range)
+			points = append(points, keys.Step{Range: span, TS: resumePoint(p.acked(subs, span, tso.Add(now, -resumeAge)), now)})
 		}
 	}
-	return readers
+	return points
 }
 
-// lowestAcked returns the lowest acknowledged position that is at least floor, or limit if that is lower.
-func (p *Puller) lowestAcked(subs []*catalog.Subscription, floor, limit uint64) uint64 {
+// resumePoint picks among ascending positions.
+func resumePoint(positions []uint64, now uint64) uint64 {
+	if len(positions) == 0 {
+		return now
+	}
+	first, _ := slices.BinarySearch(positions, tso.Add(positions[(len(positions)+2)/4], -resumeSpread))
+	return min(positions[first], now)
+}
+
+// acked returns, ascending, the acknowledged positions at or above floor of the parts that meet span.
+func (p *Puller) acked(subs []*catalog.Subscription, span keys.Range, floor uint64) (positions []uint64) {
 	for _, sub := range subs {
-		for _, part := range p.catalog.Progress(sub) {
-			if part.TS >= floor {
-				limit = min(limit, part.TS)
+		if !sub.Ranges.Overlaps(span) {
+			continue
+		}
+		for i, part := range p.catalog.Progress(sub) {
+			if part.TS >= floor && sub.Parts[i].Ranges.Overlaps(span) {
+				positions = append(positions, part.TS)
 			}
 		}
 	}
-	return limit
-}
-
-// resumeTS returns where to start a feed so that one catch-up serves most consumers.
-func (p *Puller) resumeTS(subs []*catalog.Subscription) uint64 {
-	now := p.feed.Now()
-	newest := tso.Add(now, -resumeAge)
-	for _, sub := range subs {
-		for _, part := range p.catalog.Progress(sub) {
-			newest = max(newest, part.TS)
-		}
-	}
-	return p.lowestAcked(subs, tso.Add(newest, -resumeSpread), now)
+	slices.Sort(positions)
+	return positions
 }
 
 // oldestUseful returns the timestamp above which the log could still spare a consumer a read from the store.
 func (p *Puller) oldestUseful(subs []*catalog.Subscription) uint64 {
-	return p.lowestAcked(subs, p.log.Floor(), tso.Add(p.feed.Now(), -recentFor))
+	return slices.Min(append(p.acked(subs, keys.Everything, p.log.Floor()), tso.Add(p.feed.Now(), -recentFor)))
 }
