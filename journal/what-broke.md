@@ -46,9 +46,10 @@ Reading and simulation found every lost or misordered change. The rest took real
 | Asking for huge pages touched them: 909 MB resident instead of 63 | A scenario | They are only advised |
 | A puller that started while placement was away exited | The history check and the campaign | It keeps trying for `--connect-timeout` |
 | Watermarks stopped for ever. The fix for the 3 GiB transaction aged a lock by its stream's clock. An abandoned one that held all of a node's shards stopped that clock 2 ms after its own start | The history check, seed 11039 | A stopped stream goes by the store's time |
+| Watermarks stopped for ever, again. The lock resolver's client had no key codec, and cached the boundaries in a node's errors still encoded. A lock just after one was resolved in the shard before, with no error | The soak, after 16 minutes | The codec. `abandoned-in-churn.yaml` failed 42 seeds of 72 before, and none after |
 | A standing subscription lagged 40 s because seven history reads, the last class, waited for two scans to end | The campaign, seeds 75 and 125, and a scenario | History has one slot on demand |
 | With a cap of two, pages and history on demand would have left registrations nothing | Reading that fix | There, history yields |
-| Twenty laggards took turns, so all finished after the log had moved on, and began again | The history check, seed 100 | They are served one by one |
+| Twenty laggards took turns, so all finished after the log had moved on, and began again | The history check, seed 100 | They are served one by one. That seed still fails; see the end |
 | A puller reached 133 MiB under a limit of 128. The runtime's limit leaves out 29 MiB of code | The campaign with small limits, 15 seeds of 15 | The shares are of what is left after 32 MiB |
 | That fix left 32 MiB to work in under a limit of 64. With rows of 5 MiB, consumers took minutes to recover, or never did | The history check, six seeds | There are always 64 MiB, so a limit under 96 may be passed |
 
@@ -71,3 +72,38 @@ Each was built into the product alone, and given five seeds of the campaign and 
 We expected the last to be caught. The feed takes the disorder for inverted commits, declares a gap and has the changes read again as
 history, so no promise is broken; three of its unit tests fail. That is why the order of history pages was planted as well.
 The lab's consumers always resume from their last checkpoint, so only the history check can see the sixth. One checker would not have been enough.
+
+## The runs
+
+All ran on 8-core AMD EPYC virtual machines, five or six seeds to a machine, or two under the race detector.
+
+| Run | Commit | Result |
+|---|---|---|
+| `fairfeed-lab campaign --seeds 1-204`: 4,357 faults and 24 million rows a time | `4bd7844`, `bd7f1c2`, `a16e0ec`, `85dc173` | No safety violation in any. 3, 3, 4 and 5 seeds were not fresh in 30 s |
+| 20 of those seeds and `small.yaml`, with pullers built with `-race` and given 4 GiB for its sake | `4bd7844`, `a16e0ec` | Passed, with no race |
+| The history check with `--fault-gap 500ms`, 264 seeds | `e50b052` | 263 passed, three of them fresh only after 31 to 59 s. One never ended |
+| `starvation.yaml` | `e50b052` | Passed. The longest wait was 480 s, and the bystander's lag 0.18 s at p99 |
+| `soak.yaml`, 30 minutes and 62 million rows | `4bd7844` | No safety violation, but it failed on the missing codec |
+
+The soak's three pullers, as medians of four minutes:
+
+| From minute | 0 | 4 | 8 | 12 | 16 | 20 | 24 |
+|---|---|---|---|---|---|---|---|
+| Goroutines, in the busiest | 469 | 482 | 482 | 482 | 484 | 483 | 480 |
+| Resident MiB, puller 0 | 184 | 218 | 261 | 287 | 308 | 445 | 355 |
+| Resident MiB, puller 1 | 185 | 218 | 250 | 271 | 302 | 271 | 279 |
+| Resident MiB, puller 2 | 150 | 171 | 185 | 177 | 262 | 275 | 324 |
+
+Goroutines are flat, and memory is not. From minute 16 the stalls made the logs keep more, but it had been rising before, and that run cannot say why.
+The peak was 614 MiB under a limit of 1 GiB. In the first minutes of a run on `85dc173`, the live heap after a collection stayed between 24 and 48 MiB.
+
+## Still open
+
+- **The soak** has not been run in full since its fix, so flat memory is not yet shown.
+- **Snapshots after faults.** The campaign's late seeds on `85dc173` (22, 75, 80, 91 and 139) missed by 1 to 7 s, and only for the two snapshots. A node that returns leads nothing,
+  so those faults leave most shards on one or two nodes, with three slots each. In over 90% of the samples afterwards at least a node's worth of slots was reading pages, and standing subscriptions
+  were fresh within 3 s. The check asks for more than the store can give, and we left it as it is. At nearly three times the faults, 23 seeds of 30 missed it for a snapshot, and all drained.
+- **Many laggards in little memory.** The history check's seed 100 with 24 subscriptions fails `delivered` on an idle machine too. Its pullers held
+  about 80 MB of heap under a limit of 64 MiB, and had each collected garbage some 10,000 times.
+- **Snapshots that outlast history.** In seed 20214, seven snapshots shared two slots a node and the store kept 12 s of history. Each got `OUT_OF_RANGE` and was sought again, without end.
+- **The scan cap** was passed once in these campaigns, with 4 pages of 3 in seed 108 on `4bd7844`, at the moment when a paused node woke.
