@@ -128,7 +128,7 @@ type Job struct {
 func (p *Pool) Start(ctx context.Context, request Request) *Job {
 	j := &Job{
 		pool: p, request: request, class: sched.Page, began: time.Now(),
-		pages: make(chan Page), results: make(chan result, maxTasks), fresh: request.Ranges,
+		pages: make(chan Page), results: make(chan result, minTasks), fresh: request.Ranges,
 		tasks: make(map[*task]struct{}), nodes: make(map[uint64]struct{}),
 	}
 	if request.History != nil {

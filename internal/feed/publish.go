@@ -167,7 +167,7 @@ func (f *Feed) release(e *edition) {
 		}
 	}
 	clear(e.watches)
-	if cap(e.encoded) > maxOutputBytes {
+	if cap(e.encoded) > max(8*len(e.encoded), maxUnpublishedBytes) { // a burst's buffer is not kept
 		e.encoded = nil
 	}
 }
