@@ -37,6 +37,8 @@ good acknowledgement was refused as being in the future, which ended its stream.
   Each stream costs some wake-ups a second, and its cursor visits every block. An index from a block to the cursors that it touches would cut the second part.
 - **A cold start of 5 million shards takes 9 to 13 times as long as one of 500,000,** and none of the fixes shortened it. The shards that are already
   live are resolved every second meanwhile, and the watchdog walks a node for as long as any of its shards is starting.
+- **A snapshot of 4.5 million shards missed the 240 s that we gave it,** at 90%. It read about 7% in the first minute, while its shards
+  registered, and then 23,000 shards a second. Counting the shards again for each look-up is quadratic, and was 5% of the puller's CPU.
 - **A range costs about 10 µs to follow,** as each becomes a table entry until its shard is known. A million need 3 GB at the peak.
 
 ## A measurement that misled
