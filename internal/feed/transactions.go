@@ -55,7 +55,7 @@ func (n *node) examineLocksLocked(s *shard) {
 	}
 	apart, liveFor := s.group > groupSlack, tso.Sub(f.Now(), s.liveAt)
 	groupFits := apart && tso.Sub(startTS, s.group) < reregisterAfter
-	tooSoon := liveFor < regroupAfter || (apart || s.recovered) && liveFor < reregisterAfter
+	tooSoon := liveFor < regroupAfter || (apart || s.recovered || startTS < s.liveAt) && liveFor < reregisterAfter
 	if groupFits || tooSoon {
 		if age >= resolveAfter {
 			f.blockLocked(s, startTS)
