@@ -27,4 +27,4 @@ minutes before the commit, which adds only changes to status text and to how hug
 The scan itself ended 120 s after creation. The other 26 s went on replay: 120 s of changes did not fit the 6 GiB
 disk, so the last slices read theirs from the store.
 
-Six earlier builds failed this command. [feed-concurrency.md](feed-concurrency.md) says why.
+Earlier builds failed this command. [feed-concurrency.md](feed-concurrency.md) says why.

@@ -84,8 +84,11 @@ All ran on 8-core AMD EPYC virtual machines, five or six seeds to a machine, or 
 | The history check with `--fault-gap 500ms`, 264 seeds | `e50b052` | 263 passed, three of them fresh only after 31 to 59 s. One never ended |
 | `starvation.yaml` | `e50b052` | Passed. The longest wait was 480 s, and the bystander's lag 0.18 s at p99 |
 | `soak.yaml`, 30 minutes and 62 million rows | `4bd7844` | No safety violation, but it failed on the missing codec |
+| `soak.yaml` again, on a shared 32-core machine | `a335200` | Passed |
+| The campaign's 204 seeds again | `eb82d8b` | No safety violation. Seeds 75, 80 and 125 were not fresh in 30 s, and 80 did not drain |
+| The history check, seeds 50001 to 50072: 291,876 transactions and 8.9 million rows | `eb82d8b` | All passed |
 
-The soak's three pullers, as medians of four minutes:
+The first soak's three pullers, as medians of four minutes:
 
 | From minute | 0 | 4 | 8 | 12 | 16 | 20 | 24 |
 |---|---|---|---|---|---|---|---|
@@ -97,13 +100,40 @@ The soak's three pullers, as medians of four minutes:
 Goroutines are flat, and memory is not. From minute 16 the stalls made the logs keep more, but it had been rising before, and that run cannot say why.
 The peak was 614 MiB under a limit of 1 GiB. In the first minutes of a run on `85dc173`, the live heap after a collection stayed between 24 and 48 MiB.
 
+In the second soak, as medians of five minutes, goroutines stayed within three of where they began. Memory rose by a fifth to a third, and then stopped:
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 |
+|---|---|---|---|---|---|---|
+| Resident MiB, puller 0 | 154 | 152 | 179 | 187 | 188 | 183 |
+| Resident MiB, puller 1 | 215 | 213 | 233 | 244 | 258 | 251 |
+| Resident MiB, puller 2 | 150 | 211 | 189 | 192 | 221 | 205 |
+
+## Restarts at full load
+
+Small stores hid these. They showed only at Larkspur's size, where a puller takes 10 to 30 s to register its shards.
+
+| What broke | Fix |
+|---|---|
+| A restarted puller looked fresh, because a feed starts at a recent timestamp by decree. Streams moved to it and stalled | A probe reports nothing until the store has moved the feed on |
+| After a whole-cluster restart, streams left their owners for standbys that had skipped the catch-up, and each read 40,000 shards from the store | A stream waits a minute for its owner before a move that costs that |
+| A standby skipped changes that its slice's readers still needed, when the owner was lost too | It skips only what most of them have acknowledged |
+| The lock resolver's cached route led to a frozen node, and watermarks stood for 12 s | It looks the primary key up afresh, with a short first try |
+| A frozen puller could act late on a takeover that its consumer had retried, and fence that consumer. We inferred this from one unexplained `ABORTED` | A takeover can name the session that it replaces, and the Go client's does |
+
 ## Still open
 
-- **The soak** has not been run in full since its fix, so flat memory is not yet shown.
+- **`larkspur-chaos.yaml` has never passed.** Four runs on separate machines lost nothing, but were not fresh in 30 s ([scale.md](scale.md)). Two on one
+  overloaded machine were stopped, minutes behind. A restart loses the log, and laggards do not share their reads from the store. A log that
+  survives a restart, or one history read for all who need a shard, is the likely cure. In the second of those runs a third of the consumers' time went on the
+  maps that strip a long replay.
 - **Snapshots after faults.** The campaign's late seeds on `85dc173` (22, 75, 80, 91 and 139) missed by 1 to 7 s, and only for the two snapshots. A node that returns leads nothing,
   so those faults leave most shards on one or two nodes, with three slots each. In over 90% of the samples afterwards at least a node's worth of slots was reading pages, and standing subscriptions
   were fresh within 3 s. The check asks for more than the store can give, and we left it as it is. At nearly three times the faults, 23 seeds of 30 missed it for a snapshot, and all drained.
 - **Many laggards in little memory.** The history check's seed 100 with 24 subscriptions fails `delivered` on an idle machine too. Its pullers held
-  about 80 MB of heap under a limit of 64 MiB, and had each collected garbage some 10,000 times.
+  about 80 MB of heap under a limit of 64 MiB, and had each collected garbage some 10,000 times. Freeing 40 MB of idle buffers (`393a087`) did not cure it.
 - **Snapshots that outlast history.** In seed 20214, seven snapshots shared two slots a node and the store kept 12 s of history. Each got `OUT_OF_RANGE` and was sought again, without end.
 - **The scan cap** was passed once in these campaigns, with 4 pages of 3 in seed 108 on `4bd7844`, at the moment when a paused node woke.
+- **The cap under starvation.** Short scenarios on a machine at a load of 100 saw up to 12 pages under a cap of 6, probably from lapsed leases.
+- **Unchecked clauses.** Nothing compares a scan's estimate with its real end, or measures the time reported as waiting for a consumer. The
+  campaign does not judge `task_wait` or `no_silent_stall`. The history check accepts any `ABORTED` or `OUT_OF_RANGE` after a retried seek, and any
+  `OUT_OF_RANGE` on the seeds with short history.
