@@ -137,7 +137,7 @@ func (w *world) report(puller string, report *peerv1.SubscriptionReport) {
 
 // consume takes over part 0 and acknowledges a position.
 func (w *world) consume(name string, ts uint64, unscanned ...*fairfeedv1.KeyRange) {
-	sub := must(w.cfg.Catalog.TakeOver(w.ctx, name, 0))
+	sub := must(w.cfg.Catalog.TakeOver(w.ctx, name, 0, nil))
 	reader := &pullerv1.Reader{Name: name, SubscriptionId: sub.ID, Generation: sub.Generation, Session: sub.Parts[0].Session}
 	token := must(position.Encode(reader, position.Position{TS: ts, Unscanned: keys.SetFromProto(unscanned)}))
 	must(w.Ack(w.ctx, &fairfeedv1.AckRequest{Name: name, Position: token}))

@@ -42,7 +42,7 @@ func TestAckMergesAndSkipsWhatItKnows(t *testing.T) {
 func TestAckRefusesBadTokens(t *testing.T) {
 	w := newWorld(t)
 	peek := w.create("orders", 1, span("a", "z"))
-	sub := must(w.TakeOver(w.ctx, "orders", 0))
+	sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
 	wrongPart := reader(sub, 0)
 	wrongPart.Part = 4
 	before := w.revision()
@@ -67,7 +67,7 @@ func TestStalePullerCannotAckPastAChange(t *testing.T) {
 		code   codes.Code
 		cause  string
 	}{
-		"takeover": {func(s *Subscription) { must(w.TakeOver(w.ctx, s.Name, 0)) }, codes.Aborted, "taken over"},
+		"takeover": {func(s *Subscription) { must(w.TakeOver(w.ctx, s.Name, 0, nil)) }, codes.Aborted, "taken over"},
 		"seek":     {func(s *Subscription) { must(w.Seek(w.ctx, s, 0, false, s.Census)) }, codes.Aborted, "seek"},
 		"delete":   {func(s *Subscription) { check(t, w.Delete(w.ctx, s.Name)) }, codes.NotFound, "no subscription"},
 		"recreate": {func(s *Subscription) { check(t, w.Delete(w.ctx, s.Name)); w.consume(s.Name) }, codes.NotFound, "deleted"},
@@ -136,7 +136,7 @@ func TestManyUnscannedRangesAreStoredExactlyInLittleSpace(t *testing.T) {
 	w := newWorld(t)
 	ranges := scattered(5000)
 	w.create("wide", 1, ranges...)
-	sub := must(w.TakeOver(w.ctx, "wide", 0))
+	sub := must(w.TakeOver(w.ctx, "wide", 0, nil))
 	unscanned := slices.Concat(ranges[100:2000], ranges[3000:])
 	check(t, w.Ack(w.ctx, "wide", token(sub, 0, sub.StartTS, unscanned...)))
 	wantPosition(t, w.deaf().Acked(sub, 0), sub.StartTS, unscanned...)

@@ -23,7 +23,7 @@ func TestWatchSignalsWhatChanged(t *testing.T) {
 	<-changed
 
 	changed, first := w.Changed(), w.lookup("orders")
-	taken := must(writer.TakeOver(w.ctx, "orders", 0))
+	taken := must(writer.TakeOver(w.ctx, "orders", 0, nil))
 	<-first.Outdated()
 	second, now := w.lookup("orders"), w.fake.Advance(time.Second)
 	check(t, writer.Ack(w.ctx, "orders", token(taken, 0, now)))
@@ -100,7 +100,7 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 		must(w.Create(w.ctx, spec("orders", 1, span("a", "z")), census))
 		record()
 		for range 2 {
-			sub := must(w.TakeOver(w.ctx, "orders", 0))
+			sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
 			record()
 			check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS, span("m", "z"))))
 			record()

@@ -67,7 +67,7 @@ func (w *world) create(name string, parts uint32, ranges ...keys.Range) *Subscri
 // consume creates a one-part subscription and takes it over.
 func (w *world) consume(name string) *Subscription {
 	w.create(name, 1, span("a", "z"))
-	return must(w.TakeOver(w.ctx, name, 0))
+	return must(w.TakeOver(w.ctx, name, 0, nil))
 }
 
 func (w *world) revision() int64 { return must(w.etcd.Get(w.ctx, metaKey)).Header.Revision }

@@ -29,7 +29,7 @@ func TestStoredFormat(t *testing.T) {
 	request := spec("orders", 2, span("a", "c"), span("m", keys.Infinity))
 	request.Options.PreviousValues = true
 	must(w.Create(w.ctx, request, census))
-	sub := must(w.TakeOver(w.ctx, "orders", 1))
+	sub := must(w.TakeOver(w.ctx, "orders", 1, nil))
 	check(t, w.Ack(w.ctx, "orders", token(sub, 1, sub.StartTS, span("x", keys.Infinity))))
 	paused, rate := true, uint64(50)
 	must(w.Update(w.ctx, "orders", &paused, &rate))

@@ -26,8 +26,8 @@ func TestHoldFollowsTheSlowestPartAndExpires(t *testing.T) {
 	w := newWorld(t)
 	k := newKeeper(w.Catalog)
 	w.create("orders", 2, span("a", "z"))
-	must(w.TakeOver(w.ctx, "orders", 0))
-	sub := must(w.TakeOver(w.ctx, "orders", 1))
+	must(w.TakeOver(w.ctx, "orders", 0, nil))
+	sub := must(w.TakeOver(w.ctx, "orders", 1, nil))
 	slow := w.fake.Advance(time.Hour)
 	w.wantHeld(sub.StartTS) // with no leader at all
 

@@ -136,12 +136,6 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 	}
 }
 
-// TakeOver fences a part's consumer. The result holds the caller's own new
-// session, even if yet another consumer has taken over since.
-func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32) (*Subscription, error) {
-	return c.TakeOverFrom(ctx, name, part, nil)
-}
-
 // OtherSessionError means that a part's consumer is not the one that a takeover named.
 type OtherSessionError struct{ Current uint64 }
 
@@ -149,8 +143,9 @@ func (e *OtherSessionError) Error() string {
 	return fmt.Sprintf("the current session is %d", e.Current)
 }
 
-// TakeOverFrom is TakeOver, but only from session, unless that is nil.
-func (c *Catalog) TakeOverFrom(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
+// TakeOver fences a part's consumer, which must be session unless that is nil. The
+// result holds the caller's own new session, even if yet another has taken over since.
+func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.checkPart(part); err != nil {
 			return err

@@ -52,13 +52,13 @@ func TestRacingTakeoversGetSessionsOfTheirOwn(t *testing.T) {
 	sessions := make([]uint64, 6)
 	var group sync.WaitGroup
 	for i := range sessions {
-		group.Go(func() { sessions[i] = must(w.TakeOver(w.ctx, "orders", 0)).Parts[0].Session })
+		group.Go(func() { sessions[i] = must(w.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session })
 	}
 	group.Wait()
 	if slices.Sort(sessions); !slices.Equal(sessions, []uint64{1, 2, 3, 4, 5, 6}) {
 		t.Errorf("the sessions are %v", sessions)
 	}
-	_, err := w.TakeOver(w.ctx, "orders", 1)
+	_, err := w.TakeOver(w.ctx, "orders", 1, nil)
 	wantError(t, err, codes.InvalidArgument, "no part 1")
 }
 

@@ -14,7 +14,7 @@ import (
 // exportAndEmpty exports two subscriptions in mid-flight, and deletes them.
 func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
 	w.create("scanning", MaxParts, scattered(500)...)
-	scanning := must(w.TakeOver(w.ctx, "scanning", 1))
+	scanning := must(w.TakeOver(w.ctx, "scanning", 1, nil))
 	check(w.t, w.Ack(w.ctx, "scanning", token(scanning, 1, scanning.StartTS, scanning.Parts[1].Ranges[1:]...)))
 	running := w.consume("running")
 	check(w.t, w.Ack(w.ctx, "running", token(running, 0, w.fake.Advance(time.Minute))))

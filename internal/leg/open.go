@@ -51,7 +51,7 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		at = s.config.Catalog.Acked(sub, reader.Part)
 	}
 	if takeOver {
-		sub, err = s.config.Catalog.TakeOverFrom(ctx, sub.Name, reader.Part, request.ReplacesSession)
+		sub, err = s.config.Catalog.TakeOver(ctx, sub.Name, reader.Part, request.ReplacesSession)
 		if other, ok := errors.AsType[*catalog.OtherSessionError](err); ok {
 			return &pullerv1.Plan{CurrentSession: &other.Current}, nil
 		} else if err != nil {
