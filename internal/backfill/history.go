@@ -15,38 +15,64 @@ import (
 // historyPagesAtOnce keeps pages small enough for many to be read together: one slot is slow.
 const historyPagesAtOnce = 32
 
-// historyStart returns the timestamp above which t's span is still owed.
-func (j *Job) historyStart(t *task) uint64 {
+// oldestNeeded returns the timestamp as of which the store must still have t's span.
+func (j *Job) oldestNeeded(t *task) uint64 {
 	h := j.request.History
+	if h == nil {
+		return j.request.TS
+	}
 	return max(h.From, h.Ahead.Clip(t.span).Min(j.request.Ranges.Clip(t.span)))
 }
 
-// readHistory makes a page of a catch-up, which the store does not page: it stops
-// at the first key after maxBytes, and the next page registers again from there.
-func (j *Job) readHistory(ctx context.Context, t *task, from uint64, maxBytes int) (result, error) {
+// readHistory makes each reader a page from one catch-up, which the store does not page:
+// a page stops at the first key after its limit, and the next registers again from there.
+func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stalled := time.AfterFunc(t.patience(), cancel)
+	first := readers[0].task
+	stalled := time.AfterFunc(first.patience(), cancel)
 	defer stalled.Stop()
 
-	h, wanted := j.request.History, j.request.Ranges.Clip(t.span)
-	p := historyPage{disk: j.pool.Disk, maxBytes: maxBytes / 2, end: t.span.End}
-	err := j.pool.Store.History(ctx, t.route, t.span, from, j.request.TS, func() { stalled.Reset(t.patience()) }, func(row *source.Row) bool {
-		delivered := row.CommitTS <= h.Ahead.At(row.Key) || row.CommitTS <= t.partial.TS && string(row.Key) == t.partial.Start
-		if delivered || !wanted.Contains(string(row.Key)) {
-			return true
+	from, to := first.oldest, uint64(0)
+	sieves := make([]*sieve, len(readers))
+	for i, r := range readers {
+		from, to = min(from, r.task.oldest), max(to, r.job.request.TS)
+		sieves[i] = &sieve{
+			reader: r, wanted: r.job.request.Ranges.Clip(r.task.span),
+			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, end: r.task.span.End},
 		}
-		c := row.Change(h.PreviousValues)
-		return p.add(&c)
+	}
+	open := slices.Clone(sieves)
+	err := p.Store.History(ctx, first.route, first.span, from, to, func() { stalled.Reset(first.patience()) }, func(row *source.Row) bool {
+		open = slices.DeleteFunc(open, func(s *sieve) bool { return !s.take(row) })
+		return len(open) > 0
 	})
-	if err != nil {
-		p.spill.remove()
-		return result{}, err
+	for _, s := range sieves {
+		t := s.task
+		s.result = s.page.finish(t.span.Start, s.job.request.TS)
+		if t.minBytes = 0; s.page.end != t.span.End {
+			t.minBytes = min(s.maxBytes*growth, maxPageBytes, int(p.Memory.Free()/historyPagesAtOnce))
+		}
 	}
-	if t.minBytes = 0; p.end != t.span.End {
-		t.minBytes = min(maxBytes*growth, maxPageBytes, int(j.pool.Memory.Free()/historyPagesAtOnce))
+	return err
+}
+
+// sieve picks what one reader is owed from a catch-up.
+type sieve struct {
+	*reader
+	wanted keys.Set
+	page   historyPage
+}
+
+// take reports false once the page is whole.
+func (s *sieve) take(row *source.Row) bool {
+	t, request := s.task, &s.job.request
+	delivered := row.CommitTS <= max(t.oldest, request.History.Ahead.At(row.Key)) || row.CommitTS <= t.partial.TS && string(row.Key) == t.partial.Start
+	if delivered || row.CommitTS > request.TS || !s.wanted.Contains(string(row.Key)) {
+		return true
 	}
-	return p.finish(t.span.Start, j.request.TS), nil
+	c := row.Change(request.History.PreviousValues)
+	return s.page.add(&c)
 }
 
 // historyPage turns each key's changes round, as the store sends them newest first.

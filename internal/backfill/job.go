@@ -1,7 +1,8 @@
 // Package backfill reads from the store what the log cannot give: the rows as
 // of a snapshot, or old changes. Both go shard by shard, a page per scan slot,
 // and a page is asked for only when there is room for it. So a slow consumer
-// holds no slot, and every page is progress that is never lost.
+// holds no slot, and every page is progress that is never lost. Jobs that wait
+// for the same shard's history share one read of it.
 package backfill
 
 import (
@@ -49,6 +50,8 @@ type Pool struct {
 	Memory *budget.Bytes
 	Disk   *scratch.Disk
 	Costs  Costs
+
+	queued queuedHistory
 }
 
 // Request says what to read.
@@ -101,6 +104,7 @@ type Job struct {
 	began   time.Time
 	pages   chan Page
 	results chan result
+	ended   <-chan struct{}
 	workers sync.WaitGroup
 	err     error
 
@@ -126,8 +130,9 @@ type Job struct {
 
 // Start begins a job, which runs until it is finished, fails or ctx ends.
 func (p *Pool) Start(ctx context.Context, request Request) *Job {
+	ctx, cancel := context.WithCancel(ctx)
 	j := &Job{
-		pool: p, request: request, class: sched.Page, began: time.Now(),
+		ended: ctx.Done(), pool: p, request: request, class: sched.Page, began: time.Now(),
 		pages: make(chan Page), results: make(chan result, minTasks), fresh: request.Ranges,
 		tasks: make(map[*task]struct{}), nodes: make(map[uint64]struct{}),
 	}
@@ -137,7 +142,6 @@ func (p *Pool) Start(ctx context.Context, request Request) *Job {
 	j.mu.status.NextKey = request.Ranges.Span().Start
 	go func() {
 		defer close(j.pages)
-		ctx, cancel := context.WithCancel(ctx)
 		j.err = j.run(ctx)
 		cancel()
 		j.stop()
@@ -242,6 +246,9 @@ func (j *Job) sent(ctx context.Context) {
 }
 
 func (j *Job) stop() {
+	for t := range j.tasks {
+		j.pool.queued.remove(t)
+	}
 	j.mu.Lock()
 	j.mu.stopped = true
 	for t := range j.tasks {

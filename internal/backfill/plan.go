@@ -19,8 +19,11 @@ const (
 
 // task is the unread part of one shard.
 type task struct {
+	job   *Job
 	span  keys.Range
 	route source.Route
+	// oldest is the snapshot's timestamp, or the one above which history is owed.
+	oldest uint64
 	// since and due survive retries and splits.
 	since, due time.Time
 	ticket     *slots.Ticket
@@ -79,7 +82,7 @@ func (j *Job) plan(ctx context.Context) {
 		j.setTrouble("the placement server")
 		return
 	}
-	batch := &task{span: j.fresh.Span(), since: now}
+	batch := &task{job: j, span: j.fresh.Span(), since: now}
 	if j.fresh = rest; len(rest) > 0 {
 		batch.span.End = rest[0].Start
 	}
@@ -163,9 +166,12 @@ func (j *Job) submit(ctx context.Context, t *task) {
 	j.mu.status.Queued++
 	t.reading = false
 	j.mu.Unlock()
-	t.ticket = j.pool.Slots.Submit(slots.Task{
-		Node: t.route.Node, Class: j.class, Owner: j.request.Owner, Since: t.since, Due: t.due,
-		Start: func(ticket *slots.Ticket) { j.start(ctx, t, ticket) },
+	t.oldest = j.oldestNeeded(t)
+	j.pool.queued.add(t, func() *slots.Ticket {
+		return j.pool.Slots.Submit(slots.Task{
+			Node: t.route.Node, Class: j.class, Owner: j.request.Owner, Since: t.since, Due: t.due,
+			Start: func(ticket *slots.Ticket) { j.start(ctx, t, ticket) },
+		})
 	})
 }
 

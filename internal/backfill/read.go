@@ -14,6 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sched"
 	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -43,22 +44,47 @@ type result struct {
 	fatal   error
 }
 
+// reader is a task that is being read, with the memory set aside for its page.
+type reader struct {
+	job               *Job
+	task              *task
+	maxRows, maxBytes int
+	result            result
+}
+
 // start runs on the scheduler's goroutine. Without room, it gives the slot straight back.
 func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
+	j.pool.queued.remove(t)
+	first := j.admit(t)
+	if first == nil {
+		ticket.Release()
+		return
+	}
+	readers := append([]*reader{first}, j.pool.queued.board(t)...)
+	go func() {
+		j.read(ctx, ticket, readers)
+		for _, r := range readers[1:] {
+			go r.finish() // each waits for its own job
+		}
+		first.finish()
+	}()
+}
+
+// admit takes t out of the queue. It returns a reader that must be finished, or nil if there is no room.
+func (j *Job) admit(t *task) *reader {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.mu.stopped {
-		return
+		return nil
 	}
 	j.mu.status.Queued--
 	rows, bytes := j.mu.sizes.limits(t)
 	if !j.hasRoomLocked(int64(bytes)) {
-		ticket.Release()
 		if j.mu.unsentBytes == 0 {
 			j.mu.trouble = "memory that other scans hold"
 		}
-		j.workers.Go(func() { j.report(ctx, result{task: t, noRoom: true}) })
-		return
+		j.workers.Go(func() { j.report(result{task: t, noRoom: true}) })
+		return nil
 	}
 	if j.class == sched.Page && j.mu.sizes.rowBytes == 0 {
 		// A page that does not fit wastes its slot, so a blind guess is as large as memory allows.
@@ -67,30 +93,35 @@ func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
 	j.holdLocked(int64(bytes))
 	j.mu.status.Reading++
 	t.reading = true
-	j.workers.Go(func() {
-		r := j.read(ctx, t, ticket, rows, bytes)
-		r.task, r.bytes = t, int64(cap(r.page.Changes))
-		j.mu.Lock()
-		j.holdLocked(r.bytes - int64(bytes))
-		j.mu.unsentBytes += r.bytes
-		j.mu.status.Reading--
-		j.mu.Unlock()
-		j.report(ctx, r)
-	})
+	j.workers.Add(1)
+	return &reader{job: j, task: t, maxRows: rows, maxBytes: bytes}
 }
 
-func (j *Job) report(ctx context.Context, r result) {
+func (r *reader) finish() {
+	j := r.job
+	defer j.workers.Done()
+	r.result.task, r.result.bytes = r.task, int64(cap(r.result.page.Changes))
+	j.mu.Lock()
+	j.holdLocked(r.result.bytes - int64(r.maxBytes))
+	j.mu.unsentBytes += r.result.bytes
+	j.mu.status.Reading--
+	j.mu.Unlock()
+	j.report(r.result)
+}
+
+func (j *Job) report(r result) {
 	select {
 	case j.results <- r:
-	case <-ctx.Done():
+	case <-j.ended:
 		r.spill.remove()
 	}
 }
 
-func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, maxBytes int) result {
+// read uses one slot, and gives each reader its result. Only history has more than one reader.
+func (j *Job) read(ctx context.Context, ticket *slots.Ticket, readers []*reader) {
 	ctx, cancel := withGrace(ctx)
 	defer cancel()
-	began := time.Now()
+	first, t, began := readers[0], readers[0].task, time.Now()
 	release := func() {
 		if ctx.Err() != nil {
 			time.AfterFunc(cancelGrace, ticket.Release)
@@ -99,33 +130,52 @@ func (j *Job) read(ctx context.Context, t *task, ticket *slots.Ticket, maxRows, 
 		ticket.Release()
 		t.slotTime += time.Since(began)
 	}
-	var r result
 	var err error
-	oldest := j.request.TS
 	if j.request.History == nil {
-		r, err = j.readSnapshot(ctx, t, maxRows, maxBytes, release)
+		first.result, err = j.readSnapshot(ctx, t, first.maxRows, first.maxBytes, release)
 	} else {
-		oldest = j.historyStart(t)
-		r, err = j.readHistory(ctx, t, oldest, maxBytes)
+		err = j.pool.readHistory(ctx, readers)
 		release()
 		if open, ok := errors.AsType[*source.OpenTransactionError](err); ok && t.failures > 1 {
 			_, _ = j.pool.Store.ResolveLocks(ctx, t.route, open.StartTS) // it may be dead; the next try shows
 		}
 	}
 	if err != nil {
-		return result{trouble: fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err)}
+		fail(readers, fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err))
+		return
 	}
 
 	// The store does not say when it has collected what was asked for.
-	safepoint, err := j.pool.Store.Safepoint(ctx)
-	switch {
-	case err != nil:
-		r.spill.remove()
-		return result{trouble: "the placement server"}
-	case safepoint > oldest:
-		r.fatal = &GoneError{Needed: oldest, Safepoint: safepoint}
+	safepoint, err := j.safepoint(ctx)
+	if err != nil {
+		fail(readers, "the placement server")
+		return
 	}
-	return r
+	for _, r := range readers {
+		if safepoint > r.task.oldest {
+			r.result.fatal = &GoneError{Needed: r.task.oldest, Safepoint: safepoint}
+		}
+	}
+}
+
+// safepoint outwaits an outage of the placement server, so that the page need not be read again.
+func (j *Job) safepoint(ctx context.Context) (uint64, error) {
+	for {
+		safepoint, err := j.pool.Store.Safepoint(ctx)
+		if err == nil {
+			return safepoint, nil
+		}
+		if j.setTrouble("the placement server"); !wait.Sleep(ctx, firstBackoff) {
+			return 0, err
+		}
+	}
+}
+
+func fail(readers []*reader, trouble string) {
+	for _, r := range readers {
+		r.result.spill.remove()
+		r.result = result{trouble: trouble}
+	}
 }
 
 // withGrace returns a context that ends cancelGrace after parent.

@@ -40,7 +40,8 @@ type fakeStore struct {
 	routes    []source.Route
 	safepoint uint64
 	// deadLockTS, unless 0, is an abandoned transaction that stops every history read.
-	deadLockTS uint64
+	deadLockTS   uint64
+	historyReads int
 }
 
 func newFakeStore(seed uint64, shards int) *fakeStore {
@@ -181,7 +182,7 @@ func (s *fakeStore) History(ctx context.Context, route source.Route, span keys.R
 		return err
 	}
 	var lockTS uint64
-	if s.locked(func() { lockTS = s.deadLockTS }); lockTS != 0 {
+	if s.locked(func() { lockTS = s.deadLockTS; s.historyReads++ }); lockTS != 0 {
 		return &source.OpenTransactionError{StartTS: lockTS}
 	}
 	failAfter := -1
