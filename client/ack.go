@@ -14,7 +14,9 @@ import (
 const (
 	// ackInterval bounds a stream's writes to etcd.
 	ackInterval = time.Second
-	// A slow acknowledgement puts off the next, so that a crowd of streams asks for no more than etcd can do.
+	// Slow acknowledgements put off the next, so that a crowd of streams asks for no more than etcd
+	// can do. The pause only doubles each time: pullers restart from these positions, so after one
+	// hiccup they must not be left stale.
 	restMultiple = 5
 )
 
@@ -37,7 +39,7 @@ func (a *acker) run(ctx context.Context) error {
 		if err := a.send(ctx); merge.Final(err) {
 			return err
 		}
-		pause = max(ackInterval, restMultiple*time.Since(began))
+		pause = max(ackInterval, min(restMultiple*time.Since(began), 2*pause))
 	}
 	return nil
 }
