@@ -115,9 +115,9 @@ func worthMoving(to choice, pulse *pulse) bool {
 
 // choose compares the pullers that could serve the piece above ts.
 func (p *piece) choose(ctx context.Context, ts uint64) choice {
-	candidates := *p.pullers.Load()
-	listed := slices.Contains(candidates, p.puller)
-	if p.puller != "" && !listed {
+	listed := *p.pullers.Load()
+	candidates, stillListed := listed, slices.Contains(listed, p.puller)
+	if p.puller != "" && !stillListed {
 		candidates = append(slices.Clip(candidates), p.puller)
 	}
 	layout := p.merger.layouts.current.Load()
@@ -141,39 +141,49 @@ func (p *piece) choose(ctx context.Context, ts uint64) choice {
 	probes.Wait()
 
 	current := slices.Index(candidates, p.puller)
-	best := pick(answers, current, ts)
+	near := slices.Index(listed, p.merger.Near)
+	best := pick(answers, current, near, ts)
 	if best < 0 {
 		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
 		p.merger.layouts.refresh()
 		return choice{puller: candidates[max(current, 0)]}
 	}
 	p.unansweredSince = time.Time{}
-	if best == 0 || answers[best].ResolvedTs != 0 {
+	compared := current >= 0 && answers[current] != nil
+	if best == 0 || answers[best].ResolvedTs != 0 || compared {
 		p.coldSince = time.Time{}
 	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
 		best = 0
 	}
-	return choice{puller: candidates[best], costly: listed && answers[best].GetLogStartTs() > ts, compared: current >= 0 && answers[current] != nil}
+	return choice{puller: candidates[best], costly: stillListed && answers[best].GetLogStartTs() > ts, compared: compared}
 }
 
-// pick returns the first fresh answer whose log reaches back to ts, or else the first fresh one, or -1.
-func pick(answers []*pullerv1.ProbeResponse, current int, ts uint64) int {
+// pick returns the fresh answer that is cheapest to read, or -1. It prefers a log
+// that reaches back to ts, then the near puller, and then the order given.
+func pick(answers []*pullerv1.ProbeResponse, current, near int, ts uint64) int {
 	var furthest uint64
 	for _, answer := range answers {
 		furthest = max(furthest, answer.GetResolvedTs())
 	}
-	picked := -1
+	picked, pickedMerit := -1, -1
 	for i, answer := range answers {
 		margin := freshMargin
 		if i == current {
 			margin = stayMargin
 		}
-		switch {
-		case answer == nil || tso.Sub(furthest, answer.ResolvedTs) > margin:
-		case answer.LogStartTs <= ts:
-			return i
-		case picked < 0:
-			picked = i
+		if answer == nil || tso.Sub(furthest, answer.ResolvedTs) > margin {
+			continue
+		}
+		merit := 0
+		if answer.LogStartTs <= ts {
+			merit += 2
+		}
+		// While none has anything yet, a move would only throw away what the current one has sent.
+		if furthest == 0 && i == current || furthest != 0 && i == near {
+			merit++
+		}
+		if merit > pickedMerit {
+			picked, pickedMerit = i, merit
 		}
 	}
 	return picked

@@ -36,6 +36,8 @@ type Cluster interface {
 type Config struct {
 	Plan    *pullerv1.Plan
 	Cluster Cluster
+	// Near is the puller, if any, that the merge runs in. Reading its copy of a slice saves a hop.
+	Near string
 	// Memory bounds the record of delivered changes. When it runs out, the next change of leg is a rewind.
 	Memory *budget.Bytes
 	// Changes takes encoded changes, which it may keep but not write to. Event takes

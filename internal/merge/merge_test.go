@@ -193,19 +193,24 @@ func TestPick(t *testing.T) {
 	}
 	best, slight, far, shortLog := behind(0, 1), behind(stayMargin, 1), behind(2*stayMargin, 1), behind(0, position+1)
 	for name, c := range map[string]struct {
-		answers       answers
-		current, want int
+		answers             answers
+		current, near, want int
 	}{
-		"nobody answers":                  {answers{nil, nil}, 0, -1},
-		"the owner comes first":           {answers{best, best}, 1, 0},
-		"a slight lag is no cause to go":  {answers{slight, best}, 0, 0},
-		"nor to come back":                {answers{slight, best}, 1, 1},
-		"a long lag is":                   {answers{far, best}, 0, 1},
-		"the log beats the store":         {answers{shortLog, best}, 0, 1},
-		"but not if it is stale":          {answers{far, shortLog}, 0, 1},
-		"one that follows nothing serves": {answers{nil, {}}, 0, 1},
+		"nobody answers":                    {answers{nil, nil}, 0, -1, -1},
+		"the owner comes first":             {answers{best, best}, 1, -1, 0},
+		"a slight lag is no cause to go":    {answers{slight, best}, 0, -1, 0},
+		"nor to come back":                  {answers{slight, best}, 1, -1, 1},
+		"a long lag is":                     {answers{far, best}, 0, -1, 1},
+		"the log beats the store":           {answers{shortLog, best}, 0, -1, 1},
+		"but not if it is stale":            {answers{far, shortLog}, 0, -1, 1},
+		"one that follows nothing serves":   {answers{nil, {}}, 0, -1, 1},
+		"a cold start is left to the owner": {answers{{}, {}}, -1, 1, 0},
+		"unless another has begun":          {answers{{}, {}}, 1, -1, 1},
+		"a near standby saves a hop":        {answers{best, best}, 0, 1, 1},
+		"if it is fresh":                    {answers{best, slight}, 0, 1, 0},
+		"and has the log":                   {answers{best, shortLog}, 0, 1, 0},
 	} {
-		if got := pick(c.answers, c.current, position); got != c.want {
+		if got := pick(c.answers, c.current, c.near, position); got != c.want {
 			t.Errorf("%s: picked %d, want %d", name, got, c.want)
 		}
 	}

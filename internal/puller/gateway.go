@@ -38,7 +38,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 		return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), *plan.CurrentSession)
 	}
 	err = merge.Run(ctx, merge.Config{
-		Plan: plan, Cluster: g.cluster, Memory: g.memory, Event: stream.Send,
+		Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Event: stream.Send,
 		Changes: func(encoded []byte) error {
 			// Unknown fields are written out as they are, so nothing is decoded.
 			changes := new(fairfeedv1.Changes)
