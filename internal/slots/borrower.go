@@ -98,7 +98,6 @@ func (n *backlog) use(lane sched.Lane) {
 		n.borrowed[lane.Class]++
 		n.start(t)
 	}
-	n.touch(lane)
 }
 
 func (n *backlog) start(t *sched.Task[*Ticket]) {

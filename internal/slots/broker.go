@@ -3,6 +3,7 @@ package slots
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,6 +21,8 @@ import (
 
 // horizon bounds a task's times, so that arithmetic on them cannot overflow.
 const horizon = 100 * 365 * 24 * time.Hour
+
+var errSilent = errors.New("it is silent, or its answers are late")
 
 // Config describes a Broker.
 type Config struct {
@@ -136,7 +139,7 @@ func (b *Broker) Run(ctx context.Context) error {
 			if err := b.lender.receive(own, b.borrower.report(ownLink, now), now); err != nil {
 				return fmt.Errorf("borrowing this puller's own slots: %w", err)
 			}
-			b.borrower.receive(ownLink, b.lender.takeGrants(own))
+			b.borrower.receive(ownLink, b.lender.respond(own, now), now)
 		}
 		b.startTasks()
 	}
@@ -162,12 +165,18 @@ func (b *Broker) keepLeases(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		b.borrower.tick()
+		for _, addr := range b.borrower.tick() {
+			b.logLost(addr, errSilent)
+		}
 		for _, addr := range b.lender.tick(b.now()) {
-			b.logger.Info("took back the slots of a silent puller", "puller", addr)
+			b.logger.Info("took back the slots of a lost puller", "puller", addr)
 		}
 		auditor.tick()
 	}
+}
+
+func (b *Broker) logLost(lender string, cause error) {
+	b.logger.Info("borrowing slots elsewhere until a puller answers again", "puller", lender, "error", cause)
 }
 
 // now reads the monotonic clock that all of this broker's tasks are timed by.

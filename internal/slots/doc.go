@@ -16,6 +16,7 @@
 // A home moves without breaking the cap because a borrower that changes its mind
 // stops taking the old home's grants and reports its running tasks to the new one
 // in a single step, and a lender grants only once every borrower has named it as
-// the node's home. Under a fault it waits only so long, and then prefers progress
-// to the cap.
+// the node's home. Under a fault it waits only so long, and then lends the share
+// of the slots that belongs to the borrowers who have. The rest stays with the
+// pullers that are silent but still connected, since they may merely be slow.
 package slots

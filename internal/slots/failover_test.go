@@ -48,20 +48,26 @@ func TestNextHomeTakesOverRunningTasks(t *testing.T) {
 
 func TestBorrowerStandsInForASilentHomeAndReturns(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 2, 2)
+	c := startCluster(t, 2, 4)
 	home, borrower := c[0], c[1]
 	node := nodeHomedAt(c...)
 	borrower.page(node).await(t)
+	home.page(nodeHomedAt(borrower, home)).await(t) // so both streams are open
 
+	// Each takes half of the slots, since the other may be using the rest.
 	heal := home.cutOff(t)
 	borrower.probe(slots.Task{Node: node, Class: sched.Recovery}).await(t).Release()
 	borrower.page(node).await(t)
 	borrower.page(node)
 	borrower.awaitLent(t, node, 2, 1)
 	home.awaitLent(t, node, 0, 0)
+	for range 3 {
+		home.page(node)
+	}
+	home.awaitLent(t, node, 2, 1)
 
 	heal()
-	home.awaitLent(t, node, 2, 1)
+	home.awaitLent(t, node, 4, 2)
 	borrower.awaitLent(t, node, 0, 0)
 }
 

@@ -39,9 +39,6 @@ func (l *lender) setCap(slots int, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.cap = slots
-	for _, p := range l.pools {
-		p.queue.SetCap(slots)
-	}
 	l.reviewLocked(now)
 }
 
@@ -52,7 +49,13 @@ func (l *lender) setMembers(members []string, now time.Duration) {
 	defer l.mu.Unlock()
 	for _, addr := range members {
 		if l.sessions[addr] == nil && !slices.Contains(l.members, addr) {
-			l.sessions[addr] = newSession(addr, nil)
+			s := newSession(addr, nil, now+patienceTicks*tick)
+			l.sessions[addr], s.ticksLeft = s, absenceTicks
+		}
+	}
+	for addr, s := range l.sessions {
+		if s.ticksLeft > 0 && !slices.Contains(members, addr) {
+			s.ticksLeft = min(s.ticksLeft, leaseTicks)
 		}
 	}
 	l.members, l.lending = members, true
@@ -69,7 +72,7 @@ func (l *lender) open(addr string, wake wait.Signal, now time.Duration) (*sessio
 	return l.openLocked(addr, wake, now), nil
 }
 
-// openOwn begins this puller's own session, which never expires.
+// openOwn begins this puller's own session, which never lapses.
 func (l *lender) openOwn(wake wait.Signal, now time.Duration) *session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -80,7 +83,7 @@ func (l *lender) openLocked(addr string, wake wait.Signal, now time.Duration) *s
 	if old := l.sessions[addr]; old != nil {
 		l.endLocked(old)
 	}
-	s := newSession(addr, wake)
+	s := newSession(addr, wake, now+lease)
 	l.sessions[addr] = s
 	l.reviewLocked(now)
 	return s
@@ -96,7 +99,7 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 	if err := s.validate(req); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	s.ticksLeft = leaseTicks
+	s.leaseEnd, s.echo = leaseEnd(req.Stamp, now), req.Stamp.GetSentNanos()
 	touched := s.settle(int(req.GrantsSeen - s.settled))
 	if req.View != nil {
 		s.homes = req.View.Homes
@@ -111,28 +114,32 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 			touched = append(touched, p)
 		}
 	}
-	if req.View != nil {
+	if l.noteLapsesLocked(now) || req.View != nil {
 		l.reviewLocked(now)
 	}
 	for _, p := range touched {
+		if s.lapsed { // what it holds bears on the others' limit
+			l.tallyLocked(p)
+		}
 		p.dispatch(now)
 	}
 	return nil
 }
 
-// takeGrants returns the grants that the borrower has yet to be sent.
-func (l *lender) takeGrants(s *session) []*peerv1.SlotGrant {
+// respond returns the grants that the borrower has yet to be sent.
+func (l *lender) respond(s *session, now time.Duration) *peerv1.BorrowResponse {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	grants := s.unsent
+	resp := &peerv1.BorrowResponse{Grants: s.unsent, Stamp: &peerv1.Stamp{SentNanos: int64(now), EchoNanos: s.echo}}
 	s.unsent = nil
-	return grants
+	return resp
 }
 
 // disconnect stops granting to a borrower whose stream broke.
 func (l *lender) disconnect(s *session) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	s.ticksLeft = leaseTicks
 	for _, p := range l.pools {
 		if a := p.accounts[s]; a != nil {
 			a.withdraw()
@@ -140,16 +147,18 @@ func (l *lender) disconnect(s *session) {
 	}
 }
 
-// tick takes back the slots of silent borrowers, whom it returns, and has the
+// tick takes back the slots of disconnected borrowers, whom it returns, and has the
 // others sent a heartbeat.
 func (l *lender) tick(now time.Duration) (expired []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for addr, s := range l.sessions {
-		if s.ticksLeft--; s.ticksLeft < 0 && addr != l.self {
+		if s.ticksLeft == 1 {
 			l.endLocked(s)
 			expired = append(expired, addr)
 		}
+		s.ticksLeft = max(s.ticksLeft-1, 0)
+		s.lapsedTicks++
 		s.wake.Raise()
 	}
 	for _, p := range l.pools {
@@ -210,15 +219,50 @@ func (l *lender) poolLocked(node uint64) *pool {
 
 // reviewLocked follows up on a change that may concern every pool.
 func (l *lender) reviewLocked(now time.Duration) {
+	l.noteLapsesLocked(now)
 	for _, p := range l.pools {
 		l.tallyLocked(p)
 		p.dispatch(now)
 	}
 }
 
-// tallyLocked starts or ends a dispute over the pool's home.
+// noteLapsesLocked reports whether any lease has run out or been restored.
+func (l *lender) noteLapsesLocked(now time.Duration) (changed bool) {
+	for _, s := range l.sessions {
+		if lapsed := now >= s.leaseEnd && s.addr != l.self; lapsed != s.lapsed {
+			s.lapsed, s.lapsedTicks, changed = lapsed, 0, true
+			for _, p := range l.pools {
+				if a := p.accounts[s]; a != nil {
+					a.requeue()
+				}
+			}
+		}
+	}
+	return changed
+}
+
+// tallyLocked starts or ends a dispute over the pool's home, and sets how many slots it lends.
+// That is only the share of the borrowers who are certain to use no other home. So
+// pullers that lose sight of each other split a node's slots instead of each taking all.
 func (l *lender) tallyLocked(p *pool) {
-	if disputed := len(p.accounts) > 0 && len(p.accounts) < len(l.sessions); disputed != p.disputed {
+	var present, dissenting, kept, forfeited int
+	for _, s := range l.sessions {
+		switch a := p.accounts[s]; {
+		case a == nil && !s.lapsed:
+			dissenting++
+		case a == nil:
+		case !s.lapsed:
+			present++
+		case s.lapsedTicks <= holdTicks:
+			kept += a.held()
+		default:
+			forfeited += a.held()
+		}
+	}
+	if disputed := present > 0 && dissenting > 0; disputed != p.disputed {
 		p.disputed, p.disputeTicks = disputed, 0
 	}
+	share := max(1, l.cap*present/max(1, len(l.sessions)))
+	p.forfeited = forfeited
+	p.queue.SetCap(min(l.cap, share+kept) + forfeited)
 }

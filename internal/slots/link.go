@@ -16,10 +16,11 @@ type link struct {
 	// reachable starts out true, so that a new member is not passed over while
 	// the first connection is being made.
 	reachable bool
-	silence   int    // ticks since the lender last spoke
+	silence   int    // ticks since the lender last spoke in time
 	hangUp    func() // ends the current stream; nil between streams
 
 	grantsSeen uint64     // on the current stream
+	echo       int64      // its last stamp
 	resync     bool       // the next report must be a whole one
 	changed    []*backlog // otherwise it covers these
 }
@@ -74,7 +75,7 @@ func (b *borrower) rehomeLocked() {
 func (b *borrower) open(l *link, hangUp func()) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l.hangUp, l.silence, l.grantsSeen, l.resync = hangUp, 0, 0, true
+	l.hangUp, l.grantsSeen, l.echo, l.resync = hangUp, 0, 0, true
 	l.wake.Raise()
 	return b.links[l.addr] == l
 }
@@ -89,30 +90,40 @@ func (b *borrower) lose(l *link) bool {
 	return lost
 }
 
-// tick hangs up on silent lenders, and has the others sent a heartbeat.
-func (b *borrower) tick() {
+// tick passes over the lenders that have fallen silent, whom it returns, and has
+// all sent a heartbeat. A silent one's stream stays open, as a sign that this puller lives.
+func (b *borrower) tick() (silent []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, l := range b.links {
-		if l.silence++; l.silence > leaseTicks && l.hangUp != nil {
-			l.hangUp()
+		if l.silence++; l.silence > leaseTicks && l.reachable && l.addr != b.self {
+			l.reachable, silent = false, append(silent, l.addr)
+			b.rehomeLocked()
 		}
 		l.wake.Raise()
 	}
+	return silent
 }
 
-// receive spends a lender's grants.
-func (b *borrower) receive(l *link, grants []*peerv1.SlotGrant) {
+// receive spends a lender's grants. Late ones go back, since their slots may be another's by now.
+func (b *borrower) receive(l *link, resp *peerv1.BorrowResponse, now time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l.silence = 0
-	for _, g := range grants {
+	prompt := l.addr == b.self || now < leaseEnd(resp.Stamp, now)
+	l.echo = resp.Stamp.GetSentNanos()
+	for _, g := range resp.Grants {
 		l.grantsSeen++
 		if n := b.nodes[g.NodeId]; n != nil && n.home == l && g.Class < uint32(sched.Classes) {
-			n.use(sched.Lane{Class: sched.Class(g.Class), Owner: g.Owner})
+			lane := sched.Lane{Class: sched.Class(g.Class), Owner: g.Owner}
+			if n.touch(lane); prompt {
+				n.use(lane)
+			}
 		}
 	}
-	if !l.reachable {
+	if !prompt {
+		return
+	}
+	if l.silence = 0; !l.reachable {
 		l.reachable = true
 		b.rehomeLocked()
 	}
@@ -122,7 +133,7 @@ func (b *borrower) receive(l *link, grants []*peerv1.SlotGrant) {
 func (b *borrower) report(l *link, now time.Duration) *peerv1.BorrowRequest {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	req := &peerv1.BorrowRequest{GrantsSeen: l.grantsSeen}
+	req := &peerv1.BorrowRequest{GrantsSeen: l.grantsSeen, Stamp: &peerv1.Stamp{SentNanos: int64(now), EchoNanos: l.echo}}
 	if l.resync {
 		req.View = &peerv1.BorrowerView{Address: b.self, Homes: b.homes}
 		l.resync, l.changed = false, l.changed[:0]

@@ -17,6 +17,9 @@ type pool struct {
 	// run tasks that are not counted here.
 	disputed     bool
 	disputeTicks int
+	// forfeited is how many of the queue's slots are those of borrowers that lapsed long ago.
+	// They are lent again, so the queue has that many more.
+	forfeited int
 }
 
 // account is one borrower's use of a pool.
@@ -24,11 +27,12 @@ type account struct {
 	pool    *pool
 	session *session
 	running [sched.Classes]uint32
+	unseen  int // the sum over its claims
 	claims  map[sched.Lane]*claim
 }
 
 // claim stands in the queue for all of a borrower's tasks in one lane, with the
-// times of the first. It is in the queue exactly when waiting > unseen.
+// times of the first. It is in the queue exactly when waiting > unseen and the lease holds.
 type claim struct {
 	task    sched.Task[*claim]
 	account *account
@@ -44,11 +48,31 @@ func (p *pool) dispatch(now time.Duration) {
 		return
 	}
 	for t := p.queue.Next(now); t != nil; t = p.queue.Next(now) {
-		c := t.Value
+		c := p.neediest(t.Value, now)
 		c.unseen++
+		c.account.unseen++
 		c.requeue()
+		t.Value.requeue()
 		c.account.session.grant(c)
 	}
+}
+
+// neediest returns who gets the slot that first won for its lane: the borrower in that
+// lane who holds the fewest. One that is cut off from the node never gives a slot back,
+// and by turns would soon have them all. History and overdue pages keep their order.
+func (p *pool) neediest(first *claim, now time.Duration) *claim {
+	if class := first.task.Class; class == sched.History || class == sched.Page && first.task.Due <= now {
+		return first
+	}
+	best, fewest := first, first.account.held()
+	for _, a := range p.accounts {
+		if c := a.claims[first.task.Lane]; c != nil && c.task.Waiting() {
+			if held := a.held(); held < fewest {
+				best, fewest = c, held
+			}
+		}
+	}
+	return best
 }
 
 // load returns the slots that borrowers hold and the tasks that wait for one.
@@ -58,7 +82,9 @@ func (p *pool) load() (held int, waiting uint64) {
 			held += int(n)
 		}
 		for _, c := range a.claims {
-			waiting += c.waiting - min(c.waiting, c.unseen)
+			if c.task.Waiting() {
+				waiting += c.waiting - c.unseen
+			}
 		}
 	}
 	return held, waiting
@@ -89,6 +115,21 @@ func (a *account) setRunning(running [sched.Classes]uint32) {
 	a.running = running
 }
 
+// held counts the borrower's running tasks, and the grants on their way to it.
+func (a *account) held() int {
+	held := a.unseen
+	for _, n := range a.running {
+		held += int(n)
+	}
+	return held
+}
+
+func (a *account) requeue() {
+	for _, c := range a.claims {
+		c.requeue()
+	}
+}
+
 // withdraw forgets the borrower's waiting tasks.
 func (a *account) withdraw() {
 	for _, c := range a.claims {
@@ -102,6 +143,7 @@ func (a *account) withdraw() {
 func (c *claim) settle() {
 	c.account.pool.queue.Finish(c.task.Class, 1)
 	c.unseen--
+	c.account.unseen--
 	c.waiting -= min(c.waiting, 1)
 	c.requeue()
 }
@@ -109,7 +151,7 @@ func (c *claim) settle() {
 func (c *claim) requeue() {
 	queue := c.account.pool.queue
 	switch {
-	case c.waiting <= c.unseen:
+	case c.waiting <= c.unseen || c.account.session.lapsed:
 		queue.Remove(&c.task)
 	case !c.task.Waiting():
 		queue.Add(&c.task)

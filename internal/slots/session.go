@@ -3,28 +3,36 @@ package slots
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/sched"
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
-// session is the lender's end of one borrower's stream. It outlives the stream
-// until its lease runs out, since the borrower's tasks may still be running.
+// session is the lender's end of one borrower's stream. It stands for a puller
+// that may be running tasks, so it lasts however silent the stream, and outlives it by a lease.
 type session struct {
-	addr      string
-	homes     []string // the borrower's view; empty for a member not heard from yet
+	addr  string
+	homes []string      // the borrower's view; empty for a member not heard from yet
+	wake  wait.Signal   // raised when there is something to send
+	ended chan struct{} // closed when the lender has forgotten the session
+	echo  int64         // the borrower's last stamp
+
+	// lapsed is set from leaseEnd on. A lapsed borrower gets no grants, and may be borrowing elsewhere.
+	leaseEnd    time.Duration
+	lapsed      bool
+	lapsedTicks int
+	// ticksLeft is 0 while there is a stream, and otherwise counts down to the session's end.
 	ticksLeft int
-	wake      wait.Signal   // raised when there is something to send
-	ended     chan struct{} // closed when the lender has forgotten the session
 
 	unsent  []*peerv1.SlotGrant
 	unseen  []*claim // one per grant that no report accounts for yet, oldest first
 	settled uint64   // how many grants came before those
 }
 
-func newSession(addr string, wake wait.Signal) *session {
-	return &session{addr: addr, ticksLeft: patienceTicks, wake: wake, ended: make(chan struct{})}
+func newSession(addr string, wake wait.Signal, leaseEnd time.Duration) *session {
+	return &session{addr: addr, wake: wake, leaseEnd: leaseEnd, ended: make(chan struct{})}
 }
 
 func (s *session) grant(c *claim) {

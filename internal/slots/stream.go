@@ -24,7 +24,7 @@ func (b *Broker) runLink(ctx context.Context, l *link) {
 		err := b.borrow(streamCtx, client, l)
 		hangUp()
 		if ctx.Err() == nil && b.borrower.lose(l) {
-			b.logger.Info("borrowing slots elsewhere until a puller answers again", "puller", l.addr, "error", err)
+			b.logLost(l.addr, err)
 		}
 		select {
 		case <-ctx.Done():
@@ -58,7 +58,7 @@ func (b *Broker) borrow(ctx context.Context, client peerv1.SlotsClient, l *link)
 			if err != nil {
 				return err
 			}
-			b.borrower.receive(l, resp.Grants)
+			b.borrower.receive(l, resp, b.now())
 		}
 	})
 	return group.Wait()
@@ -93,7 +93,7 @@ func (v service) Borrow(stream peerv1.Slots_BorrowServer) error {
 		failed <- v.read(stream, s, first)
 	}()
 	for {
-		if err := stream.Send(&peerv1.BorrowResponse{Grants: lender.takeGrants(s)}); err != nil {
+		if err := stream.Send(lender.respond(s, v.broker.now())); err != nil {
 			return err
 		}
 		select {

@@ -34,6 +34,7 @@ type BorrowRequest struct {
 	// among the running tasks has been given back.
 	GrantsSeen    uint64       `protobuf:"varint,2,opt,name=grants_seen,json=grantsSeen,proto3" json:"grants_seen,omitempty"`
 	Nodes         []*NodeUsage `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Stamp         *Stamp       `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +90,69 @@ func (x *BorrowRequest) GetNodes() []*NodeUsage {
 	return nil
 }
 
+func (x *BorrowRequest) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+// Lets the receiver tell a late message by its own clock. A message that echoes
+// nothing counts as prompt.
+type Stamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's monotonic clock.
+	SentNanos int64 `protobuf:"varint,1,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	// The last sent_nanos that it had received on this stream.
+	EchoNanos     int64 `protobuf:"varint,2,opt,name=echo_nanos,json=echoNanos,proto3" json:"echo_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stamp) GetSentNanos() int64 {
+	if x != nil {
+		return x.SentNanos
+	}
+	return 0
+}
+
+func (x *Stamp) GetEchoNanos() int64 {
+	if x != nil {
+		return x.EchoNanos
+	}
+	return 0
+}
+
 type BorrowerView struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -101,7 +165,7 @@ type BorrowerView struct {
 
 func (x *BorrowerView) Reset() {
 	*x = BorrowerView{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +177,7 @@ func (x *BorrowerView) String() string {
 func (*BorrowerView) ProtoMessage() {}
 
 func (x *BorrowerView) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +190,7 @@ func (x *BorrowerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowerView.ProtoReflect.Descriptor instead.
 func (*BorrowerView) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BorrowerView) GetAddress() string {
@@ -155,7 +219,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +231,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +244,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeUsage) GetNodeId() uint64 {
@@ -221,7 +285,7 @@ type SlotDemand struct {
 
 func (x *SlotDemand) Reset() {
 	*x = SlotDemand{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +297,7 @@ func (x *SlotDemand) String() string {
 func (*SlotDemand) ProtoMessage() {}
 
 func (x *SlotDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +310,7 @@ func (x *SlotDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotDemand.ProtoReflect.Descriptor instead.
 func (*SlotDemand) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SlotDemand) GetClass() uint32 {
@@ -287,13 +351,14 @@ func (x *SlotDemand) GetDueInNanos() int64 {
 type BorrowResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grants        []*SlotGrant           `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	Stamp         *Stamp                 `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BorrowResponse) Reset() {
 	*x = BorrowResponse{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +370,7 @@ func (x *BorrowResponse) String() string {
 func (*BorrowResponse) ProtoMessage() {}
 
 func (x *BorrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,12 +383,19 @@ func (x *BorrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowResponse.ProtoReflect.Descriptor instead.
 func (*BorrowResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BorrowResponse) GetGrants() []*SlotGrant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *BorrowResponse) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -340,7 +412,7 @@ type SlotGrant struct {
 
 func (x *SlotGrant) Reset() {
 	*x = SlotGrant{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +424,7 @@ func (x *SlotGrant) String() string {
 func (*SlotGrant) ProtoMessage() {}
 
 func (x *SlotGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +437,7 @@ func (x *SlotGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotGrant.ProtoReflect.Descriptor instead.
 func (*SlotGrant) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotGrant) GetNodeId() uint64 {
@@ -393,12 +465,18 @@ var File_fairfeed_peer_v1_slots_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/slots.proto\x12\x10fairfeed.peer.v1\"\x97\x01\n" +
+	"\x1cfairfeed/peer/v1/slots.proto\x12\x10fairfeed.peer.v1\"\xc6\x01\n" +
 	"\rBorrowRequest\x122\n" +
 	"\x04view\x18\x01 \x01(\v2\x1e.fairfeed.peer.v1.BorrowerViewR\x04view\x12\x1f\n" +
 	"\vgrants_seen\x18\x02 \x01(\x04R\n" +
 	"grantsSeen\x121\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1b.fairfeed.peer.v1.NodeUsageR\x05nodes\">\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1b.fairfeed.peer.v1.NodeUsageR\x05nodes\x12-\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"E\n" +
+	"\x05Stamp\x12\x1d\n" +
+	"\n" +
+	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x1d\n" +
+	"\n" +
+	"echo_nanos\x18\x02 \x01(\x03R\techoNanos\">\n" +
 	"\fBorrowerView\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\"v\n" +
@@ -413,9 +491,10 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\awaiting\x18\x03 \x01(\x04R\awaiting\x12\x1b\n" +
 	"\tage_nanos\x18\x04 \x01(\x12R\bageNanos\x12 \n" +
 	"\fdue_in_nanos\x18\x05 \x01(\x12R\n" +
-	"dueInNanos\"E\n" +
+	"dueInNanos\"t\n" +
 	"\x0eBorrowResponse\x123\n" +
-	"\x06grants\x18\x01 \x03(\v2\x1b.fairfeed.peer.v1.SlotGrantR\x06grants\"P\n" +
+	"\x06grants\x18\x01 \x03(\v2\x1b.fairfeed.peer.v1.SlotGrantR\x06grants\x12-\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"P\n" +
 	"\tSlotGrant\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x14\n" +
@@ -435,27 +514,30 @@ func file_fairfeed_peer_v1_slots_proto_rawDescGZIP() []byte {
 	return file_fairfeed_peer_v1_slots_proto_rawDescData
 }
 
-var file_fairfeed_peer_v1_slots_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fairfeed_peer_v1_slots_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fairfeed_peer_v1_slots_proto_goTypes = []any{
 	(*BorrowRequest)(nil),  // 0: fairfeed.peer.v1.BorrowRequest
-	(*BorrowerView)(nil),   // 1: fairfeed.peer.v1.BorrowerView
-	(*NodeUsage)(nil),      // 2: fairfeed.peer.v1.NodeUsage
-	(*SlotDemand)(nil),     // 3: fairfeed.peer.v1.SlotDemand
-	(*BorrowResponse)(nil), // 4: fairfeed.peer.v1.BorrowResponse
-	(*SlotGrant)(nil),      // 5: fairfeed.peer.v1.SlotGrant
+	(*Stamp)(nil),          // 1: fairfeed.peer.v1.Stamp
+	(*BorrowerView)(nil),   // 2: fairfeed.peer.v1.BorrowerView
+	(*NodeUsage)(nil),      // 3: fairfeed.peer.v1.NodeUsage
+	(*SlotDemand)(nil),     // 4: fairfeed.peer.v1.SlotDemand
+	(*BorrowResponse)(nil), // 5: fairfeed.peer.v1.BorrowResponse
+	(*SlotGrant)(nil),      // 6: fairfeed.peer.v1.SlotGrant
 }
 var file_fairfeed_peer_v1_slots_proto_depIdxs = []int32{
-	1, // 0: fairfeed.peer.v1.BorrowRequest.view:type_name -> fairfeed.peer.v1.BorrowerView
-	2, // 1: fairfeed.peer.v1.BorrowRequest.nodes:type_name -> fairfeed.peer.v1.NodeUsage
-	3, // 2: fairfeed.peer.v1.NodeUsage.demands:type_name -> fairfeed.peer.v1.SlotDemand
-	5, // 3: fairfeed.peer.v1.BorrowResponse.grants:type_name -> fairfeed.peer.v1.SlotGrant
-	0, // 4: fairfeed.peer.v1.Slots.Borrow:input_type -> fairfeed.peer.v1.BorrowRequest
-	4, // 5: fairfeed.peer.v1.Slots.Borrow:output_type -> fairfeed.peer.v1.BorrowResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: fairfeed.peer.v1.BorrowRequest.view:type_name -> fairfeed.peer.v1.BorrowerView
+	3, // 1: fairfeed.peer.v1.BorrowRequest.nodes:type_name -> fairfeed.peer.v1.NodeUsage
+	1, // 2: fairfeed.peer.v1.BorrowRequest.stamp:type_name -> fairfeed.peer.v1.Stamp
+	4, // 3: fairfeed.peer.v1.NodeUsage.demands:type_name -> fairfeed.peer.v1.SlotDemand
+	6, // 4: fairfeed.peer.v1.BorrowResponse.grants:type_name -> fairfeed.peer.v1.SlotGrant
+	1, // 5: fairfeed.peer.v1.BorrowResponse.stamp:type_name -> fairfeed.peer.v1.Stamp
+	0, // 6: fairfeed.peer.v1.Slots.Borrow:input_type -> fairfeed.peer.v1.BorrowRequest
+	5, // 7: fairfeed.peer.v1.Slots.Borrow:output_type -> fairfeed.peer.v1.BorrowResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_slots_proto_init() }
@@ -469,7 +551,7 @@ func file_fairfeed_peer_v1_slots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_slots_proto_rawDesc), len(file_fairfeed_peer_v1_slots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,7 +29,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type SlotsClient interface {
 	// Borrows slots on the nodes whose home is the called puller. Every message
-	// renews the lease, and an empty one is a heartbeat.
+	// renews the lease, and one with only a stamp is a heartbeat.
 	Borrow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BorrowRequest, BorrowResponse], error)
 }
 
@@ -59,7 +59,7 @@ type Slots_BorrowClient = grpc.BidiStreamingClient[BorrowRequest, BorrowResponse
 // for forward compatibility.
 type SlotsServer interface {
 	// Borrows slots on the nodes whose home is the called puller. Every message
-	// renews the lease, and an empty one is a heartbeat.
+	// renews the lease, and one with only a stamp is a heartbeat.
 	Borrow(grpc.BidiStreamingServer[BorrowRequest, BorrowResponse]) error
 	mustEmbedUnimplementedSlotsServer()
 }
