@@ -19,9 +19,10 @@ type queuedHistory struct {
 	bySpan map[keys.Range][]*task
 }
 
-// shareable leaves out the keys whose reads an open transaction fails, lest it fail the others.
+// shareable has the unfed keys retried alone: a transaction that one task
+// must wait for fails the whole read, and there could always be one.
 func (t *task) shareable() bool {
-	return t.job.request.History != nil && !source.Unfed.Overlaps(t.span)
+	return t.job.request.History != nil && (t.failures == 0 || !source.Unfed.Overlaps(t.span))
 }
 
 // add gives t its ticket. The ticket cannot start before t is listed.

@@ -22,7 +22,9 @@ const (
 	// has only met a gap. For a laggard it falls due after this long, behind other work.
 	laggardAfter  = 15 * time.Second
 	laggardWindow = 4 * time.Minute
-	resolvePoll   = 50 * time.Millisecond
+	// Laggards take turns with the rest as one owner, or the polls of unfed keys, which are always due, could shut them out.
+	laggards    = 1
+	resolvePoll = 50 * time.Millisecond
 )
 
 // fetchMissing brings missing past upTo. It stops at a timestamp that the store
@@ -48,7 +50,11 @@ func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) e
 
 func (l *leg) fetchHistory(ctx context.Context, ranges keys.Set, ts uint64, window time.Duration) error {
 	history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.PreviousValues}
-	return l.fetch(ctx, backfill.Request{Ranges: ranges, TS: ts, History: history, Window: window})
+	request := backfill.Request{Ranges: ranges, TS: ts, History: history, Window: window}
+	if window > 0 {
+		request.Owner = laggards
+	}
+	return l.fetch(ctx, request)
 }
 
 // fetch sends the pages of one backfill.
