@@ -98,7 +98,7 @@ func (n *node) holdLocked(s *shard, row *source.Row) {
 func (n *node) endCatchUpLocked(s *shard) {
 	a := s.attempt
 	a.slot.Release()
-	s.odd().verifiedBy = n.feed.awaitVerification()
+	n.awaitVerificationLocked(s)
 	a.inDoubt = n.feed.output.previousValues.Load() &&
 		slices.ContainsFunc(a.held, func(row source.Row) bool { return row.Kind == source.Committed && len(row.OldValue) == 0 })
 	if !a.inDoubt {
@@ -200,7 +200,7 @@ func (n *node) resolvedLocked(resolved *source.Resolved) {
 }
 
 func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
-	advanced, now := n.effects.advanced, n.feed.Now()
+	now := n.feed.Now()
 	for _, s := range listed {
 		if s == nil || s.group != resolved.Group {
 			continue
@@ -212,23 +212,28 @@ func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
 			n.initializeLocked(s)
 		}
 		n.pulse.list(s, resolved.TS, now)
-		// A group reports its minimum, so a shard's value can fall.
-		if s.oddity != nil && !n.settleLocked(s, resolved.TS) || resolved.TS <= s.resolved {
-			continue
-		}
-		s.resolved, advanced = resolved.TS, append(advanced, s)
-		if before := s.seen.Len(); before > 0 {
-			s.seen.Forget(resolved.TS)
-			n.chargeLocked(s, int64(s.seen.Len()-before)*seen.EntryBytes)
-		}
+		n.raiseLocked(s, resolved.TS)
 	}
-	n.effects.advanced = advanced
+}
+
+// raiseLocked resolves s up to ts, if it may be and is not there yet.
+func (n *node) raiseLocked(s *shard, ts uint64) {
+	// A group reports its minimum, so a shard's value can fall.
+	if s.oddity != nil && !n.settleLocked(s, ts) || ts <= s.resolved {
+		return
+	}
+	s.resolved, n.effects.advanced = ts, append(n.effects.advanced, s)
+	if before := s.seen.Len(); before > 0 {
+		s.seen.Forget(ts)
+		n.chargeLocked(s, int64(s.seen.Len()-before)*seen.EntryBytes)
+	}
 }
 
 // settleLocked ends the oddities that ts outdates, and reports whether s may advance to it.
 func (n *node) settleLocked(s *shard, ts uint64) bool {
 	o := s.oddity
 	if o.verifiedBy != 0 && !n.verifyLocked(s) {
+		o.pendingTS = max(o.pendingTS, ts)
 		return false
 	}
 	if o.shedding {

@@ -37,6 +37,7 @@ type rejection struct {
 // a resolved timestamp before its changes, or a change before the gap below it.
 // Whoever holds both mutexes does this first.
 func (n *node) publishLocked() {
+	n.admitVerifiedLocked()
 	f, e, o := n.feed, &n.effects, &n.feed.output
 	o.encoded, o.changes, o.highTS = append(o.encoded, e.encoded...), o.changes+e.changes, max(o.highTS, e.highTS)
 	o.previousSince = max(o.previousSince, e.bareTS)

@@ -46,6 +46,8 @@ type node struct {
 	locks   lockTable
 	pulse   pulse
 	effects effects
+	// unverified lists the shards whose catch-ups await a history check; some may have moved on.
+	unverified []*shard
 	// commits counts them all, to pick the load samples.
 	commits uint64
 	// listed is work space, and warmth keeps the reads of warmLocked from being optimized away.

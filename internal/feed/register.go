@@ -80,7 +80,7 @@ func (n *node) registerLocked(g grant) {
 	for n.isRetiredLocked(s) {
 		s.group++
 	}
-	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt = g.ticket, 0, false
+	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
 	n.shards[s.route.Shard] = s
 	n.effects.registered = append(n.effects.registered, s)
 	n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})

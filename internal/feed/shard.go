@@ -70,6 +70,8 @@ type attempt struct {
 	retrySameAt time.Time
 	// ticket is its place in the scheduler's queue, and slot the same as its node came to know it.
 	ticket, slot *slots.Ticket
+	// nodeTS is the highest timestamp that its node had resolved when it was registered there.
+	nodeTS uint64
 	// abandoned says that the shard is no longer followed.
 	abandoned bool
 	// quietTicks counts watchdog ticks since its catch-up last brought a row.
@@ -84,6 +86,8 @@ type attempt struct {
 type oddity struct {
 	// verifiedBy, unless 0, is the history check that its catch-up awaits.
 	verifiedBy uint64
+	// pendingTS is how far it may then advance, short of its oldest lock.
+	pendingTS uint64
 	// floors says where changes above the resolved timestamp are to be dropped all the same:
 	// in the further half of a merge, and in a gap.
 	floors keys.Timeline

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,10 +22,37 @@ type historyChecks struct {
 // historyCheck is one read of the safepoint. They are numbered from 1.
 type historyCheck struct{ number, safepoint uint64 }
 
-// awaitVerification asks for a check, and returns its number.
-func (f *Feed) awaitVerification() uint64 {
-	defer f.wakeVerifier.Raise()
-	return f.history.started.Load() + 1
+// awaitVerificationLocked asks for a check of the catch-up that s has just ended.
+func (n *node) awaitVerificationLocked(s *shard) {
+	o := s.odd()
+	o.verifiedBy, o.pendingTS = n.feed.history.started.Load()+1, s.attempt.nodeTS
+	n.unverified = append(n.unverified, s)
+	n.feed.wakeVerifier.Raise()
+}
+
+// admitVerifiedLocked advances the shards whose checks are over, without waiting
+// for the node to list them. The caller holds both mutexes.
+//
+// A timestamp that the node had resolved for any shard before s was registered
+// holds for s too, short of its oldest lock. Whatever commits at or below it had
+// been written by then, since the node lets no later write choose a timestamp so
+// low. The catch-up was read later still, by a leader, so it has the change or its lock.
+func (n *node) admitVerifiedLocked() {
+	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
+		if n.shards[s.route.Shard] != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
+			return true
+		}
+		if !n.verifyLocked(s) {
+			return false
+		}
+		if !s.initialized {
+			n.initializeLocked(s)
+		}
+		if !s.shedding() { // or else it has forgotten its locks
+			n.raiseLocked(s, min(s.oddity.pendingTS, s.oldestLock()))
+		}
+		return true
+	})
 }
 
 // verifyLocked reports whether the check that s awaits is over, and gives up on what the store had collected.
