@@ -112,7 +112,9 @@ type Job struct {
 	retries []*task
 	tasks   map[*task]struct{}
 	nodes   map[uint64]struct{}
-	planned int
+	// planned is how many shards have a due time, of about shards when they were counted.
+	planned, shards int
+	counted         time.Time
 	// waiting lists the tasks that were given a slot when there was no room.
 	waiting []*task
 	unsent  []*result

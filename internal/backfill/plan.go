@@ -15,6 +15,8 @@ import (
 const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = time.Second
+	// A count visits all of a job's shards, and grows while the feed finds their routes.
+	recountAfter = 200 * time.Millisecond
 )
 
 // task is the unread part of one shard.
@@ -94,17 +96,13 @@ func (j *Job) plan(ctx context.Context) {
 
 // divide replaces parent by a task for each shard in its span, and retries the holes.
 func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
-	shards := 0
-	if parent.due.IsZero() {
-		shards = j.request.Shards()
-	}
 	child := func(span keys.Range) *task {
 		t := *parent
 		if t.span = j.request.Ranges.Clip(span.Intersect(parent.span)).Span(); t.span.Empty() {
 			return nil
 		}
 		if t.due.IsZero() {
-			t.due = j.nextDue(shards)
+			t.due = j.nextDue()
 		}
 		return &t
 	}
@@ -136,8 +134,11 @@ func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
 // nextDue spreads a snapshot's shards over the window. A history read's all fall
 // due together, so that laggards are served one by one, small and old ones first:
 // by turns they could all take longer than the log lasts, and none would rejoin it.
-func (j *Job) nextDue(shards int) time.Time {
-	window := j.request.Window
+func (j *Job) nextDue() time.Time {
+	if time.Since(j.counted) > recountAfter {
+		j.shards, j.counted = j.request.Shards(), time.Now()
+	}
+	window, shards := j.request.Window, j.shards
 	if j.request.History != nil {
 		return j.began.Add(window + min(time.Duration(shards)*time.Millisecond, window))
 	}
