@@ -26,6 +26,7 @@ type coordinator struct {
 	absentSince  map[string]time.Time // of the pullers in the state that are not serving
 	loadChecked  time.Time
 	drift        layout.Drift
+	guessed      bool // it has cut the plan by the census, and not yet by load
 }
 
 // pass is one look at the cluster, and the state that should follow.

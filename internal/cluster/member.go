@@ -74,7 +74,7 @@ var defaultTiming = timing{
 	regroup:     30 * time.Second,
 	unleased:    2 * time.Minute,
 	forget:      5 * time.Minute,
-	loadCheck:   10 * time.Second,
+	loadCheck:   5 * time.Second,
 }
 
 // Member is this puller's place in the cluster. It is safe for concurrent use.

@@ -37,7 +37,7 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 // meanwhile, because without a layout every puller follows everything.
 func (c *coordinator) planFirst(ctx context.Context, p *pass) {
 	if weights := c.census.get(ctx); weights != nil {
-		p.next.seats, p.next.plan = p.roster.Serving, layout.Cut(weights, p.roster.Serving)
+		p.next.seats, p.next.plan, c.guessed = p.roster.Serving, layout.Cut(weights, p.roster.Serving), true
 		if p.next.live == nil || p.survey().idle() {
 			p.next.live = p.next.plan
 		}
@@ -55,7 +55,7 @@ func (c *coordinator) reseat(ctx context.Context, p *pass) {
 	}
 	p.next.seats = p.roster.Serving
 	if p.survey().idle() {
-		p.next.plan = layout.Cut(weights, p.next.seats)
+		p.next.plan, c.guessed = layout.Cut(weights, p.next.seats), true
 		p.next.live = p.next.plan
 		return
 	}
@@ -88,10 +88,11 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 		c.drift = layout.Drift{}
 		return
 	}
-	if !c.drift.Observe(p.next.plan, samples, len(p.next.seats)) {
+	if !c.drift.Observe(p.next.plan, samples, len(p.next.seats), c.guessed) {
 		return
 	}
 	if weights := c.census.get(ctx); weights != nil {
+		c.guessed = false
 		p.next.plan = layout.Relieve(p.next.plan, weights.WithLoad(samples, p.next.plan), p.next.seats)
 	}
 }

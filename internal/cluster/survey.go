@@ -74,7 +74,9 @@ func measureLoad(ctx context.Context, cfg Config, addrs []string) ([]layout.Samp
 	var samples []layout.Sample
 	for _, addr := range addrs {
 		for _, s := range responses[addr].GetSamples() {
-			samples = append(samples, layout.Sample{Start: string(s.GetStart()), Shards: int(s.GetShards()), ChangesPerSecond: s.GetChangesPerSecond()})
+			samples = append(samples, layout.Sample{
+				Start: string(s.GetStart()), Shards: int(s.GetShards()), ChangesPerSecond: s.GetChangesPerSecond(), Readers: int(s.GetReaders()),
+			})
 		}
 	}
 	return samples, len(responses) == len(addrs)

@@ -2,6 +2,7 @@ package puller
 
 import (
 	"context"
+	"sort"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -19,7 +20,29 @@ type inspector struct {
 
 func (i inspector) Load(context.Context, *peerv1.LoadRequest) (*peerv1.LoadResponse, error) {
 	p := i.puller
-	return &peerv1.LoadResponse{Samples: p.feed.Load(p.member.View().Owned(p.config.Advertise))}, nil
+	samples := p.feed.Load(p.member.View().Owned(p.config.Advertise))
+	countReaders(samples, p.catalog.All())
+	return &peerv1.LoadResponse{Samples: samples}, nil
+}
+
+// countReaders gives each of the ascending samples the number of subscriptions
+// that want its first key. That is right on average, however scattered they are.
+func countReaders(samples []*peerv1.LoadSample, subs []*catalog.Subscription) {
+	firstFrom := func(key string) int {
+		return sort.Search(len(samples), func(i int) bool { return string(samples[i].Start) >= key })
+	}
+	steps := make([]int, len(samples)+1)
+	for _, sub := range subs {
+		for _, r := range sub.Ranges {
+			steps[firstFrom(r.Start)]++
+			steps[firstFrom(r.End)]--
+		}
+	}
+	readers := 0
+	for i, sample := range samples {
+		readers += steps[i]
+		sample.Readers = uint32(readers)
+	}
 }
 
 func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {

@@ -5,10 +5,12 @@ import "math"
 const (
 	// An owner is overloaded above this share of the mean, and by at least
 	// minExcess, so that a nearly idle cluster is left alone.
-	overloadShare = 1.3
+	overloadShare = 1.2
 	minExcess     = 1000
-	// lastingChecks is how many measurements in a row must agree.
-	lastingChecks = 4
+	// lastingChecks is how many measurements in a row must agree. A plan that
+	// was cut by the number of shards alone is only a guess, and gets fewer.
+	lastingChecks = 7
+	guessChecks   = 2
 	// While the number of followed shards moves faster than this between
 	// measurements, subscriptions are still filling or going.
 	maxShardDrift = 0.05
@@ -27,7 +29,7 @@ type Drift struct {
 
 // Observe takes the next complete measurement of the work under plan, and
 // reports whether one of its pullers has been overloaded for long enough.
-func (d *Drift) Observe(plan Layout, samples []Sample, pullers int) bool {
+func (d *Drift) Observe(plan Layout, samples []Sample, pullers int, guessed bool) bool {
 	var shards float64
 	for _, s := range samples {
 		shards += float64(s.Shards)
@@ -43,7 +45,7 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers int) bool {
 	}
 	d.overloaded, d.shards = busiest, shards
 	d.checks++
-	return d.checks >= lastingChecks
+	return d.checks >= lastingChecks || guessed && d.checks >= guessChecks
 }
 
 // Relieve returns a rebalanced plan, or plan itself if that would gain little.

@@ -161,7 +161,7 @@ func TestRebalanceKeepsAnyHistoryValid(t *testing.T) {
 			pullers = pullers[:1+rng.IntN(len(pullers))]
 			var samples []Sample
 			for shard := range shards {
-				samples = append(samples, Sample{key(shard), 1, 1 / (rng.Float64() + 1e-4)})
+				samples = append(samples, Sample{key(shard), 1, 1 / (rng.Float64() + 1e-4), 1})
 			}
 			weights, before := stored.WithLoad(samples, plan), fmt.Sprint(plan)
 			next := Rebalance(plan, weights, pullers)
@@ -209,7 +209,7 @@ func TestLoadIsRelievedAndThenLeftAlone(t *testing.T) {
 				for range 24 {
 					samples := measure(plan, rates, rng)
 					weights = stored.WithLoad(samples, plan)
-					if !drift.Observe(plan, samples, len(pullers)) {
+					if !drift.Observe(plan, samples, len(pullers), recuts == 0) {
 						continue
 					}
 					if next := Relieve(plan, weights, pullers); !next.Equal(plan) {
@@ -225,24 +225,51 @@ func TestLoadIsRelievedAndThenLeftAlone(t *testing.T) {
 	}
 }
 
+func TestKeysWithManyReadersAreSpread(t *testing.T) {
+	const shards = 12_000
+	stored, pullers := census(shards), names(3)
+	plan := Cut(stored, pullers)
+	samples := measure(plan, slices.Repeat([]float64{1}, shards), rand.New(rand.NewPCG(1, 0)))
+	for i, s := range samples {
+		if plan.Range(4).Contains(s.Start) {
+			samples[i].Readers = 40
+		}
+	}
+	weights := stored.WithLoad(samples, plan)
+	before, after := peakShare(plan, weights, keys.Everything, 1), peakShare(Relieve(plan, weights, pullers), weights, keys.Everything, 1)
+	if before < overloadShare || after > highShare {
+		t.Errorf("the peak went from %.2f to %.2f", before, after)
+	}
+}
+
 func TestDriftWantsALargeSteadyImbalance(t *testing.T) {
 	plan := Cut(census(1200), names(3))
 	for name, test := range map[string]struct {
 		sample func(check int) Sample
 		want   bool
 	}{
-		"steady":    {func(int) Sample { return Sample{key(0), 100, 5000} }, true},
-		"tiny":      {func(int) Sample { return Sample{key(0), 100, 50} }, false},
-		"filling":   {func(i int) Sample { return Sample{key(0), 10 * (i + 1), 5000} }, false},
-		"wandering": {func(i int) Sample { return Sample{key(100 * i), 100, 5000} }, false},
-		"bursts":    {func(i int) Sample { return Sample{key(0), 100, float64(5000 * (i % 3))} }, false},
+		"steady":    {func(int) Sample { return Sample{key(0), 100, 5000, 1} }, true},
+		"tiny":      {func(int) Sample { return Sample{key(0), 100, 50, 1} }, false},
+		"filling":   {func(i int) Sample { return Sample{key(0), 10 * (i + 1), 5000, 1} }, false},
+		"wandering": {func(i int) Sample { return Sample{key(100 * i), 100, 5000, 1} }, false},
+		"bursts":    {func(i int) Sample { return Sample{key(0), 100, float64(5000 * (i % 3)), 1} }, false},
 	} {
 		var drift Drift
 		for check := range 10 {
-			got := drift.Observe(plan, []Sample{test.sample(check)}, 3)
+			got := drift.Observe(plan, []Sample{test.sample(check)}, 3, false)
 			if got != (test.want && check >= lastingChecks-1) {
 				t.Errorf("%s: check %d says %v", name, check, got)
 			}
+		}
+	}
+}
+
+func TestAGuessedPlanIsQuestionedSooner(t *testing.T) {
+	plan, samples := Cut(census(1200), names(3)), []Sample{{key(0), 100, 5000, 1}}
+	var drift Drift
+	for check := range lastingChecks {
+		if got := drift.Observe(plan, samples, 3, true); got != (check >= guessChecks-1) {
+			t.Errorf("check %d says %v", check, got)
 		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 
 	// Weights are in changes a second.
 	followedShardWeight = 1
+	// A change leaves in about half the bytes that it came in, once for each reader.
+	deliveryWeight = 0.5
 	// Every shard weighs a little, since the next subscription may want it.
 	storedShardWeight = 0.25
 )
@@ -115,6 +117,12 @@ type Sample struct {
 	Start            string
 	Shards           int
 	ChangesPerSecond float64
+	// Readers is how many subscriptions are sent each change.
+	Readers int
+}
+
+func (s Sample) weight() float64 {
+	return followedShardWeight*float64(s.Shards) + s.ChangesPerSecond*(1+deliveryWeight*float64(s.Readers))
 }
 
 // WithLoad returns a census's profile plus the work that the owners of l's
@@ -136,7 +144,7 @@ func (p *Profile) WithLoad(samples []Sample, l Layout) *Profile {
 	}
 	for _, s := range samples {
 		addCensusBefore(s.Start)
-		sum.add(s.Start, followedShardWeight*float64(s.Shards)+s.ChangesPerSecond)
+		sum.add(s.Start, s.weight())
 		sampled = keys.Range{Start: s.Start, End: l.Range(l.find(s.Start)).End}
 	}
 	addCensusBefore(keys.Infinity)

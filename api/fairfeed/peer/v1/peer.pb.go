@@ -558,8 +558,10 @@ type LoadSample struct {
 	Start            []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Shards           uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	ChangesPerSecond float64                `protobuf:"fixed64,3,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many subscriptions are sent each of those changes.
+	Readers       uint32 `protobuf:"varint,4,opt,name=readers,proto3" json:"readers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadSample) Reset() {
@@ -613,6 +615,13 @@ func (x *LoadSample) GetChangesPerSecond() float64 {
 	return 0
 }
 
+func (x *LoadSample) GetReaders() uint32 {
+	if x != nil {
+		return x.Readers
+	}
+	return 0
+}
+
 var File_fairfeed_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
@@ -661,12 +670,13 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x0fshards_measured\x18\x03 \x01(\x04R\x0eshardsMeasured\"\r\n" +
 	"\vLoadRequest\"F\n" +
 	"\fLoadResponse\x126\n" +
-	"\asamples\x18\x01 \x03(\v2\x1c.fairfeed.peer.v1.LoadSampleR\asamples\"h\n" +
+	"\asamples\x18\x01 \x03(\v2\x1c.fairfeed.peer.v1.LoadSampleR\asamples\"\x82\x01\n" +
 	"\n" +
 	"LoadSample\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12,\n" +
-	"\x12changes_per_second\x18\x03 \x01(\x01R\x10changesPerSecond2\x9d\x01\n" +
+	"\x12changes_per_second\x18\x03 \x01(\x01R\x10changesPerSecond\x12\x18\n" +
+	"\areaders\x18\x04 \x01(\rR\areaders2\x9d\x01\n" +
 	"\x04Peer\x12N\n" +
 	"\aInspect\x12 .fairfeed.peer.v1.InspectRequest\x1a!.fairfeed.peer.v1.InspectResponse\x12E\n" +
 	"\x04Load\x12\x1d.fairfeed.peer.v1.LoadRequest\x1a\x1e.fairfeed.peer.v1.LoadResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
