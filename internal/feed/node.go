@@ -54,8 +54,8 @@ type node struct {
 	listed []*shard
 	warmth uint64
 
-	// down changes under both mutexes.
-	down bool
+	// These change under both mutexes. A doubted node is silent, but keeps its stream.
+	down, doubted bool
 
 	// Feed.mu guards these.
 	registrations int
@@ -184,7 +184,7 @@ func (n *node) markDown(cause error) {
 	f.logger.Warn("lost a storage node", "node", n.id, "shards", len(n.shards), "error", cause)
 	f.metrics.retries.WithLabelValues("node_down").Add(float64(len(n.shards)))
 	f.store.Disconnect(n.id)
-	n.down, n.failingOver = true, false
+	n.down, n.doubted, n.failingOver = true, false, n.doubted && n.failingOver
 	why := fmt.Sprintf("node %d went down", n.id)
 	for _, s := range n.shards {
 		f.interruptLocked(s)
@@ -193,22 +193,4 @@ func (n *node) markDown(cause error) {
 	}
 	clear(n.retired)
 	n.conn, n.cancel, n.outbox, n.pulse = nil, nil, nil, newPulse()
-}
-
-func (n *node) parkLocked(s *shard) {
-	s.setState(parked)
-	n.parked = append(n.parked, s)
-}
-
-// unparkLocked sends the first count parked shards to look up their routes.
-func (n *node) unparkLocked(count int) {
-	now := time.Now()
-	count = min(count, len(n.parked))
-	for _, s := range n.parked[:count] {
-		if s.state == parked && s.route.Node == n.id {
-			n.feed.backOffLocked(s, now)
-		}
-	}
-	clear(n.parked[:count])
-	n.parked = n.parked[count:]
 }

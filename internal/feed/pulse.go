@@ -1,15 +1,6 @@
 package feed
 
-import (
-	"errors"
-
-	"github.com/fairfeed/fairfeed/internal/tso"
-)
-
-var (
-	errNodeQuiet      = errors.New("it has gone quiet")
-	errNodeUnresolved = errors.New("it has stopped resolving its shards")
-)
+import "github.com/fairfeed/fairfeed/internal/tso"
 
 // pulse is a stream's signs of life.
 type pulse struct {
@@ -62,21 +53,16 @@ func (p *pulse) suspect(shards int, now uint64) bool {
 	return p.last.listed != shards || tso.Sub(now, p.last.lowTS) >= regroupAfter && (p.last.lagging() || p.current.lagging())
 }
 
-// tick returns why the stream should be given up, if resolved timestamps are expected of it.
-func (p *pulse) tick(expected bool) error {
+// tick counts the stream's silence, if resolved timestamps are expected of it.
+func (p *pulse) tick(expected bool) {
 	if !expected {
 		p.quietTicks, p.unresolvedTicks, p.ticksInRound = 0, 0, 0
-		return nil
+		return
 	}
 	p.quietTicks++
 	p.unresolvedTicks++
 	p.ticksInRound++
-	patience := max(silentRounds*p.roundTicks, ticksPerSecond)
-	switch {
-	case p.quietTicks > patience:
-		return errNodeQuiet
-	case p.unresolvedTicks > max(patience, unresolvedTicks):
-		return errNodeUnresolved
-	}
-	return nil
 }
+
+// patience is how many ticks a sound stream may be silent for.
+func (p *pulse) patience() int { return max(silentRounds*p.roundTicks, ticksPerSecond) }

@@ -18,8 +18,6 @@ const (
 	silentRounds = 5
 	// defaultRoundTicks is TiKV's default interval, assumed until one is measured.
 	defaultRoundTicks = ticksPerSecond
-	// A node that still sends rows gets longer to resolve them, as it may be in the midst of a huge transaction.
-	unresolvedTicks = 5 * ticksPerSecond
 	// catchUpTicks is how long a registration may bring nothing. It may be waiting
 	// in the node's own queue, so this doubles each time that it runs out.
 	catchUpTicks = 10 * ticksPerSecond
@@ -28,8 +26,6 @@ const (
 
 	ticksPerSweep  = 4
 	ticksPerSample = 5 * ticksPerSecond
-	// parkedProbes is how many of a dead node's shards are looked up in each tick.
-	parkedProbes = 16
 )
 
 // guard notices the failures that raise no error.
@@ -64,7 +60,7 @@ func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
 	}
 }
 
-// check drops the stream if it has gone quiet, or looks for the new leaders of a dead node's shards.
+// check judges the stream's silence, or looks for the new leaders of a dead node's shards.
 func (n *node) check(placementSteady, sweep bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -72,25 +68,13 @@ func (n *node) check(placementSteady, sweep bool) {
 		n.probeParked()
 		return
 	}
-	if err := n.pulse.tick(placementSteady && n.anyInitializedLocked()); err != nil {
+	n.pulse.tick(placementSteady && n.anyInitializedLocked())
+	if err := n.judgeSilenceLocked(); err != nil {
 		n.cancel(err)
 	}
-	if sweep && n.pulse.suspect(len(n.shards), n.feed.Now()) {
+	if sweep && !n.doubted && n.pulse.suspect(len(n.shards), n.feed.Now()) {
 		n.sweepLocked()
 	}
-}
-
-func (n *node) probeParked() {
-	n.feed.mu.Lock()
-	defer n.feed.mu.Unlock()
-	if len(n.parked) > 0 {
-		n.wakeDialer.Raise()
-	}
-	if n.failingOver {
-		n.failingOver = false
-		n.unparkLocked(len(n.parked))
-	}
-	n.unparkLocked(parkedProbes)
 }
 
 func (n *node) anyInitializedLocked() bool {

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -53,34 +52,6 @@ func TestRoundsOlderThanARegistrationAreNotItsSilence(t *testing.T) {
 			r.t.Fatalf("the shards are {%v}", counts)
 		}
 	})
-}
-
-func TestQuietStreamIsGivenUp(t *testing.T) {
-	for name, test := range map[string]struct {
-		placementSteady, rows bool
-		want                  error
-	}{
-		"no message":          {true, false, errNodeQuiet},
-		"only rows":           {true, true, errNodeUnresolved},
-		"no placement server": {false, false, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withRig(t, plentyOfMemory, func(r *rig) {
-				r.startLive(left)
-				var cause error
-				r.nodes[1].markUp(new(source.Stream), func(err error) { cause = err })
-				for tick := 0; tick < 60*ticksPerSecond && cause == nil; tick++ {
-					if test.rows {
-						r.send(left, rollback("b", 105))
-					}
-					r.nodes[1].check(test.placementSteady, false)
-				}
-				if !errors.Is(cause, test.want) {
-					r.t.Fatalf("the stream ended with %v, want %v", cause, test.want)
-				}
-			})
-		})
-	}
 }
 
 // The node's own queue may be long, and a new registration goes to its back.

@@ -1,0 +1,113 @@
+package feed
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// A node that still sends rows gets longer to resolve them, as it may be in the midst of a huge transaction.
+	unresolvedTicks = 5 * ticksPerSecond
+	// A silent stream is kept for about as long as registering its shards again would
+	// take. By maxDoubtTicks, the connection's keepalive is asking the same question.
+	registrationsPerTick = 25
+	maxDoubtTicks        = 10 * ticksPerSecond
+	// parkedProbes is how many of an absent node's shards are looked up in each tick.
+	parkedProbes = 16
+)
+
+var (
+	errNodeQuiet      = errors.New("it has gone quiet")
+	errNodeUnresolved = errors.New("it has stopped resolving its shards")
+	errFailedOver     = errors.New("it is silent, and its shards have new leaders")
+)
+
+// away reports whether shards that are routed to the node should wait for it, or for new leaders.
+func (n *node) away() bool { return n.down || n.doubted }
+
+// judgeSilenceLocked returns why the stream should be given up. After a pause or a
+// partition it carries on where it stopped, which is far cheaper than starting over,
+// so silence alone only puts the node in doubt. New leaders settle the matter.
+func (n *node) judgeSilenceLocked() error {
+	p := &n.pulse
+	patience := p.patience()
+	if p.quietTicks == patience+1 {
+		n.feed.store.Disconnect(n.id) // its reads are holding slots
+	}
+	silent := p.unresolvedTicks > patience
+	if !silent && !n.doubted {
+		return nil
+	}
+
+	n.lockFeed()
+	defer n.feed.mu.Unlock()
+	grace := min(len(n.shards)/registrationsPerTick, maxDoubtTicks)
+	switch {
+	case !silent:
+		n.doubted = false
+		n.unparkLocked(len(n.parked))
+	case n.doubted && n.failingOver:
+		return errFailedOver
+	case p.quietTicks > patience+grace:
+		return errNodeQuiet
+	case p.unresolvedTicks > max(patience, unresolvedTicks)+grace:
+		return errNodeUnresolved
+	case !n.doubted:
+		n.doubtLocked()
+	default:
+		n.unparkLocked(parkedProbes)
+	}
+	return nil
+}
+
+// doubtLocked parks a few live shards, whose routes will show a failover. One
+// always stays, since nothing is expected of a stream that has none.
+func (n *node) doubtLocked() {
+	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", len(n.shards))
+	n.doubted, n.failingOver = true, false
+	var sample []*shard
+	for _, s := range n.shards {
+		if s.initialized {
+			if sample = append(sample, s); len(sample) > parkedProbes {
+				break
+			}
+		}
+	}
+	for _, s := range sample[1:] {
+		n.feed.interruptLocked(s)
+		s.attempt.cause = "its node is silent"
+		n.parkLocked(s)
+	}
+}
+
+// probeParked asks after a node that is down, and after new leaders for its shards.
+func (n *node) probeParked() {
+	n.feed.mu.Lock()
+	defer n.feed.mu.Unlock()
+	if len(n.parked) > 0 {
+		n.wakeDialer.Raise()
+	}
+	if n.failingOver {
+		n.failingOver = false
+		n.unparkLocked(len(n.parked))
+	}
+	n.unparkLocked(parkedProbes)
+}
+
+func (n *node) parkLocked(s *shard) {
+	s.setState(parked)
+	n.parked = append(n.parked, s)
+}
+
+// unparkLocked sends the first count parked shards to look up their routes.
+func (n *node) unparkLocked(count int) {
+	now := time.Now()
+	count = min(count, len(n.parked))
+	for _, s := range n.parked[:count] {
+		if s.state == parked && s.route.Node == n.id {
+			n.feed.backOffLocked(s, now)
+		}
+	}
+	clear(n.parked[:count])
+	n.parked = n.parked[count:]
+}

@@ -1,0 +1,124 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+func TestQuietStreamIsGivenUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		placementSteady, rows bool
+		want                  error
+	}{
+		"no message":          {true, false, errNodeQuiet},
+		"only rows":           {true, true, errNodeUnresolved},
+		"no placement server": {false, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.startLive(left)
+				var cause error
+				r.nodes[1].markUp(new(source.Stream), func(err error) { cause = err })
+				for tick := 0; tick < 60*ticksPerSecond && cause == nil; tick++ {
+					if test.rows {
+						r.send(left, rollback("b", 105))
+					}
+					r.nodes[1].check(test.placementSteady, false)
+				}
+				if !errors.Is(cause, test.want) {
+					r.t.Fatalf("the stream ended with %v, want %v", cause, test.want)
+				}
+			})
+		})
+	}
+}
+
+// silentNode has many shards on node 1, which has just fallen under doubt.
+type silentNode struct {
+	*rig
+	cause error
+}
+
+const silentShards = 40 * registrationsPerTick
+
+func withSilentNode(t *testing.T, test func(*silentNode)) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		routes := make([]source.Route, silentShards)
+		for i := range routes {
+			routes[i] = route(uint64(i+1), 1, 1, fmt.Sprintf("k%04d", i), fmt.Sprintf("k%04d", i+1))
+		}
+		r.start(routes...)
+		n := &silentNode{rig: r}
+		n.registered(1)
+		r.nodes[1].markUp(new(source.Stream), func(err error) { n.cause = err })
+		n.ticks(r.nodes[1].pulse.patience() + 5)
+		if nodes := r.Nodes("self"); n.cause != nil || len(nodes[0].UnreachableFrom) == 0 {
+			t.Fatalf("the stream ended with %v, and the nodes are %v", n.cause, nodes)
+		}
+		test(n)
+	})
+}
+
+func (n *silentNode) ticks(count int) {
+	for ; count > 0 && n.cause == nil; count-- {
+		n.nodes[1].check(true, true)
+		n.pass(tickInterval)
+		n.routerTurn(source.MaxLookup)
+	}
+}
+
+// registered answers every registration on a node, and counts them.
+func (n *silentNode) registered(node uint64) (count int) {
+	for sent := n.requests(node); len(sent) > 0; sent = n.requests(node) {
+		for _, request := range sent {
+			if !request.Deregister {
+				count++
+				n.receive(node, source.Batch{Events: []source.Event{{Group: request.Group, Shard: request.Route.Shard, Rows: []source.Row{initialized}}}})
+			}
+		}
+	}
+	return count
+}
+
+func TestPausedNodeKeepsItsRegistrations(t *testing.T) {
+	withSilentNode(t, func(n *silentNode) {
+		n.ticks(20)
+		if count := n.registered(1); count != 0 {
+			n.t.Fatalf("%d registrations took slots on a silent node", count)
+		}
+		n.resolve(n.Now(), n.directory[0])
+		n.ticks(1)
+		count := n.registered(1)
+		if shards := n.Count(set("a", "z")); n.cause != nil || count != parkedProbes || shards.Live != silentShards {
+			n.t.Fatalf("the stream ended with %v; after %d registrations the shards are {%v}", n.cause, count, shards)
+		}
+	})
+}
+
+func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
+	withSilentNode(t, func(n *silentNode) {
+		for i := range n.directory {
+			n.directory[i].Node = 2
+		}
+		if n.ticks(2); !errors.Is(n.cause, errFailedOver) {
+			n.t.Fatalf("the stream ended with %v", n.cause)
+		}
+		n.crash(1)
+		n.cause = nil
+		n.ticks(1)
+		if count := n.registered(2); count != silentShards {
+			n.t.Fatalf("%d shards followed their new leader at once", count)
+		}
+	})
+}
+
+func TestSilentNodeIsGivenUpInTheEnd(t *testing.T) {
+	withSilentNode(t, func(n *silentNode) {
+		if n.ticks(maxDoubtTicks); !errors.Is(n.cause, errNodeQuiet) {
+			n.t.Fatalf("the stream ended with %v", n.cause)
+		}
+	})
+}
