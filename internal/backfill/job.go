@@ -29,7 +29,9 @@ const (
 	minTasks, maxTasks = 64, 4096
 	// maxUnsentBytes is how far a job reads ahead of its consumer.
 	maxUnsentBytes = 32 << 20
-	retryPoll      = 50 * time.Millisecond
+	// Pages that are ready together are handed over together, up to either of these.
+	batchPages, batchBytes = 128, 512 << 10
+	retryPoll              = 50 * time.Millisecond
 )
 
 // Store is the part of source.Store that jobs use.
@@ -102,7 +104,7 @@ type Job struct {
 	request Request
 	class   sched.Class
 	began   time.Time
-	pages   chan Page
+	pages   chan []Page
 	results chan result
 	ended   <-chan struct{}
 	workers sync.WaitGroup
@@ -118,6 +120,9 @@ type Job struct {
 	// waiting lists the tasks that were given a slot when there was no room.
 	waiting []*task
 	unsent  []*result
+	// batch is the first pages of unsent.
+	batch      []Page
+	batchBytes int
 
 	mu struct {
 		sync.Mutex
@@ -135,7 +140,7 @@ func (p *Pool) Start(ctx context.Context, request Request) *Job {
 	ctx, cancel := context.WithCancel(ctx)
 	j := &Job{
 		ended: ctx.Done(), pool: p, request: request, class: sched.Page, began: time.Now(),
-		pages: make(chan Page), results: make(chan result, minTasks), fresh: request.Ranges,
+		pages: make(chan []Page), results: make(chan result, minTasks), fresh: request.Ranges,
 		tasks: make(map[*task]struct{}), nodes: make(map[uint64]struct{}),
 	}
 	if request.History != nil {
@@ -152,7 +157,7 @@ func (p *Pool) Start(ctx context.Context, request Request) *Job {
 }
 
 // Pages is closed once the job has ended and freed everything. Any one key's pages are in order.
-func (j *Job) Pages() <-chan Page { return j.pages }
+func (j *Job) Pages() <-chan []Page { return j.pages }
 
 // Err says, after Pages is closed, why the job did not finish.
 func (j *Job) Err() error { return j.err }
@@ -179,16 +184,18 @@ func (j *Job) run(ctx context.Context) error {
 	poll := time.NewTicker(retryPoll)
 	defer poll.Stop()
 	for j.plan(ctx); len(j.tasks)+len(j.retries)+len(j.fresh) > 0; {
-		var out chan<- Page
-		var page Page
-		if len(j.unsent) > 0 {
-			out, page = j.pages, j.unsent[0].page
+		var out chan<- []Page
+		if j.fillBatch(); len(j.batch) > 0 {
+			out = j.pages
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case out <- page:
-			j.sent(ctx)
+		case out <- j.batch:
+			for range j.batch {
+				j.sent(ctx)
+			}
+			j.batch, j.batchBytes = nil, 0
 		case r := <-j.results:
 			if err := j.collect(&r); err != nil {
 				return err
@@ -199,6 +206,14 @@ func (j *Job) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// fillBatch stops after a page from a spill, whose place the next one takes.
+func (j *Job) fillBatch() {
+	for n := len(j.batch); n < min(len(j.unsent), batchPages) && j.batchBytes < batchBytes && (n == 0 || j.unsent[n-1].spill == nil); n++ {
+		page := j.unsent[n].page
+		j.batch, j.batchBytes = append(j.batch, page), j.batchBytes+len(page.Changes)
+	}
 }
 
 func (j *Job) collect(r *result) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -80,6 +81,18 @@ func (f *fixture) start(request Request) (_ *Job, stop func()) {
 	}
 }
 
+func pagesOf(job *Job) iter.Seq[Page] {
+	return func(yield func(Page) bool) {
+		for batch := range job.Pages() {
+			for _, page := range batch {
+				if !yield(page) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // want returns what request owes key k, encoded.
 func (f *fixture) want(request Request, k int) (encoded []byte) {
 	h, name := request.History, []byte(key(k))
@@ -113,7 +126,7 @@ func (f *fixture) read(request Request) (largestPage int) {
 		owed[k] = f.want(request, k)
 	}
 	var claimed keys.Timeline
-	for page := range job.Pages() {
+	for page := range pagesOf(job) {
 		largestPage = max(largestPage, len(page.Changes))
 		for c := range change.All(page.Changes) {
 			k, _ := strconv.Atoi(string(c.Key[1:]))
@@ -172,7 +185,7 @@ func TestPagesAdaptToRows(t *testing.T) {
 func (f *fixture) failure(request Request) error {
 	job, stop := f.start(request)
 	defer stop()
-	for page := range job.Pages() {
+	for page := range pagesOf(job) {
 		if len(page.Changes) > 0 {
 			f.t.Errorf("a page for %v was delivered", page.Range)
 		}
@@ -246,7 +259,7 @@ func TestDamagedSpillIsReadAgain(t *testing.T) {
 		job, stop := f.start(history(keyRange(hotKey, hotKey+1)))
 		defer stop()
 		var got []byte
-		for page := range job.Pages() {
+		for page := range pagesOf(job) {
 			synctest.Wait()
 			if files, _ := filepath.Glob(filepath.Join(f.dir, "*")); len(files) > 0 && damaged < 2 && os.Truncate(files[0], 0) == nil {
 				damaged++
@@ -280,7 +293,7 @@ func TestStalledConsumerHoldsNoSlotAndLittleMemory(t *testing.T) {
 	run(t, newWideStore(maxUnsentBytes/200), func(f *fixture) {
 		job, stop := f.start(snapshot(keys.Everything))
 		defer stop()
-		for page := range job.Pages() {
+		for page := range pagesOf(job) {
 			if len(page.Changes) > 0 {
 				break
 			}

@@ -10,9 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
-	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/backfill"
-	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/tso"
 )
@@ -70,18 +68,14 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request) error {
 	}
 	l.progress.enter(phase, job)
 	for {
-		page, open, err := await(ctx, l, job.Pages())
+		pages, open, err := await(ctx, l, job.Pages())
 		switch {
 		case err != nil:
 			return err
 		case !open:
 			return jobError(job.Err())
-		case request.History == nil:
-			err = l.sendSnapshotPage(ctx, page)
-		default:
-			err = l.sendHistoryPage(ctx, page, request.Ranges)
 		}
-		if err != nil {
+		if err := l.sendPages(ctx, &request, pages); err != nil {
 			return err
 		}
 	}
@@ -95,53 +89,4 @@ func jobError(err error) error {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return status.FromContextError(err).Err()
-}
-
-// sendSnapshotPage cuts a page into messages. Each carries the progress that it
-// completes, so a leg can end after any of them and nothing is sent twice.
-func (l *leg) sendSnapshotPage(ctx context.Context, page backfill.Page) error {
-	for done := page.Range; done.Start < page.End; done.Start = done.End {
-		head, rest, rows := change.Cut(page.Changes, l.scanRate.Burst(), maxMessageBytes)
-		if page.Changes, done.End = rest, page.End; len(rest) > 0 {
-			done.End = string(change.Key(rest))
-		}
-		if err := l.throttle(ctx, rows); err != nil {
-			return err
-		}
-		message := &pullerv1.ReadResponse{Changes: head, Snapshot: true, Page: &pullerv1.Progress{Range: done.Proto(), Ts: page.TS}}
-		if err := l.send(ctx, message); err != nil {
-			return err
-		}
-		l.service.snapshotRows.Add(float64(rows))
-		l.progress.update(func() { l.progress.snapshotRows += uint64(rows) })
-	}
-	return nil
-}
-
-// sendHistoryPage sends a page's changes like the log's, and then its progress.
-func (l *leg) sendHistoryPage(ctx context.Context, page backfill.Page, ranges keys.Set) error {
-	// The leg's keys between the job's ranges were not read.
-	done := keys.Set{page.Range}.Subtract(l.ranges.Clip(page.Range).Subtract(ranges))
-	message := &pullerv1.ReadResponse{Changes: page.Changes}
-	for _, r := range done {
-		message.Page = &pullerv1.Progress{Range: r.Proto(), Ts: page.TS}
-		if err := l.sendChanges(ctx, message); err != nil {
-			return err
-		}
-		l.ahead.Raise(r, page.TS)
-		message = new(pullerv1.ReadResponse)
-	}
-	return nil
-}
-
-// throttle waits until rows more are within the subscription's rate limit.
-func (l *leg) throttle(ctx context.Context, rows int) error {
-	delay := l.scanRate.ReserveN(time.Now(), rows).Delay()
-	if delay == 0 {
-		return nil
-	}
-	l.progress.update(func() { l.progress.hindrance = "its scan rate limit" })
-	defer l.progress.update(func() { l.progress.hindrance = "" })
-	_, _, err := await(ctx, l, time.After(delay))
-	return err
 }

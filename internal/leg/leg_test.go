@@ -56,14 +56,19 @@ func (r *recorder) wantWhole(t *testing.T, page backfill.Page, claims keys.Set) 
 		if len(message.Changes) > maxMessageBytes {
 			t.Errorf("a message has %d bytes", len(message.Changes))
 		}
+		if len(message.Pages) > int(max(r.request.MaxPages, 1)) {
+			t.Errorf("a message has %d pages", len(message.Pages))
+		}
+		before := slices.Clone(claimed)
+		for _, page := range message.Pages {
+			claimed.Raise(keys.FromProto(page.Range), page.Ts)
+		}
 		for c := range change.All(message.Changes) {
-			if claimed.At(c.Key) != 0 || message.Snapshot && !keys.FromProto(message.Page.Range).Contains(string(c.Key)) {
-				t.Fatalf("%s came with %v, after %v", c.Key, message.Page, claimed)
+			if before.At(c.Key) != 0 || message.Snapshot && claimed.At(c.Key) == 0 {
+				t.Fatalf("%s came with %v, after %v", c.Key, message.Pages, before)
 			}
 		}
-		if changes = append(changes, message.Changes...); message.Page != nil {
-			claimed.Raise(keys.FromProto(message.Page.Range), message.Page.Ts)
-		}
+		changes = append(changes, message.Changes...)
 	}
 	if !bytes.Equal(changes, page.Changes) || !slices.Equal(claimed.Reached(page.TS), claims) {
 		t.Errorf("it sent %d of %d bytes and claimed %v, want %v", len(changes), len(page.Changes), claimed, claims)
@@ -73,7 +78,7 @@ func (r *recorder) wantWhole(t *testing.T, page backfill.Page, claims keys.Set) 
 func TestEachSnapshotMessageCarriesItsOwnProgress(t *testing.T) {
 	for _, rows := range []int{0, 1, 40} {
 		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(5, rows, 100<<10)
-		if err := r.sendSnapshotPage(t.Context(), page); err != nil || r.report().SnapshotRows != uint64(rows) {
+		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil || r.report().SnapshotRows != uint64(rows) {
 			t.Fatalf("it counted %d of %d rows: %v", r.report().SnapshotRows, rows, err)
 		}
 		r.wantWhole(t, page, keys.Set{page.Range})
@@ -87,7 +92,7 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 		{keys.Set{subscribed[0], {Start: "f", End: "i"}}, keys.Set{{Start: "b", End: "e"}, {Start: "f", End: "g"}}},
 	} {
 		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(5, 40, 100<<10)
-		if err := r.sendHistoryPage(t.Context(), page, c.job); err != nil {
+		if err := r.sendPages(t.Context(), &backfill.Request{Ranges: c.job, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
 			t.Fatal(err)
 		}
 		if r.wantWhole(t, page, c.claims); !slices.Equal(r.ahead.Reached(page.TS), c.claims) {
@@ -96,11 +101,30 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 	}
 }
 
+func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
+	whole := newPage(5, 40, 10)
+	var pages []backfill.Page
+	for rest, start := whole.Changes, whole.Start; len(rest) > 0; {
+		page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: start, End: whole.End}, TS: whole.TS}}
+		if page.Changes, rest, _ = change.Cut(rest, 4, maxMessageBytes); len(rest) > 0 {
+			page.End = string(change.Key(rest))
+		}
+		pages, start = append(pages, page), page.End
+	}
+	for maxPages, messages := range map[uint32]int{0: 10, 4: 3, 256: 1} {
+		r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{MaxPages: maxPages})
+		if err := r.sendPages(t.Context(), new(backfill.Request), pages); err != nil || len(r.sent) != messages || r.report().SnapshotRows != 40 {
+			t.Errorf("at %d pages each, %d rows took %d messages: %v", maxPages, r.report().SnapshotRows, len(r.sent), err)
+		}
+		r.wantWhole(t, whole, keys.Set{whole.Range})
+	}
+}
+
 func TestLanesShareTheScanRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, page := newRecorder(t, &catalog.Subscription{ScanRowsPerSecond: 40}, &pullerv1.ReadRequest{ScanLanes: 4}), newPage(5, 200, 1)
 		began := time.Now() // on the bubble's clock
-		if err := r.sendSnapshotPage(t.Context(), page); err != nil {
+		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil {
 			t.Fatal(err)
 		}
 		if r.wantWhole(t, page, keys.Set{page.Range}); time.Since(began).Round(time.Second) != 20*time.Second {

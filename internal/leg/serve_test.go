@@ -39,7 +39,7 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 	defer cancel()
 	ends := make(map[error]int)
 	for ends[errCaughtUp] == 0 {
-		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: r.ts, Unscanned: r.unscanned.Proto()}
+		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: r.ts, Unscanned: r.unscanned.Proto(), MaxPages: uint32(r.roll(4))}
 		for _, step := range r.ahead {
 			request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
 		}
@@ -78,8 +78,12 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 		}
 	}
 	switch {
-	case message.Page != nil && !message.Snapshot:
-		return r.settle(keys.FromProto(message.Page.Range), message.Page.Ts)
+	case len(message.Pages) > 0 && !message.Snapshot:
+		var err error
+		for _, page := range message.Pages {
+			err = errors.Join(err, r.settle(keys.FromProto(page.Range), page.Ts))
+		}
+		return err
 	case message.ResolvedTs == 0:
 		return nil
 	case message.ResolvedTs < r.ts || len(r.unscanned) > 0:

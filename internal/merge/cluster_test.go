@@ -212,9 +212,13 @@ func (l *fakeLeg) pages(set keys.Set) (pages []keys.Range) {
 }
 
 func (l *fakeLeg) snapshot(unscanned keys.Set, ts uint64) {
-	for _, page := range l.pages(unscanned) {
-		row := change.Append(nil, &change.Change{Key: []byte(page.Start), CommitTS: ts, Op: fairfeedv1.Change_SNAPSHOT})
-		l.send(&pullerv1.ReadResponse{Changes: row, Snapshot: true, Page: &pullerv1.Progress{Range: page.Proto(), Ts: ts}})
+	for pages := range slices.Chunk(l.pages(unscanned), 1+l.roll(3)) {
+		message := &pullerv1.ReadResponse{Snapshot: true}
+		for _, page := range pages {
+			message.Changes = change.Append(message.Changes, &change.Change{Key: []byte(page.Start), CommitTS: ts, Op: fairfeedv1.Change_SNAPSHOT})
+			message.Pages = append(message.Pages, &pullerv1.Progress{Range: page.Proto(), Ts: ts})
+		}
+		l.send(message)
 	}
 }
 
@@ -227,7 +231,7 @@ func (l *fakeLeg) history() {
 			l.send(message)
 			message = new(pullerv1.ReadResponse)
 		}
-		message.Page = &pullerv1.Progress{Range: page.Proto(), Ts: upTo}
+		message.Pages = []*pullerv1.Progress{{Range: page.Proto(), Ts: upTo}}
 		l.send(message)
 	}
 }

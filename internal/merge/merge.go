@@ -136,7 +136,9 @@ func (m *merger) handle(ctx context.Context, r report) error {
 		}
 	}
 	if message.Snapshot {
-		m.scanned = append(m.scanned, keys.FromProto(message.Page.GetRange()))
+		for _, page := range message.Pages {
+			m.scanned = append(m.scanned, keys.FromProto(page.Range))
+		}
 	}
 	if message.ResolvedTs == 0 {
 		return nil

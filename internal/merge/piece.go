@@ -15,8 +15,13 @@ import (
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
-// reopenSpacing is the least time between a piece's legs.
-const reopenSpacing = 100 * time.Millisecond
+const (
+	// reopenSpacing is the least time between a piece's legs.
+	reopenSpacing = 100 * time.Millisecond
+	// Pieces take turns by the message. With one page in each, a scan would get
+	// almost none of a busy consumer beside a finished piece's replay.
+	maxPages = 256
+)
 
 // piece is a stream's keys within one slice.
 type piece struct {
@@ -58,11 +63,12 @@ type progress struct {
 }
 
 func (p *progress) record(message *pullerv1.ReadResponse) {
-	switch page := message.Page; {
-	case message.Snapshot:
-		p.scanned.Raise(keys.FromProto(page.GetRange()), 1)
-	case page != nil:
-		p.ahead.Raise(keys.FromProto(page.Range), page.Ts)
+	for _, page := range message.Pages {
+		if message.Snapshot {
+			p.scanned.Raise(keys.FromProto(page.Range), 1)
+		} else {
+			p.ahead.Raise(keys.FromProto(page.Range), page.Ts)
+		}
 	}
 	if message.ResolvedTs != 0 {
 		p.ts, p.unscanned, p.scanned = max(p.ts, message.ResolvedTs), nil, nil
@@ -168,7 +174,7 @@ func (p *piece) read(ctx context.Context) error {
 	}()
 	err := p.merger.Cluster.Read(legCtx, p.puller, p.request(), func(message *pullerv1.ReadResponse) error {
 		pulse.received()
-		progressed := message.ResolvedTs > p.progress.ts || message.Page != nil
+		progressed := message.ResolvedTs > p.progress.ts || len(message.Pages) > 0
 		err := p.deliver(ctx, message)
 		pulse.delivered(progressed, p.progress.ts)
 		return err
@@ -185,7 +191,7 @@ func (p *piece) leg() *pullerv1.Leg {
 func (p *piece) request() *pullerv1.ReadRequest {
 	request := &pullerv1.ReadRequest{
 		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
-		ScanLanes: uint32(p.scanLanes), ScanWindowMs: uint64(max(time.Until(p.scanDeadline), minScanWindow).Milliseconds()),
+		MaxPages: maxPages, ScanLanes: uint32(p.scanLanes), ScanWindowMs: uint64(max(time.Until(p.scanDeadline), minScanWindow).Milliseconds()),
 	}
 	for _, step := range p.progress.ahead {
 		request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})

@@ -409,7 +409,9 @@ type ReadRequest struct {
 	Unscanned    []*v1.KeyRange `protobuf:"bytes,4,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
 	ScanWindowMs uint64         `protobuf:"varint,5,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
 	// How many legs of this stream scan at once, and so share its rate limit.
-	ScanLanes     uint32 `protobuf:"varint,6,opt,name=scan_lanes,json=scanLanes,proto3" json:"scan_lanes,omitempty"`
+	ScanLanes uint32 `protobuf:"varint,6,opt,name=scan_lanes,json=scanLanes,proto3" json:"scan_lanes,omitempty"`
+	// How many pages a response may carry, if more than one.
+	MaxPages      uint32 `protobuf:"varint,7,opt,name=max_pages,json=maxPages,proto3" json:"max_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,13 +488,20 @@ func (x *ReadRequest) GetScanLanes() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetMaxPages() uint32 {
+	if x != nil {
+		return x.MaxPages
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded fairfeed.v1.Changes.
 	Changes []byte `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// Set when the changes are a page from the store: the progress that they complete.
-	Page *Progress `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	// Whether that page is part of the snapshot.
+	// Set when the changes are pages from the store: the progress that they complete.
+	Pages []*Progress `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	// Whether those pages are part of the snapshot.
 	Snapshot bool `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// If not 0, the whole leg is complete up to here.
 	ResolvedTs    uint64 `protobuf:"varint,4,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
@@ -540,9 +549,9 @@ func (x *ReadResponse) GetChanges() []byte {
 	return nil
 }
 
-func (x *ReadResponse) GetPage() *Progress {
+func (x *ReadResponse) GetPages() []*Progress {
 	if x != nil {
-		return x.Page
+		return x.Pages
 	}
 	return nil
 }
@@ -669,7 +678,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x83\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xa0\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x12\x1b\n" +
 	"\tresume_ts\x18\x02 \x01(\x04R\bresumeTs\x122\n" +
@@ -677,10 +686,11 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12$\n" +
 	"\x0escan_window_ms\x18\x05 \x01(\x04R\fscanWindowMs\x12\x1d\n" +
 	"\n" +
-	"scan_lanes\x18\x06 \x01(\rR\tscanLanes\"\xdf\x01\n" +
+	"scan_lanes\x18\x06 \x01(\rR\tscanLanes\x12\x1b\n" +
+	"\tmax_pages\x18\a \x01(\rR\bmaxPages\"\xe1\x01\n" +
 	"\fReadResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x01(\fR\achanges\x120\n" +
-	"\x04page\x18\x02 \x01(\v2\x1c.fairfeed.puller.v1.ProgressR\x04page\x12\x1a\n" +
+	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
+	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x1f\n" +
 	"\vresolved_ts\x18\x04 \x01(\x04R\n" +
 	"resolvedTs\x12%\n" +
@@ -738,7 +748,7 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	4,  // 8: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
 	5,  // 9: fairfeed.puller.v1.ReadRequest.ahead:type_name -> fairfeed.puller.v1.Progress
 	9,  // 10: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	5,  // 11: fairfeed.puller.v1.ReadResponse.page:type_name -> fairfeed.puller.v1.Progress
+	5,  // 11: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
 	11, // 12: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
 	2,  // 13: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
 	6,  // 14: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest

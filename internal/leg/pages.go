@@ -1,0 +1,118 @@
+package leg
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/backfill"
+	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/keys"
+)
+
+// packer gathers pages into messages.
+type packer struct {
+	*leg
+	snapshot bool
+	changes  [][]byte
+	bytes    int
+	done     []*pullerv1.Progress
+	// rows counts those of a snapshot.
+	rows int
+}
+
+// sendPages sends some pages of request in as few messages as it may.
+func (l *leg) sendPages(ctx context.Context, request *backfill.Request, pages []backfill.Page) (err error) {
+	p := packer{leg: l, snapshot: request.History == nil}
+	for _, page := range pages {
+		if p.snapshot {
+			err = p.addSnapshot(ctx, page)
+		} else {
+			err = p.addHistory(ctx, page, request.Ranges)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return p.flush(ctx)
+}
+
+// addSnapshot cuts a page to fit. Each part has the progress that it completes,
+// so a leg can end after any message and nothing is sent twice.
+func (p *packer) addSnapshot(ctx context.Context, page backfill.Page) error {
+	for done := page.Range; done.Start < page.End; done.Start = done.End {
+		head, rest, rows := change.Cut(page.Changes, p.scanRate.Burst(), maxMessageBytes)
+		if page.Changes, done.End = rest, page.End; len(rest) > 0 {
+			done.End = string(change.Key(rest))
+		}
+		if err := p.throttle(ctx, rows); err != nil {
+			return err
+		}
+		if err := p.add(ctx, head, keys.Step{Range: done, TS: page.TS}); err != nil {
+			return err
+		}
+		p.rows += rows
+	}
+	return nil
+}
+
+// addHistory claims only ranges: the leg's keys between those were not read.
+func (p *packer) addHistory(ctx context.Context, page backfill.Page, ranges keys.Set) error {
+	for _, r := range (keys.Set{page.Range}).Subtract(p.ranges.Clip(page.Range).Subtract(ranges)) {
+		if err := p.add(ctx, page.Changes, keys.Step{Range: r, TS: page.TS}); err != nil {
+			return err
+		}
+		p.ahead.Raise(r, page.TS)
+		page.Changes = nil
+	}
+	return nil
+}
+
+func (p *packer) add(ctx context.Context, changes []byte, done keys.Step) error {
+	if len(p.done) >= int(p.request.MaxPages) || p.bytes+len(changes) > maxMessageBytes {
+		if err := p.flush(ctx); err != nil {
+			return err
+		}
+	}
+	p.changes, p.bytes = append(p.changes, changes), p.bytes+len(changes)
+	p.done = append(p.done, &pullerv1.Progress{Range: done.Proto(), Ts: done.TS})
+	return nil
+}
+
+func (p *packer) flush(ctx context.Context) error {
+	if len(p.done) == 0 {
+		return nil
+	}
+	message := &pullerv1.ReadResponse{Changes: p.changes[0], Pages: p.done, Snapshot: p.snapshot}
+	if len(p.changes) > 1 {
+		message.Changes = slices.Concat(p.changes...)
+	}
+	send := p.sendChanges
+	if p.snapshot {
+		send = p.send // it is cut already, but for a single huge row
+	}
+	if err := send(ctx, message); err != nil {
+		return err
+	}
+	p.service.snapshotRows.Add(float64(p.rows))
+	p.progress.update(func() { p.progress.snapshotRows += uint64(p.rows) })
+	*p = packer{leg: p.leg, snapshot: p.snapshot}
+	return nil
+}
+
+// throttle waits until rows more are within the subscription's rate limit.
+func (p *packer) throttle(ctx context.Context, rows int) error {
+	now := time.Now()
+	delay := p.scanRate.ReserveN(now, rows).DelayFrom(now)
+	if delay == 0 {
+		return nil
+	}
+	if err := p.flush(ctx); err != nil {
+		return err
+	}
+	p.progress.update(func() { p.progress.hindrance = "its scan rate limit" })
+	defer p.progress.update(func() { p.progress.hindrance = "" })
+	_, _, err := await(ctx, p.leg, time.After(delay-time.Since(now)))
+	return err
+}
