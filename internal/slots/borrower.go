@@ -29,6 +29,7 @@ type backlog struct {
 	borrowed [sched.Classes]uint32 // running on the home's slots
 	spare    *Ticket               // running on the spare; nil only if no registration waits
 	home     *link                 // nil until members are known
+	probe    probe
 	// changed holds the lanes that the home has not heard the latest of. Unless
 	// it is empty, the backlog is in home.changed.
 	changed map[sched.Lane]struct{}
@@ -64,9 +65,11 @@ func (b *borrower) release(t *Ticket) {
 		n.touch(t.task.Lane)
 	case t == n.spare:
 		n.spare = nil
+		n.probe.finished()
 		n.fillSpare()
 	default:
 		n.borrowed[t.task.Class]--
+		n.probe.finished()
 		n.touch(t.task.Lane)
 	}
 }

@@ -32,6 +32,9 @@ type Config struct {
 	Cap int
 	// Dial returns a connection to another puller. It must not block.
 	Dial func(addr string) grpc.ClientConnInterface
+	// Probe returns once a storage node has answered this puller, or cannot be called at all.
+	// If it is nil, nodes are taken to answer.
+	Probe func(ctx context.Context, node uint64)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Metrics may be nil.
@@ -42,6 +45,7 @@ type Config struct {
 // here. It is safe for concurrent use.
 type Broker struct {
 	dial     func(addr string) grpc.ClientConnInterface
+	probe    func(ctx context.Context, node uint64)
 	logger   *slog.Logger
 	origin   time.Time
 	borrower *borrower
@@ -57,6 +61,7 @@ type Broker struct {
 func New(cfg Config) *Broker {
 	b := &Broker{
 		dial:           cfg.Dial,
+		probe:          cfg.Probe,
 		logger:         cmp.Or(cfg.Logger, slog.Default()),
 		origin:         time.Now(),
 		borrower:       newBorrower(cfg.Self),
@@ -159,6 +164,8 @@ func (b *Broker) keepLeases(ctx context.Context) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	auditor := newAuditor(b)
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for {
 		select {
 		case <-ctx.Done():
@@ -170,6 +177,14 @@ func (b *Broker) keepLeases(ctx context.Context) {
 		}
 		for _, addr := range b.lender.tick(b.now()) {
 			b.logger.Info("took back the slots of a lost puller", "puller", addr)
+		}
+		if b.probe != nil {
+			for _, node := range b.borrower.nextProbes() {
+				probes.Go(func() {
+					b.probe(ctx, node)
+					b.borrower.probed(node)
+				})
+			}
 		}
 		auditor.tick()
 	}

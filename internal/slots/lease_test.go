@@ -96,6 +96,14 @@ func (a *actor) wantPages(count int) {
 	}
 }
 
+// probe lets a tick go by for the actor's probes, which the node answers or not.
+func (a *actor) probe(answered bool) {
+	a.nextProbes()
+	if answered && a.nodes[a.stage.node].probe.pending {
+		a.probed(a.stage.node)
+	}
+}
+
 func (a *actor) finishAll() {
 	for _, t := range a.running {
 		t.Release()

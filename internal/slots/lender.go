@@ -110,7 +110,11 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 	for _, usage := range req.Nodes {
 		p := l.poolLocked(usage.NodeId)
 		if a := p.accounts[s]; a != nil {
+			wasUnanswered := a.unanswered
 			a.update(usage, now)
+			if wasUnanswered || !a.eligible() { // what it holds bears on the others' limit
+				p.tally(l.sessions, l.cap)
+			}
 			touched = append(touched, p)
 		}
 	}
@@ -118,9 +122,6 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 		l.reviewLocked(now)
 	}
 	for _, p := range touched {
-		if s.lapsed { // what it holds bears on the others' limit
-			l.tallyLocked(p)
-		}
 		p.dispatch(now)
 	}
 	return nil
@@ -163,6 +164,7 @@ func (l *lender) tick(now time.Duration) (expired []string) {
 	}
 	for _, p := range l.pools {
 		p.disputeTicks++
+		p.cutTicks++
 	}
 	l.reviewLocked(now)
 	return expired
@@ -212,7 +214,7 @@ func (l *lender) poolLocked(node uint64) *pool {
 		for _, s := range l.sessions {
 			l.enrolLocked(p, s)
 		}
-		l.tallyLocked(p)
+		p.tally(l.sessions, l.cap)
 	}
 	return p
 }
@@ -221,7 +223,7 @@ func (l *lender) poolLocked(node uint64) *pool {
 func (l *lender) reviewLocked(now time.Duration) {
 	l.noteLapsesLocked(now)
 	for _, p := range l.pools {
-		l.tallyLocked(p)
+		p.tally(l.sessions, l.cap)
 		p.dispatch(now)
 	}
 }
@@ -239,30 +241,4 @@ func (l *lender) noteLapsesLocked(now time.Duration) (changed bool) {
 		}
 	}
 	return changed
-}
-
-// tallyLocked starts or ends a dispute over the pool's home, and sets how many slots it lends.
-// That is only the share of the borrowers who are certain to use no other home. So
-// pullers that lose sight of each other split a node's slots instead of each taking all.
-func (l *lender) tallyLocked(p *pool) {
-	var present, dissenting, kept, forfeited int
-	for _, s := range l.sessions {
-		switch a := p.accounts[s]; {
-		case a == nil && !s.lapsed:
-			dissenting++
-		case a == nil:
-		case !s.lapsed:
-			present++
-		case s.lapsedTicks <= holdTicks:
-			kept += a.held()
-		default:
-			forfeited += a.held()
-		}
-	}
-	if disputed := present > 0 && dissenting > 0; disputed != p.disputed {
-		p.disputed, p.disputeTicks = disputed, 0
-	}
-	share := max(1, l.cap*present/max(1, len(l.sessions)))
-	p.forfeited = forfeited
-	p.queue.SetCap(min(l.cap, share+kept) + forfeited)
 }

@@ -115,7 +115,7 @@ func (b *borrower) receive(l *link, resp *peerv1.BorrowResponse, now time.Durati
 		l.grantsSeen++
 		if n := b.nodes[g.NodeId]; n != nil && n.home == l && g.Class < uint32(sched.Classes) {
 			lane := sched.Lane{Class: sched.Class(g.Class), Owner: g.Owner}
-			if n.touch(lane); prompt {
+			if n.touch(lane); prompt && !n.probe.unanswered {
 				n.use(lane)
 			}
 		}
@@ -155,7 +155,7 @@ func (b *borrower) report(l *link, now time.Duration) *peerv1.BorrowRequest {
 }
 
 func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
-	usage := &peerv1.NodeUsage{NodeId: n.id, Running: slices.Clone(n.borrowed[:])}
+	usage := &peerv1.NodeUsage{NodeId: n.id, Running: slices.Clone(n.borrowed[:]), Unanswered: n.probe.unanswered}
 	for lane := range n.changed {
 		demand := &peerv1.SlotDemand{Class: uint32(lane.Class), Owner: lane.Owner}
 		if first, size := n.waiting.First(lane); first != nil {

@@ -17,8 +17,10 @@ type pool struct {
 	// run tasks that are not counted here.
 	disputed     bool
 	disputeTicks int
-	// forfeited is how many of the queue's slots are those of borrowers that lapsed long ago.
-	// They are lent again, so the queue has that many more.
+	// cutTicks is how long the node has answered some borrowers and not others.
+	cutTicks int
+	// forfeited is how many of the queue's slots are those of borrowers that lapsed long ago,
+	// or are cut off from the node. They are lent again, so the queue has that many more.
 	forfeited int
 }
 
@@ -29,10 +31,12 @@ type account struct {
 	running [sched.Classes]uint32
 	unseen  int // the sum over its claims
 	claims  map[sched.Lane]*claim
+	// unanswered is set while the borrower cannot get through to the node.
+	unanswered bool
 }
 
 // claim stands in the queue for all of a borrower's tasks in one lane, with the
-// times of the first. It is in the queue exactly when waiting > unseen and the lease holds.
+// times of the first. It is in the queue exactly when waiting > unseen and the account is eligible.
 type claim struct {
 	task    sched.Task[*claim]
 	account *account
@@ -41,6 +45,41 @@ type claim struct {
 }
 
 func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienceTicks }
+
+// tally starts or ends a dispute over the home, and sets how many of the node's slots are lent.
+// That is only the share of the borrowers who are certain to use no other home. So
+// pullers that lose sight of each other split the slots instead of each taking all.
+func (p *pool) tally(sessions map[string]*session, slots int) {
+	var present, dissenting, answered, kept, cutOff int
+	p.forfeited = 0
+	for _, s := range sessions {
+		switch a := p.accounts[s]; {
+		case a == nil:
+			if !s.lapsed {
+				dissenting++
+			}
+		case s.lapsed && s.lapsedTicks <= holdTicks:
+			kept += a.held()
+		case s.lapsed:
+			p.forfeited += a.held()
+		case a.unanswered:
+			present, cutOff = present+1, cutOff+a.held()
+		default:
+			present, answered = present+1, answered+a.held()+len(a.claims)
+		}
+	}
+	if disputed := present > 0 && dissenting > 0; disputed != p.disputed {
+		p.disputed, p.disputeTicks = disputed, 0
+	}
+	// Only a borrower with tasks probes the node, and so can vouch for it.
+	if cutOff == 0 || answered == 0 {
+		p.cutTicks = 0
+	} else if p.cutTicks >= cutOffTicks {
+		p.forfeited += cutOff
+	}
+	share := max(1, slots*present/max(1, len(sessions)))
+	p.queue.SetCap(min(slots, share+kept) + p.forfeited)
+}
 
 // dispatch grants every free slot.
 func (p *pool) dispatch(now time.Duration) {
@@ -93,6 +132,10 @@ func (p *pool) load() (held int, waiting uint64) {
 // update applies the borrower's latest report.
 func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
 	a.setRunning([sched.Classes]uint32(usage.Running))
+	if a.unanswered != usage.Unanswered {
+		a.unanswered = usage.Unanswered
+		a.requeue()
+	}
 	for _, d := range usage.Demands {
 		lane := sched.Lane{Class: sched.Class(d.Class), Owner: d.Owner}
 		c := a.claims[lane]
@@ -124,6 +167,8 @@ func (a *account) held() int {
 	return held
 }
 
+func (a *account) eligible() bool { return !a.session.lapsed && !a.unanswered }
+
 func (a *account) requeue() {
 	for _, c := range a.claims {
 		c.requeue()
@@ -151,7 +196,7 @@ func (c *claim) settle() {
 func (c *claim) requeue() {
 	queue := c.account.pool.queue
 	switch {
-	case c.waiting <= c.unseen || c.account.session.lapsed:
+	case c.waiting <= c.unseen || !c.account.eligible():
 		queue.Remove(&c.task)
 	case !c.task.Waiting():
 		queue.Add(&c.task)

@@ -211,8 +211,10 @@ type NodeUsage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Tasks on borrowed slots, whoever lent them, indexed by class.
-	Running       []uint32      `protobuf:"varint,2,rep,packed,name=running,proto3" json:"running,omitempty"`
-	Demands       []*SlotDemand `protobuf:"bytes,3,rep,name=demands,proto3" json:"demands,omitempty"`
+	Running []uint32      `protobuf:"varint,2,rep,packed,name=running,proto3" json:"running,omitempty"`
+	Demands []*SlotDemand `protobuf:"bytes,3,rep,name=demands,proto3" json:"demands,omitempty"`
+	// The node has not answered the borrower's probe, so a slot is of no use to it.
+	Unanswered    bool `protobuf:"varint,4,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *NodeUsage) GetDemands() []*SlotDemand {
 		return x.Demands
 	}
 	return nil
+}
+
+func (x *NodeUsage) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
 }
 
 // The waiting tasks of one class and owner.
@@ -479,11 +488,14 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"echo_nanos\x18\x02 \x01(\x03R\techoNanos\">\n" +
 	"\fBorrowerView\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05homes\x18\x02 \x03(\tR\x05homes\"v\n" +
+	"\x05homes\x18\x02 \x03(\tR\x05homes\"\x96\x01\n" +
 	"\tNodeUsage\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\arunning\x18\x02 \x03(\rR\arunning\x126\n" +
-	"\ademands\x18\x03 \x03(\v2\x1c.fairfeed.peer.v1.SlotDemandR\ademands\"\x91\x01\n" +
+	"\ademands\x18\x03 \x03(\v2\x1c.fairfeed.peer.v1.SlotDemandR\ademands\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x04 \x01(\bR\n" +
+	"unanswered\"\x91\x01\n" +
 	"\n" +
 	"SlotDemand\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x14\n" +
