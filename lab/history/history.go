@@ -136,6 +136,7 @@ func (r *run) load(ctx context.Context) error {
 	recovery, cancel := context.WithTimeout(ctx, r.Duration+patience)
 	defer cancel()
 	r.rig.Disturb(recovery, faults, r.FaultGap, r.note)
+	r.history.Outages = r.rig.Outages()
 	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())
 	calm := time.Now()

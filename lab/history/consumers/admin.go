@@ -146,6 +146,19 @@ func (s *subscription) setPaused(ctx context.Context, paused bool) error {
 	return err
 }
 
+// noteLastNumber finds out whether a last seek that had to be retried took effect again.
+func (s *subscription) noteLastNumber(ctx context.Context) {
+	if len(s.generations) == 0 || !s.current().Retried {
+		return
+	}
+	// A puller's answer may come from its cache, but the run has long been calm.
+	_, _ = s.call(ctx, func(api fairfeedv1.FairfeedClient) error {
+		answer, err := api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: s.name})
+		s.current().LastNumber = answer.GetGeneration()
+		return err
+	})
+}
+
 // call tries puller after puller while they are unavailable. It sets no
 // deadline, so that a paused puller does not act on a request long given up.
 func (s *subscription) call(ctx context.Context, send func(fairfeedv1.FairfeedClient) error) (retried bool, _ error) {

@@ -114,6 +114,9 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	if ctx.Err() == nil {
 		stream.Code, stream.Error = status.Code(err), status.Convert(err).Message()
 	}
+	if stream.Code == codes.OutOfRange {
+		stream.SafePoint, _ = c.fleet.awaitSafePoint(run)
+	}
 	if stream.Code == codes.Aborted && f != nil && c.latest.place != nil && c.habit != amnesiac {
 		c.acknowledge(ctx, f, true) // this must be refused
 	}

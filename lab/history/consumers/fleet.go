@@ -19,6 +19,9 @@ import (
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
+// lastLook bounds the calls made after the streams have ended.
+const lastLook = 10 * time.Second
+
 // Config describes a fleet and the system that it reads.
 type Config struct {
 	Seed          uint64
@@ -102,16 +105,21 @@ func (f *Fleet) dial(addresses []string) (apis []fairfeedv1.FairfeedClient, _ er
 }
 
 func (f *Fleet) refused(ctx context.Context, name string, ts uint64) error {
+	safePoint, err := f.awaitSafePoint(ctx)
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.refusals = append(f.refusals, record.Refusal{Subscription: name, TS: ts, SafePoint: safePoint})
+	return nil
+}
+
+func (f *Fleet) awaitSafePoint(ctx context.Context) (uint64, error) {
 	for {
 		safePoint, err := f.SafePoint(ctx)
-		if err == nil {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.refusals = append(f.refusals, record.Refusal{Subscription: name, TS: ts, SafePoint: safePoint})
-			return nil
-		}
-		if !chance.Sleep(ctx, 100*time.Millisecond) {
-			return err
+		if err == nil || !chance.Sleep(ctx, 100*time.Millisecond) {
+			return safePoint, err
 		}
 	}
 }
@@ -140,6 +148,11 @@ func (f *Fleet) Progress() Progress {
 func (f *Fleet) Stop(h *record.History) {
 	f.cancel()
 	f.running.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), lastLook)
+	defer cancel()
+	for _, s := range f.subscriptions {
+		s.noteLastNumber(ctx)
+	}
 	_ = f.client.Close()
 	for _, conn := range f.conns {
 		_ = conn.Close()

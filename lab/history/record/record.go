@@ -23,6 +23,8 @@ type History struct {
 	Refusals    []Refusal
 	// HoldsLapse says that the store honours a hold on its history only briefly.
 	HoldsLapse bool
+	// Outages are the times when some puller may have been unable to reach etcd.
+	Outages []Period
 	// EndTS was issued after the writers stopped.
 	EndTS uint64
 	// Mishaps are processes that exited unasked, and valid calls that failed for good.
@@ -31,6 +33,9 @@ type History struct {
 
 // Time counts from the start of the recording process.
 type Time = time.Duration
+
+// Period is the time from Began to Ended.
+type Period struct{ Began, Ended Time }
 
 var epoch = time.Now()
 
@@ -95,6 +100,8 @@ type Generation struct {
 	Parts           []Ranges
 	// Retried says that a seek got no answer, so it may take effect once more, later.
 	Retried bool
+	// LastNumber is the subscription's generation when the run ended, if this was the last and that is known.
+	LastNumber uint64
 	// Superseded is when the next seek was sent, or 0.
 	Superseded Time
 
@@ -133,6 +140,8 @@ type Stream struct {
 	// Code is OK if the consumer closed it.
 	Code  codes.Code
 	Error string
+	// SafePoint was read from the store after an OUT_OF_RANGE. It is 0 if the run ended first.
+	SafePoint uint64
 	// Lingered says that the run ended with it open, although its consumer had been replaced.
 	Lingered bool
 }

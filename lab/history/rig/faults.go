@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
@@ -24,6 +26,29 @@ type fault struct {
 	// member, if set, suffers one fault at a time.
 	member *member
 	play   func(ctx context.Context, length time.Duration)
+}
+
+// reconnectTime is generous for etcd to start, and for a puller to find it again.
+const reconnectTime = 5 * time.Second
+
+// Outages returns the times when some puller may have been unable to reach etcd.
+func (r *Rig) Outages() []record.Period {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.outages)
+}
+
+// outage returns f, noting that it keeps some puller from etcd.
+func (r *Rig) outage(f fault) fault {
+	play := f.play
+	f.play = func(ctx context.Context, length time.Duration) {
+		began := record.Now()
+		play(ctx, length)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.outages = append(r.outages, record.Period{Began: began, Ended: record.Now() + reconnectTime})
+	}
+	return f
 }
 
 // Disturb starts overlapping faults, about one in each gap, until faults ends.
@@ -66,9 +91,9 @@ func (r *Rig) draw(random *rand.Rand) fault {
 	case n < 12:
 		return r.isolate(node)
 	case n < 13:
-		return r.kill("kill placement", r.placement)
+		return r.outage(r.kill("kill placement", r.placement))
 	case n < 14:
-		return pause("pause placement", r.placement)
+		return r.outage(pause("pause placement", r.placement))
 	case n < 18:
 		return r.partition(random)
 	case n < 21 && r.config.BusyRows() > 0:
@@ -166,10 +191,14 @@ func (r *Rig) partition(random *rand.Rand) fault {
 		return way != "in" && from == puller && beyond(to) || way != "out" && to == puller && beyond(from)
 	}
 	target := fmt.Sprintf("puller-%d from %s %d, %s", puller.Index, kind, index, way)
-	return fault{"partition", target, nil, func(ctx context.Context, length time.Duration) {
+	f := fault{"partition", target, nil, func(ctx context.Context, length time.Duration) {
 		defer r.network.Stall(cut)()
 		chance.Sleep(ctx, length)
 	}}
+	if kind == proxy.Placement || kind == "everything" {
+		return r.outage(f)
+	}
+	return f
 }
 
 func (r *Rig) change(random *rand.Rand, kinds ...string) fault {

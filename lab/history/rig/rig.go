@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 	"github.com/fairfeed/fairfeed/lab/scenario"
@@ -97,6 +98,7 @@ type Rig struct {
 
 	mu      sync.Mutex
 	mishaps []string
+	outages []record.Period
 }
 
 // member is a process across its restarts.

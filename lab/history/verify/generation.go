@@ -16,6 +16,8 @@ type generation struct {
 	truth   *truth
 	result  *Result
 	name    string
+	// repeated says that its seek was retried, and may have taken effect once more.
+	repeated bool
 
 	parts   []*part
 	streams []*stream
@@ -44,6 +46,7 @@ func newGeneration(h *record.History, recorded *record.Generation, t *truth, res
 		Generation: recorded, history: h, truth: t, result: result, scanned: map[record.Place]*big.Int{},
 		name: fmt.Sprintf("%s generation %d", recorded.Subscription, recorded.Number),
 	}
+	g.repeated = g.Retried && lastNumber(h, recorded) != g.Number
 	for _, ranges := range g.Parts {
 		g.parts = append(g.parts, g.newPart(ranges))
 	}
@@ -58,6 +61,16 @@ func newGeneration(h *record.History, recorded *record.Generation, t *truth, res
 		g.streams = append(g.streams, s)
 	}
 	return g
+}
+
+// lastNumber returns an upper bound on the subscription's generation until g was superseded, or 0.
+func lastNumber(h *record.History, g *record.Generation) uint64 {
+	for _, next := range h.Generations[slices.Index(h.Generations, g)+1:] {
+		if next.Subscription == g.Subscription {
+			return next.Number - 1
+		}
+	}
+	return g.LastNumber
 }
 
 func (g *generation) newPart(ranges record.Ranges) *part {

@@ -11,8 +11,11 @@ import (
 // checkResume checks where a stream opened, and credits it with the snapshot rows that its position covers.
 func (s *stream) checkResume(e *record.Event) {
 	g := s.g
-	if e.Generation != 0 && e.Generation != g.Number && !g.Retried {
+	if e.Generation != 0 && e.Generation != g.Number && !g.repeated {
 		s.fail(Fenced, "it opened in generation %d", e.Generation)
+	}
+	if s.stale && s.current == 0 && !s.metOutage(e.At) {
+		s.fail(Fenced, "a session reconnected after another had taken over, although etcd could be asked")
 	}
 	if s.place != nil {
 		s.scanned.Or(&s.scanned, g.scanned[*s.place])
@@ -29,13 +32,18 @@ func (s *stream) checkResume(e *record.Event) {
 		s.scanned.Or(&s.scanned, g.scanned[ack.Place])
 		ts := g.event(ack.Place).TS
 		highest = max(highest, ts)
-		if ack.Confirmed && ack.Ended < s.Began && !g.Retried {
+		if ack.Confirmed && ack.Ended < s.Began && !g.repeated {
 			lowest = max(lowest, ts)
 		}
 	}
 	if e.TS < lowest || e.TS > highest {
 		s.fail(Resume, "it opened at %d, but the acknowledged position is in [%d, %d]", e.TS, lowest, highest)
 	}
+}
+
+// metOutage reports whether a puller may have had to open the stream from its cache.
+func (s *stream) metOutage(opened record.Time) bool {
+	return slices.ContainsFunc(s.g.history.Outages, func(p record.Period) bool { return p.Began <= opened && s.Began <= p.Ended })
 }
 
 // anyRival asks about each other stream that tried to take over this one's part.
@@ -55,10 +63,18 @@ func (s *stream) fencedBy(at record.Time) bool {
 // maybeReplaced reports whether a takeover or a seek can have ended the stream.
 // A request that got no answer may arrive at any later time.
 func (s *stream) maybeReplaced() bool {
-	sought := s.g.Retried || s.g.Superseded != 0 && s.g.Superseded < s.Ended
+	sought := s.g.repeated || s.g.Superseded != 0 && s.g.Superseded < s.Ended
 	return sought || s.anyRival(func(r *stream) bool {
 		return r.Began < s.Ended && (len(r.Events) == 0 || r.Events[0].At > s.takeover.Began)
 	})
+}
+
+// needed returns a timestamp below which the stream had no use for history when it ended.
+func (s *stream) needed() uint64 {
+	if s.place != nil {
+		return s.g.event(*s.place).TS
+	}
+	return max(s.settled, s.g.StartTS)
 }
 
 func (s *stream) checkEnd() {
@@ -78,6 +94,9 @@ func (s *stream) checkEnd() {
 		s.g.result.Counts.HistoryGone++
 		// History is held for the part's present consumer alone.
 		explained = s.g.history.HoldsLapse || s.Peek || s.maybeReplaced()
+		if needed := s.needed(); s.SafePoint != 0 && s.SafePoint <= needed {
+			s.fail(Errors, "it needed history from %d, and the store had it from %d: %s", needed, s.SafePoint, s.Error)
+		}
 	}
 	if !explained {
 		s.fail(Errors, "it ended for no reason with %s: %s", s.Code, s.Error)

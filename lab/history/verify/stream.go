@@ -55,7 +55,7 @@ func (s *stream) receive(index int) {
 		s.fail(Resume, "the stream began with %s", s.Events[0].Kind)
 		return
 	}
-	// It must fail, which it may do after its Opened event.
+	// While etcd is away it may get as far as its Opened event.
 	if s.stale && (e.Kind == record.Rows || e.Kind == record.Checkpoint) {
 		s.fail(Fenced, "a session that reconnected after another had taken over was served")
 	}

@@ -78,6 +78,14 @@ func (p *play) check() []verify.Violation {
 	return verify.Check(p.History).Violations
 }
 
+// reopenFirst has the replaced consumer reconnect, and be cut off after its Opened event.
+func (p *play) reopenFirst() {
+	p.g.Streams = append(p.g.Streams, &record.Stream{
+		Via: record.GRPC, Reconnect: true, From: &record.Place{Event: 5}, Began: 260, Ended: 270, Code: codes.Aborted,
+		Events: []record.Event{{Kind: record.Opened, TS: 28}},
+	})
+}
+
 func insert(s *record.Stream, at int, events ...record.Event) {
 	s.Events = slices.Insert(s.Events, at, events...)
 }
@@ -93,7 +101,12 @@ func TestAllowedBehaviourPasses(t *testing.T) {
 		"a replay after a reconnection":  func(p *play) { insert(p.third, 2, p.third.Events[:2]...) },
 		"an ack in doubt took effect":    func(p *play) { p.g.Acks[0].Confirmed = false },
 		"an ack in doubt took no effect": func(p *play) { p.g.Acks = append(p.g.Acks, record.Ack{Place: record.Place{Event: 5}, Began: 170}) },
-		"history is gone":                func(p *play) { p.HoldsLapse, p.second.Code = true, codes.OutOfRange },
+		"history is gone":                func(p *play) { p.HoldsLapse, p.second.Code, p.second.SafePoint = true, codes.OutOfRange, 36 },
+		"a seek took effect twice":       func(p *play) { p.g.Retried, p.g.LastNumber, p.third.Code = true, 2, codes.Aborted },
+		"a replaced consumer opens while etcd is away": func(p *play) {
+			p.reopenFirst()
+			p.Outages = []record.Period{{Began: 255, Ended: 280}}
+		},
 	} {
 		p := newPlay()
 		vary(p)
@@ -140,10 +153,14 @@ var bugs = []struct {
 	{"a key in no part", verify.Parts, func(p *play) { p.g.Parts[0] = record.Ranges{{Start: []byte("b")}} }},
 	{"a replaced consumer reads on", verify.Fenced, func(p *play) { p.first.Lingered = true }},
 	{"a replaced consumer reconnects", verify.Fenced, func(p *play) { p.third.Consumer = 0 }},
+	{"a replaced consumer opens", verify.Fenced, (*play).reopenFirst},
+	{"a replaced consumer is served while etcd is away", verify.Fenced, func(p *play) { p.third.Consumer, p.Outages = 0, []record.Period{{Ended: 400}} }},
 	{"a replaced consumer acknowledges", verify.Fenced, func(p *play) {
 		p.g.Acks = append(p.g.Acks, record.Ack{Place: record.Place{Event: 5}, Began: 260, Ended: 270, Confirmed: true})
 	}},
 	{"an abort with no takeover", verify.Errors, func(p *play) { p.third.Code = codes.Aborted }},
+	{"an abort after a seek that took effect once", verify.Errors, func(p *play) { p.g.Retried, p.g.LastNumber, p.third.Code = true, 1, codes.Aborted }},
+	{"history that the store has is gone", verify.Errors, func(p *play) { p.HoldsLapse, p.second.Code, p.second.SafePoint = true, codes.OutOfRange, 35 }},
 	{"held history is gone", verify.Errors, func(p *play) { p.third.Code = codes.OutOfRange }},
 	{"the Go client gives up", verify.Errors, func(p *play) { p.first.Code = codes.Unavailable }},
 	{"a usable start is refused", verify.Errors, func(p *play) { p.Refusals = []record.Refusal{{TS: 10, SafePoint: 5}} }},
