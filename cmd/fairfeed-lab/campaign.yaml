@@ -1,5 +1,5 @@
 # What `fairfeed-lab campaign` plays for each seed: overlapping faults of every
-# kind while two snapshots are read. A seed needs about one and a half cores.
+# kind while two snapshots are read.
 name: campaign
 duration_s: 32
 drain_s: 36
@@ -14,10 +14,10 @@ store:
   initial_setup_ms: 100
   history_retention_s: 10
   failover_s: 2
-pullers: {count: 3, cores: 1}
+pullers: {count: 3, cores: 2}
 writes:
-  - {id: shop, range: [0, 1200], changes_per_s: 600, zipf_s: 0.9, delete_share: 0.1, txn_rows: 4, txn_ms: 20, rollback_share: 0.05}
-  - {id: till, range: [100, 1100], clients: 2, changes_per_s: 20, zipf_s: 0.9, delete_share: 0.1, txn_rows: 3, rollback_share: 0.05}
+  - {id: shop, range: [0, 1200], changes_per_s: 1500, zipf_s: 0.9, delete_share: 0.1, txn_rows: 4, txn_ms: 20, rollback_share: 0.05}
+  - {id: till, range: [100, 1100], clients: 2, changes_per_s: 60, zipf_s: 0.9, delete_share: 0.1, txn_rows: 3, rollback_share: 0.05}
 subscriptions:
   - {id: search, range: [0, 1200]}
   - {id: cache, range: [0, 1200], pieces: 20, cover: 0.305, parts: 2}
@@ -36,4 +36,5 @@ pass:
   - {check: fresh_after_faults, subs: all, within_s: 30, basis: promise}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
-  - {check: scan_cap, basis: report}
+  - {check: scan_cap, basis: promise}
+  - {check: no_silent_stall, subs: [analyst, auditor], within_s: 10, basis: derived}
