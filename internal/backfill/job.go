@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -53,7 +54,8 @@ type Pool struct {
 	Disk   *scratch.Disk
 	Costs  Costs
 
-	queued queuedHistory
+	queued        queuedHistory
+	oneByOneUntil atomic.Pointer[time.Time]
 }
 
 // Request says what to read.
@@ -117,6 +119,8 @@ type Job struct {
 	// planned is how many shards have a due time, of about shards when they were counted.
 	planned, shards int
 	counted         time.Time
+	// rankedDue, unless zero, is when all of its shards are due.
+	rankedDue time.Time
 	// waiting lists the tasks that were given a slot when there was no room.
 	waiting []*task
 	unsent  []*result
@@ -146,10 +150,12 @@ func (p *Pool) Start(ctx context.Context, request Request) *Job {
 	if request.History != nil {
 		j.class = sched.History
 	}
+	j.rank()
 	j.mu.status.NextKey = request.Ranges.Span().Start
 	go func() {
 		defer close(j.pages)
 		j.err = j.run(ctx)
+		j.noteEnd()
 		cancel()
 		j.stop()
 	}()
