@@ -23,8 +23,6 @@ type scanProgress struct {
 	queued, scanning uint64
 	// rows came from sampled shards, on the legs still open.
 	rows, sampled uint64
-	// consumerWait is the longest of any leg, in seconds.
-	consumerWait float64
 }
 
 func (o *observation) scanProgress() scanProgress {
@@ -43,7 +41,6 @@ func (o *observation) scanProgress() scanProgress {
 				p.legs = append(p.legs, leg)
 				p.queued += leg.ShardsQueued
 				p.scanning += leg.ShardsScanning
-				p.consumerWait = max(p.consumerWait, leg.SecondsWaitingForConsumer)
 			}
 		}
 		for _, span := range owed.Subtract(keys.NewSet(released...)) {
@@ -80,7 +77,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	total := max(census.Shards, p.queued+p.scanning, 1)
 	left = min(left, total)
 	elapsed := max(tso.Time(o.now).Sub(o.sub.StartTime), 0)
-	consumerWait := min(o.sub.FirstConsumerWait()+admission.Seconds(p.consumerWait), elapsed)
+	consumerWait := min(o.sub.FirstConsumerWait()+admission.Seconds(o.consumerWait), elapsed)
 	var spent time.Duration
 	switch {
 	case o.connected():

@@ -28,6 +28,8 @@ type observation struct {
 	now      uint64
 	// legs is by part.
 	legs [][]*peerv1.LegReport
+	// consumerWait is how long the snapshot has waited for a consumer at any one puller, in seconds.
+	consumerWait float64
 	// silent is the pullers that own some of its keys and did not answer.
 	silent []string
 	// resolved is 0 unless every owner has a figure: the minimum of some would flatter.
@@ -61,7 +63,10 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 			shard.Puller = m.Address
 			o.slowest = append(o.slowest, shard)
 		}
+		waits := make(map[uint32]float64) // by part; a puller scans one leg after another
 		for _, leg := range report.GetLegs() {
+			waits[leg.Part] += leg.SecondsWaitingForConsumer
+			o.consumerWait = max(o.consumerWait, waits[leg.Part])
 			if int(leg.Part) < len(o.legs) {
 				o.legs[leg.Part] = append(o.legs[leg.Part], leg)
 			}

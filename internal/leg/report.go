@@ -52,7 +52,7 @@ func (p *progress) beginSend() { p.update(func() { p.sendingSince = time.Now() }
 func (p *progress) endSend(resolved uint64) {
 	p.update(func() {
 		p.lastSent = time.Now()
-		p.consumerWait += p.lastSent.Sub(p.sendingSince)
+		p.consumerWait = p.consumerWaitLocked()
 		p.sendingSince, p.sentTS = time.Time{}, max(p.sentTS, resolved)
 	})
 }
@@ -68,6 +68,14 @@ func (p *progress) blockedForLocked() time.Duration {
 		return 0
 	}
 	return time.Since(p.sendingSince)
+}
+
+// consumerWaitLocked returns how long the leg's snapshot has waited for the consumer.
+func (p *progress) consumerWaitLocked() time.Duration {
+	if p.phase != peerv1.LegReport_SNAPSHOT {
+		return p.consumerWait
+	}
+	return p.consumerWait + p.blockedForLocked()
 }
 
 // obstacle returns what the leg waits for, or "" if that is only its shards.
@@ -107,7 +115,7 @@ func (l *leg) report() *peerv1.LegReport {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	report.Phase, report.SentTs, report.SnapshotRows = p.phase, p.sentTS, p.snapshotRows
-	report.SecondsWaitingForConsumer = (p.consumerWait + p.blockedForLocked()).Seconds()
+	report.SecondsWaitingForConsumer = p.consumerWaitLocked().Seconds()
 	if p.snapshot != nil {
 		scan := p.snapshot.Status()
 		report.ShardsDone, report.ShardsQueued, report.ShardsScanning = uint64(scan.ShardsDone), uint64(scan.Queued), uint64(scan.Reading)

@@ -128,6 +128,9 @@ func (s Sample) Live() bool { return s.Watermark != 0 && s.Lag < liveLag }
 type Status struct {
 	At     float64
 	Reason string
+	// Scanning says that it described a scan, with the time left and the time spent waiting for the consumer.
+	Scanning             bool
+	LeftS, ConsumerWaitS float64
 	// HeldBack is what announced pacing had not yet released.
 	HeldBack []workload.Span
 }

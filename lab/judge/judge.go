@@ -31,6 +31,8 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"scan_cap":           (*judge).scanCap,
 	"duplicates":         (*judge).duplicates,
 	"no_silent_stall":    (*judge).noSilentStall,
+	"scan_estimate":      (*judge).scanEstimate,
+	"consumer_wait":      (*judge).consumerWait,
 	"served_or_error":    (*judge).servedOrError,
 	"admission":          (*judge).admission,
 	"retry_rate":         (*judge).retryRate,

@@ -38,6 +38,7 @@ func healthy() Evidence {
 	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {0.01, 0.2}}}
 	fresh := Trace{Member: member("new"), Serial: 1, Snapshot: true, Accepted: true, Requested: 1, Answered: 1, Ended: 35, ScanFloorS: 9}
 	fresh.Tally.SnapshotSize, old.Tally.Rows = 100, 1000
+	fresh.Statuses = []Status{{At: 5, Scanning: true, LeftS: 6}}
 	for i := range 350 {
 		at := float64(i) / 10
 		live := Sample{At: at, Lag: 0.5, StoreLag: 0.2, Watermark: clock.Add(zero, at-0.5), Rows: int64(i), SnapshotRows: 100}
@@ -93,6 +94,8 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"duplicates, max_share: 0.01":                func(e *Evidence) { e.Traces[0].Tally.Duplicates = 11 },
 		"duplicates, max_rewinds: 0":                 func(e *Evidence) { e.Traces[0].Tally.Rewinds = 1 },
 		"no_silent_stall, within_s: 5":               stall,
+		"scan_estimate, subs: [new], under_s: 1":     func(e *Evidence) { e.Traces[1].Statuses[0].LeftS = 8 },
+		"consumer_wait, subs: [new], under_s: 1":     func(e *Evidence) { e.Traces[1].Statuses[0].ConsumerWaitS = 2 },
 		"served_or_error, by_s: 20":                  neverLive,
 		"admission, within_s: 1, min_accepted: 1":    neverLive,
 		"admission, within_s: 1, window_s: [0, 5]":   func(e *Evidence) { e.Traces[1].Answered = 3 },

@@ -50,6 +50,7 @@ func (r *consumerRole) noteStatusLocked(c *reader, answer *fairfeedv1.Subscripti
 		reasons = append(reasons, shard.WaitingFor)
 	}
 	status := judge.Status{At: r.now(), Reason: strings.Join(slices.Compact(reasons), "; ")}
+	status.Scanning, status.LeftS, status.ConsumerWaitS = scan != nil, scan.GetSecondsLeftEstimate(), scan.GetSecondsWaitingForConsumer()
 	for _, held := range check.Spans(r.workload.Layout, scan.GetPacing().GetHeldBack()) {
 		for _, own := range c.trace.Spans {
 			if both := held.Intersect(own); !both.Empty() {

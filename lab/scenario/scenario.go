@@ -147,6 +147,8 @@ var checkFields = map[string]fields{
 	"scan_cap":           {"", ""},
 	"duplicates":         {"", "subs max_share max_rewinds"},
 	"no_silent_stall":    {"within_s", "subs"},
+	"scan_estimate":      {"under_s", "subs window_s"},
+	"consumer_wait":      {"under_s", "subs window_s"},
 	"served_or_error":    {"by_s", "subs"},
 	"admission":          {"within_s", "subs window_s min_accepted"},
 	"retry_rate":         {"per_shard_per_s", ""},

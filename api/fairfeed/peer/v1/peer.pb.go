@@ -292,7 +292,7 @@ type LegReport struct {
 	// The leg has sent everything up to here.
 	SentTs     uint64 `protobuf:"varint,4,opt,name=sent_ts,json=sentTs,proto3" json:"sent_ts,omitempty"`
 	WaitingFor string `protobuf:"bytes,5,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	// Since the leg opened.
+	// While the leg read its snapshot.
 	SecondsWaitingForConsumer float64 `protobuf:"fixed64,6,opt,name=seconds_waiting_for_consumer,json=secondsWaitingForConsumer,proto3" json:"seconds_waiting_for_consumer,omitempty"`
 	SnapshotRows              uint64  `protobuf:"varint,7,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
 	ShardsDone                uint64  `protobuf:"varint,8,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
