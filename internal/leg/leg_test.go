@@ -38,8 +38,9 @@ func newRecorder(t *testing.T, sub *catalog.Subscription, request *pullerv1.Read
 	return r
 }
 
-// newPage has rows changes at ts, all in the second subscribed range.
-func newPage(ts uint64, rows, valueBytes int) backfill.Page {
+// newPage has rows changes, all in the second subscribed range.
+func newPage(rows, valueBytes int) backfill.Page {
+	const ts = 5
 	page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: "b", End: "g"}, TS: ts}}
 	for i := range rows {
 		page.Changes = change.Append(page.Changes, &change.Change{Key: fmt.Appendf(nil, "f%03d", i), Value: make([]byte, valueBytes), CommitTS: ts})
@@ -77,7 +78,7 @@ func (r *recorder) wantWhole(t *testing.T, page backfill.Page, claims keys.Set) 
 
 func TestEachSnapshotMessageCarriesItsOwnProgress(t *testing.T) {
 	for _, rows := range []int{0, 1, 40} {
-		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(5, rows, 100<<10)
+		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(rows, 100<<10)
 		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil || r.report().SnapshotRows != uint64(rows) {
 			t.Fatalf("it counted %d of %d rows: %v", r.report().SnapshotRows, rows, err)
 		}
@@ -91,7 +92,7 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 		{subscribed, keys.Set{{Start: "b", End: "g"}}},
 		{keys.Set{subscribed[0], {Start: "f", End: "i"}}, keys.Set{{Start: "b", End: "e"}, {Start: "f", End: "g"}}},
 	} {
-		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(5, 40, 100<<10)
+		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(40, 100<<10)
 		if err := r.sendPages(t.Context(), &backfill.Request{Ranges: c.job, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
 			t.Fatal(err)
 		}
@@ -102,7 +103,7 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 }
 
 func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
-	whole := newPage(5, 40, 10)
+	whole := newPage(40, 10)
 	var pages []backfill.Page
 	for rest, start := whole.Changes, whole.Start; len(rest) > 0; {
 		page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: start, End: whole.End}, TS: whole.TS}}
@@ -122,7 +123,7 @@ func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
 
 func TestLanesShareTheScanRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, page := newRecorder(t, &catalog.Subscription{ScanRowsPerSecond: 40}, &pullerv1.ReadRequest{ScanLanes: 4}), newPage(5, 200, 1)
+		r, page := newRecorder(t, &catalog.Subscription{ScanRowsPerSecond: 40}, &pullerv1.ReadRequest{ScanLanes: 4}), newPage(200, 1)
 		began := time.Now() // on the bubble's clock
 		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil {
 			t.Fatal(err)
