@@ -98,6 +98,7 @@ func (n *node) holdLocked(s *shard, row *source.Row) {
 func (n *node) endCatchUpLocked(s *shard) {
 	a := s.attempt
 	a.slot.Release()
+	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)
 	a.inDoubt = n.feed.output.previousValues.Load() &&
 		slices.ContainsFunc(a.held, func(row source.Row) bool { return row.Kind == source.Committed && len(row.OldValue) == 0 })

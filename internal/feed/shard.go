@@ -32,7 +32,7 @@ const never = math.MaxUint64
 // hangs off two pointers, and what each resolved round touches fits a cache line.
 type shard struct {
 	// While it is queued or registered, its node's mutex guards resolved, oddity, round,
-	// initialized, seen, locks and bytes, and other fields change under both mutexes.
+	// initialized, behindLock, seen, locks and bytes, and other fields change under both mutexes.
 	resolved uint64 // published as chunk.resolved[slot]
 	group    uint64
 	oddity   *oddity
@@ -44,6 +44,8 @@ type shard struct {
 	initialized bool
 	// recovered says that it last went live, at liveAt, after an error.
 	recovered bool
+	// behindLock says that a transaction may have held it when it was last registered.
+	behindLock bool
 	// seen is its logged changes above resolved.
 	seen    seen.Set
 	locks   *lock

@@ -1,13 +1,7 @@
 package feed
 
 import (
-	"cmp"
-	"context"
-	"maps"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/source"
 	"github.com/fairfeed/fairfeed/internal/tso"
@@ -18,16 +12,10 @@ const (
 	regroupAfter = time.Second
 	// resolveAfter is the age at which a transaction may be dead: the store's shortest lock lifetime.
 	resolveAfter = 3 * time.Second
+	// resolverNotice is how long before that the resolver hears of it, so that it need not wait for a sweep.
+	resolverNotice = time.Second
 	// hiddenLockAfter is how far a shard with no known lock may trail before one is looked for.
 	hiddenLockAfter = 30 * time.Second
-	// A live transaction is asked after again within these bounds.
-	minLivenessCheck, maxLivenessCheck = 250 * time.Millisecond, 5 * time.Second
-
-	// The first try at a shard is brief, since the transaction's primary key may be
-	// on a node that has just frozen. Each that times out gets twice as long.
-	minResolveTimeout, maxResolveTimeout = 400 * time.Millisecond, 30 * time.Second
-	// resolvers is how many transactions are resolved at once, and how many shards of each.
-	resolvers = 16
 	// reregisterAfter is the least time between registrations behind a lock: five seconds, by a clock that is read ten times a second.
 	reregisterAfter = 5500 * time.Millisecond
 	// groupSlack allows for the groups that were skipped because their names were in use.
@@ -38,7 +26,7 @@ const (
 
 // examineLocksLocked moves a shard that a long transaction holds into a group
 // named after that transaction, as the store gives a whole group the minimum of
-// its shards. If the transaction is old enough to be dead, it tells the resolver.
+// its shards.
 func (n *node) examineLocksLocked(s *shard) {
 	f, startTS := n.feed, s.oldestLock()
 	if startTS == never {
@@ -49,23 +37,40 @@ func (n *node) examineLocksLocked(s *shard) {
 		}
 		return
 	}
-	age := n.heldForLocked(startTS)
-	if age < regroupAfter {
+	if n.heldForLocked(startTS) < regroupAfter {
 		return
 	}
-	apart, liveFor := s.group > groupSlack, tso.Sub(f.Now(), s.liveAt)
-	groupFits := apart && tso.Sub(startTS, s.group) < reregisterAfter
-	tooSoon := liveFor < regroupAfter || (apart || s.recovered || startTS < s.liveAt) && liveFor < reregisterAfter
-	if groupFits || tooSoon {
-		if age >= resolveAfter {
-			f.blockLocked(s, startTS)
-		}
+	n.reportLocksLocked(s, startTS)
+	groupFits := s.group > groupSlack && tso.Sub(startTS, s.group) < reregisterAfter
+	if groupFits || s.behindLock && tso.Sub(f.Now(), s.liveAt) < reregisterAfter {
 		return
 	}
 	f.metrics.retries.WithLabelValues("long_transaction").Inc()
 	f.interruptLocked(s)
 	s.group, s.attempt.cause = max(startTS, s.resolved), heldByTransaction
 	f.enqueueLocked(s)
+}
+
+// noteLocksLocked records whether the registration that s has just caught up on may have
+// been made behind a lock. After an error it may, even if the lock has gone since.
+func (n *node) noteLocksLocked(s *shard) {
+	s.behindLock = s.attempt.cause != "" || tso.Sub(max(n.feed.Now(), n.pulse.highTS), s.oldestLock()) >= regroupAfter/2
+}
+
+// reportLocksLocked tells the resolver of each transaction in s that may soon be dead.
+// A frozen node strands many at once, and they must not wait for each other.
+func (n *node) reportLocksLocked(s *shard, oldest uint64) {
+	last := uint64(never)
+	report := func(startTS uint64) {
+		if startTS != last && n.heldForLocked(startTS) >= resolveAfter-resolverNotice {
+			n.feed.blockLocked(s, startTS)
+		}
+		last = startTS
+	}
+	report(oldest) // its locks may have been shed
+	for l := s.locks; l != nil; l = l.next {
+		report(l.id.startTS)
+	}
 }
 
 // heldForLocked returns the age of ts. A stream may itself be behind, so it goes
@@ -86,59 +91,4 @@ func (f *Feed) blockLocked(s *shard, startTS uint64) {
 	}
 	f.blocked[startTS][s.route.Shard] = s.route
 	f.wakeResolver.Raise()
-}
-
-// inquiry is the resolver's dealings with one transaction.
-type inquiry struct {
-	next    time.Time
-	timeout time.Duration
-}
-
-// resolveLocks clears the locks of dead transactions from the blocked shards.
-func (f *Feed) resolveLocks(ctx context.Context) {
-	inquiries := make(map[uint64]*inquiry)
-	for f.wakeResolver.Wait(ctx) {
-		maps.DeleteFunc(inquiries, func(_ uint64, q *inquiry) bool { return time.Since(q.next) > maxLivenessCheck })
-		var group errgroup.Group
-		group.SetLimit(resolvers)
-		for startTS, routes := range f.takeBlocked() {
-			q := cmp.Or(inquiries[startTS], &inquiry{timeout: minResolveTimeout})
-			if inquiries[startTS] = q; time.Now().After(q.next) {
-				group.Go(func() error { f.inquire(ctx, q, startTS, slices.Collect(maps.Values(routes))); return nil })
-			}
-		}
-		_ = group.Wait()
-	}
-}
-
-func (f *Feed) takeBlocked() map[uint64]map[uint64]source.Route {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	blocked := f.blocked
-	f.blocked = nil
-	return blocked
-}
-
-// inquire resolves a transaction's locks unless it is alive, which one shard tells.
-func (f *Feed) inquire(ctx context.Context, q *inquiry, startTS uint64, routes []source.Route) {
-	resolve := func(route source.Route) (time.Duration, error) {
-		ctx, cancel := context.WithTimeout(ctx, q.timeout)
-		defer cancel()
-		return f.store.ResolveLocks(ctx, route, startTS)
-	}
-	alive, err := resolve(routes[0])
-	if alive == 0 && err == nil {
-		var group errgroup.Group
-		group.SetLimit(resolvers)
-		for _, route := range routes[1:] {
-			group.Go(func() error { _, err := resolve(route); return err })
-		}
-		err = group.Wait()
-	}
-	if err != nil {
-		f.logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
-		q.next, q.timeout = time.Now(), min(2*q.timeout, maxResolveTimeout)
-		return
-	}
-	q.next = time.Now().Add(min(max(alive, minLivenessCheck), maxLivenessCheck))
 }

@@ -44,6 +44,7 @@ type fakeStore struct {
 
 	mu         sync.Mutex
 	clock      int64
+	judgedAt   uint64
 	rolledBack []uint64
 	resolvedIn []uint64
 }
@@ -158,7 +159,9 @@ func (f *fakeStore) KvScanLock(context.Context, *kvrpcpb.ScanLockRequest) (*kvrp
 }
 
 func (f *fakeStore) KvCheckTxnStatus(_ context.Context, r *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
-	if r.LockTs == f.aliveTS {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.judgedAt = r.CurrentTs; r.LockTs == f.aliveTS {
 		return &kvrpcpb.CheckTxnStatusResponse{LockTtl: 20_000, LockInfo: &kvrpcpb.LockInfo{LockVersion: r.LockTs}}, nil
 	}
 	return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 	pd "github.com/tikv/pd/client"
@@ -33,7 +34,11 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 		return known, false, err
 	}
 	met := newLocks(locks)
-	waitMS, later, committed, err := resolverFor(kv, met).ResolveLocksForRead(tikv.NewBackoffer(ctx, resolveBackoffMS), ts, met, false)
+	resolver, err := resolverFor(ctx, kv, met)
+	if err != nil {
+		return known, false, err
+	}
+	waitMS, later, committed, err := resolver.ResolveLocksForRead(tikv.NewBackoffer(ctx, resolveBackoffMS), ts, met, false)
 	if err != nil {
 		return known, false, fmt.Errorf("resolving locks: %w", err)
 	}
@@ -68,7 +73,11 @@ func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive
 		holding := slices.DeleteFunc(newLocks(response.Locks), func(l *txnlock.Lock) bool {
 			return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del
 		})
-		aliveMS, err := resolverFor(kv, holding).ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
+		resolver, err := resolverFor(ctx, kv, holding)
+		if err != nil {
+			return 0, err
+		}
+		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
 		if err != nil || aliveMS > 0 || len(response.Locks) < locksPerScan {
 			return time.Duration(aliveMS) * time.Millisecond, err
 		}
@@ -101,16 +110,22 @@ type borrowedPD struct{ pd.Client }
 
 func (borrowedPD) Close() {}
 
-// resolverFor first makes the client forget where the locks' primary keys are. A lock is often
-// left because their node froze, and the client would wait ten seconds for it before looking again.
-func resolverFor(kv *tikv.KVStore, locks []*txnlock.Lock) *txnlock.LockResolver {
+// resolverFor first brings the client up to date. A lock is often left because a node froze, and
+// the client would wait ten seconds for that node before looking for its keys elsewhere.
+func resolverFor(ctx context.Context, kv *tikv.KVStore, locks []*txnlock.Lock) (*txnlock.LockResolver, error) {
 	cache := kv.GetRegionCache()
 	for _, l := range locks {
-		if location := cache.TryLocateKey(l.Primary); location != nil {
-			cache.InvalidateCachedRegion(location.Region)
+		for _, key := range [][]byte{l.Primary, l.Key} {
+			if location := cache.TryLocateKey(key); location != nil {
+				cache.InvalidateCachedRegion(location.Region)
+			}
 		}
 	}
-	return kv.GetLockResolver()
+	// It judges expiry by the last timestamp that it saw, and by itself asks only every two seconds.
+	if _, err := kv.GetOracle().GetTimestamp(ctx, &oracle.Option{TxnScope: oracle.GlobalTxnScope}); err != nil {
+		return nil, fmt.Errorf("asking the placement server for a timestamp: %w", err)
+	}
+	return kv.GetLockResolver(), nil
 }
 
 func newLocks(infos []*kvrpcpb.LockInfo) []*txnlock.Lock {

@@ -52,3 +52,21 @@ func TestLockJustAfterANewBoundaryIsResolvedInItsOwnShard(t *testing.T) {
 		t.Fatalf("resolved in shards %v, with error %v; want shard %d", fake.resolvedIn, err, right.Id)
 	}
 }
+
+func TestExpiryIsJudgedByAFreshTimestamp(t *testing.T) {
+	const deadTS = 20
+	fake := &fakeStore{locks: []*kvrpcpb.LockInfo{{Key: []byte("b"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: deadTS, LockTtl: 3000}}}
+	store := connect(t, fake)
+	if _, err := store.transactional(); err != nil {
+		t.Fatal(err)
+	}
+	before, err := store.Now(t.Context())
+	if err == nil {
+		_, err = store.ResolveLocks(t.Context(), wholeRoute, deadTS)
+	}
+	fake.mu.Lock()
+	defer fake.mu.Unlock()
+	if err != nil || fake.judgedAt <= before {
+		t.Fatalf("judged at %d, with error %v; want after %d", fake.judgedAt, err, before)
+	}
+}
