@@ -22,4 +22,6 @@ pass:
   - {check: scan_cap, basis: promise}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
+  - {check: lag, subs: standing, window_s: [0, 30], stat: p99, under_s: 5, basis: derived}
+  - {check: lag, subs: standing, window_s: [5, 35], stat: p99, under_s: 1, basis: report}
   - {check: lag, subs: standing, window_s: [30, 60], stat: p99, under_s: 1, basis: goal}

@@ -29,4 +29,5 @@ pass:
   - {check: safety, subs: all, basis: promise}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
+  - {check: lag, subs: standing, window_s: [0, 5], stat: max, under_s: 5, basis: derived}
   - {check: lag, subs: standing, window_s: [5, 35], stat: p99, under_s: 1, basis: goal}

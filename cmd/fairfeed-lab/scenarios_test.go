@@ -17,17 +17,12 @@ func TestQuickScenarios(t *testing.T) {
 	if testing.Short() || runtime.GOMAXPROCS(0) < minCores && os.Getenv("CI") != "true" {
 		t.Skipf("it takes minutes on fewer than %d cores; set CI=true to play it all the same", minCores)
 	}
-	// A puller that gets no CPU for a second loses its scan slots to others, and the cap may then be exceeded.
-	const coresEach = 4
-	playing := make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresEach, 1))
 	for _, name := range quickScenarios {
 		t.Run(name, func(t *testing.T) {
 			// Its store keeps ten seconds of history, which a consumer that is short of CPU would outlive.
 			if name != "history-gone" {
 				t.Parallel()
 			}
-			playing <- struct{}{}
-			defer func() { <-playing }()
 			lab(t, 0, "run", "../../scenarios/"+name+".yaml", "--only", untimed,
 				"--set", "pullers.cores=2", "--set", "drain_s=120", "--set", "wall_limit_s=240")
 		})

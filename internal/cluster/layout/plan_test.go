@@ -121,6 +121,10 @@ func TestCutIsEvenInterleavedAndSpreadsStandbys(t *testing.T) {
 		if owned > 1.05 || followed > 1.05 {
 			t.Errorf("%d pullers: peak owned %.2f in a quarter of the keys, followed %.2f in all", n, owned, followed)
 		}
+		// Standbys rotate from one round of slices to the next, so a quarter that straddles two is less even.
+		if followed := peakShare(plan, weights, quarter, copies); followed > 1.51 {
+			t.Errorf("%d pullers: peak followed %.2f in a quarter of the keys", n, followed)
+		}
 		pairs := map[[copies]string]bool{}
 		for _, s := range plan {
 			pairs[[copies]string(s.Pullers)] = true
