@@ -15,6 +15,9 @@ const (
 	// leaseTicks is how long a peer is trusted after it last heard from this puller.
 	leaseTicks = 5
 	lease      = leaseTicks * tick
+	// partingTicks is how long a borrower's tasks stay counted once its stream has broken.
+	// That is long enough for it to connect again, or for the nodes to notice its death.
+	partingTicks = 3
 	// patienceTicks is how long a lender waits for all borrowers to agree on a
 	// home. It outlasts a lease, and a connection's back-off.
 	patienceTicks = 10

@@ -123,7 +123,9 @@ func TestALapsedBorrowerKeepsItsSlotsAndThenItsShare(t *testing.T) {
 	s.expect(0, 5, 4)
 
 	s.home.disconnect(s.b.session)
-	s.pass(leaseTicks, s.a, s.c)
+	s.pass(partingTicks-1, s.a, s.c)
+	s.expect(0, 5, 4)
+	s.pass(1, s.a, s.c)
 	s.expect(0, 5, 6)
 }
 

@@ -55,7 +55,7 @@ func (l *lender) setMembers(members []string, now time.Duration) {
 	}
 	for addr, s := range l.sessions {
 		if s.ticksLeft > 0 && !slices.Contains(members, addr) {
-			s.ticksLeft = min(s.ticksLeft, leaseTicks)
+			s.ticksLeft = min(s.ticksLeft, partingTicks)
 		}
 	}
 	l.members, l.lending = members, true
@@ -140,7 +140,7 @@ func (l *lender) respond(s *session, now time.Duration) *peerv1.BorrowResponse {
 func (l *lender) disconnect(s *session) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s.ticksLeft = leaseTicks
+	s.ticksLeft = partingTicks
 	for _, p := range l.pools {
 		if a := p.accounts[s]; a != nil {
 			a.withdraw()

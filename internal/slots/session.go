@@ -11,7 +11,7 @@ import (
 )
 
 // session is the lender's end of one borrower's stream. It stands for a puller
-// that may be running tasks, so it lasts however silent the stream, and outlives it by a lease.
+// that may be running tasks, so it lasts however silent the stream, and outlives it a little.
 type session struct {
 	addr  string
 	homes []string      // the borrower's view; empty for a member not heard from yet
