@@ -42,52 +42,19 @@ type betterPuller struct{ address string }
 
 func (b *betterPuller) Error() string { return "moving to " + b.address }
 
-// pulse is what a leg's reader tells its monitor. Time spent waiting for the consumer is not held against the leg.
-type pulse struct {
-	mu                      sync.Mutex
-	delivering              bool
-	ts                      uint64
-	lastHeard, lastProgress time.Time
-}
-
-func newPulse(ts uint64) *pulse {
-	return &pulse{ts: ts, lastHeard: time.Now(), lastProgress: time.Now()}
-}
-
-func (p *pulse) received() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.delivering = true
-}
-
-func (p *pulse) delivered(progressed bool, ts uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.delivering, p.ts, p.lastHeard = false, ts, time.Now()
-	if progressed {
-		p.lastProgress = p.lastHeard
-	}
-}
-
-func (p *pulse) read() (ts uint64, silent, stalled time.Duration, delivering bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.ts, time.Since(p.lastHeard), time.Since(p.lastProgress), p.delivering
-}
-
 // monitor returns why the leg should end.
 func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 	compared := time.Now()
 	for pause := monitorInterval; wait.Sleep(ctx, pause); {
-		ts, silent, stalled, delivering := pulse.read()
+		at, silent, stalled, delivering := pulse.read()
 		pause = max(monitorInterval, stallAfter-stalled) // it cannot stall sooner
 		switch {
 		case delivering && silent > monitorInterval:
-		case silent > deadAfter:
+		case silent > deadAfter+at.inertia:
 			return errSilent
 		case stalled > stallAfter && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
 			compared = time.Now()
-			if best := p.choose(ctx, ts); best.puller != p.puller && worthMoving(best, pulse) {
+			if best := p.choose(ctx, at); best.puller != p.puller && worthMoving(best, pulse) {
 				return &betterPuller{best.puller}
 			}
 		}
@@ -105,16 +72,16 @@ type choice struct {
 }
 
 func worthMoving(to choice, pulse *pulse) bool {
-	_, silent, stalled, delivering := pulse.read()
+	at, silent, stalled, delivering := pulse.read()
 	if to.costly && stalled < storePatience {
 		return false
 	}
 	// A puller that is busy sending may be too busy to answer a probe.
-	return to.compared || silent > stallAfter && !delivering
+	return to.compared || silent > stallAfter+at.inertia && !delivering
 }
 
-// choose compares the pullers that could serve the piece above ts.
-func (p *piece) choose(ctx context.Context, ts uint64) choice {
+// choose compares the pullers that could serve the piece.
+func (p *piece) choose(ctx context.Context, at place) choice {
 	listed := *p.pullers.Load()
 	candidates, stillListed := listed, slices.Contains(listed, p.puller)
 	if p.puller != "" && !stillListed {
@@ -142,7 +109,7 @@ func (p *piece) choose(ctx context.Context, ts uint64) choice {
 
 	current := slices.Index(candidates, p.puller)
 	near := slices.Index(listed, p.merger.Near)
-	best := pick(answers, current, near, ts)
+	best := pick(answers, current, near, at)
 	if best < 0 {
 		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
 		p.merger.layouts.refresh()
@@ -155,12 +122,12 @@ func (p *piece) choose(ctx context.Context, ts uint64) choice {
 	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
 		best = 0
 	}
-	return choice{puller: candidates[best], costly: stillListed && answers[best].GetLogStartTs() > ts, compared: compared}
+	return choice{puller: candidates[best], costly: stillListed && answers[best].GetLogStartTs() > at.ts, compared: compared}
 }
 
 // pick returns the fresh answer that is cheapest to read, or -1. It prefers a log
-// that reaches back to ts, then the near puller, and then the order given.
-func pick(answers []*pullerv1.ProbeResponse, current, near int, ts uint64) int {
+// that reaches back far enough, then the near puller, and then the order given.
+func pick(answers []*pullerv1.ProbeResponse, current, near int, at place) int {
 	var furthest uint64
 	for _, answer := range answers {
 		furthest = max(furthest, answer.GetResolvedTs())
@@ -169,13 +136,16 @@ func pick(answers []*pullerv1.ProbeResponse, current, near int, ts uint64) int {
 	for i, answer := range answers {
 		margin := freshMargin
 		if i == current {
-			margin = stayMargin
+			margin = stayMargin + at.inertia
 		}
 		if answer == nil || tso.Sub(furthest, answer.ResolvedTs) > margin {
 			continue
 		}
+		if i == current && at.inertia > stayMargin {
+			return i
+		}
 		merit := 0
-		if answer.LogStartTs <= ts {
+		if answer.LogStartTs <= at.ts {
 			merit += 2
 		}
 		// While none has anything yet, a move would only throw away what the current one has sent.

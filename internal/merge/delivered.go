@@ -75,6 +75,9 @@ func (d *delivered) add(encoded []byte, progress *progress) {
 	}
 }
 
+// count returns about how many changes a new leg would send again.
+func (d *delivered) count() int { return d.current.Len() + d.earlier.Len() }
+
 func (d *delivered) recharge() {
 	d.forgetAt = d.current.Len()*3/2 + 64
 	charge := int64(d.forgetAt+d.earlier.Len()) * bytesPerChange

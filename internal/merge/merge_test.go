@@ -210,8 +210,18 @@ func TestPick(t *testing.T) {
 		"if it is fresh":                    {answers{best, slight}, 0, 1, 0},
 		"and has the log":                   {answers{best, shortLog}, 0, 1, 0},
 	} {
-		if got := pick(c.answers, c.current, c.near, position); got != c.want {
+		if got := pick(c.answers, c.current, c.near, place{ts: position}); got != c.want {
 			t.Errorf("%s: picked %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestLongReplayIsWorthOnlyALargeGain(t *testing.T) {
+	at := place{ts: 100, inertia: 4 * time.Second}
+	for lag, want := range map[time.Duration]int{0: 1, 4 * time.Second: 1, 5 * time.Second: 0} {
+		answers := []*pullerv1.ProbeResponse{{ResolvedTs: 1 << 50}, {ResolvedTs: tso.Add(1<<50, -lag)}}
+		if got := pick(answers, 1, -1, at); got != want {
+			t.Errorf("with the current one %v behind the owner, picked %d", lag, got)
 		}
 	}
 }

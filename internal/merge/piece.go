@@ -134,7 +134,7 @@ func (p *piece) run(ctx context.Context) error {
 	for {
 		began := time.Now()
 		if next == "" {
-			next = p.choose(ctx, p.progress.ts).puller
+			next = p.choose(ctx, place{ts: p.progress.ts}).puller
 		}
 		p.puller = next
 		err := p.read(ctx)
@@ -166,7 +166,7 @@ func (p *piece) read(ctx context.Context) error {
 	}
 
 	legCtx, cancel := context.WithCancelCause(ctx)
-	pulse := newPulse(p.progress.ts)
+	pulse := newPulse(p.place())
 	monitored := make(chan struct{})
 	go func() {
 		defer close(monitored)
@@ -176,7 +176,7 @@ func (p *piece) read(ctx context.Context) error {
 		pulse.received()
 		progressed := message.ResolvedTs > p.progress.ts || len(message.Pages) > 0
 		err := p.deliver(ctx, message)
-		pulse.delivered(progressed, p.progress.ts)
+		pulse.delivered(progressed, p.place())
 		return err
 	})
 	cancel(err)
