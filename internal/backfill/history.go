@@ -185,7 +185,7 @@ func (r *result) nextFromSpill() bool {
 		return false
 	}
 	if last := len(s.extents) - 1; last >= 0 {
-		changes, err := s.file.Read(s.extents[last])
+		changes, err := s.file.Read(nil, s.extents[last])
 		if s.extents = s.extents[:last]; err == nil {
 			r.page = partialPage(changes)
 			return true

@@ -29,6 +29,8 @@ type Cursor struct {
 	chunk    rows
 	runs     [][]byte
 	runBytes int
+	// fromDisk is the changes that follow runs. Chunks are read onto its end, and sifted in place.
+	fromDisk []byte
 }
 
 // Batch is a cursor's changes from one or more blocks.
@@ -86,7 +88,7 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 	batch.LowTS = math.MaxUint64
 	var space [blocksPerLock]block
 	var ahead []block
-	for blocks := 0; c.runBytes < batchBytes && blocks < batchBlocks; blocks++ {
+	for blocks := 0; c.runBytes+len(c.fromDisk) < batchBytes && blocks < batchBlocks; blocks++ {
 		if len(ahead) == 0 {
 			var err error
 			if ahead, err = c.peek(space[:0]); len(ahead) == 0 {
@@ -96,6 +98,7 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 		b := &ahead[0]
 		ahead = ahead[1:]
 		if b.file == nil {
+			c.takeFromDisk()
 			b.rows.pick(c.ranges, c.take)
 		} else if err := c.readChunks(b); err != nil {
 			if !errors.Is(err, os.ErrClosed) {
@@ -143,23 +146,44 @@ func (c *Cursor) readChunks(b *block) error {
 		if i+1 < len(b.chunks) {
 			span.End = keys.Next(b.chunks[i+1].firstKey)
 		}
-		if !c.ranges.Overlaps(span) {
+		wanted := c.ranges.Meeting(span)
+		if len(wanted) == 0 {
 			continue
 		}
-		var err error
-		if c.chunk.data, err = b.file.Read(chunk.extent); err != nil {
+		if c.fromDisk == nil {
+			c.fromDisk = make([]byte, 0, batchBytes+2*chunkBytes)
+		}
+		read, err := b.file.Read(c.fromDisk, chunk.extent)
+		if err != nil {
 			return err
 		}
+		if wanted[0].Intersect(span) == span {
+			c.fromDisk = read
+			continue
+		}
+		c.fromDisk, c.chunk.data = read[:len(c.fromDisk)], read[len(c.fromDisk):]
 		c.chunk.index(func(*change.Change) {})
-		c.chunk.pick(c.ranges, c.take)
+		c.chunk.pick(wanted, func(run []byte) { c.fromDisk = append(c.fromDisk, run...) })
+		c.chunk.data = nil
 	}
 	return nil
+}
+
+func (c *Cursor) takeFromDisk() {
+	switch n := len(c.fromDisk); {
+	case n > cap(c.fromDisk)/4:
+		c.take(c.fromDisk[:n:n])
+	case n > 0: // so that a few rows do not keep the whole buffer
+		c.take(bytes.Clone(c.fromDisk))
+	}
+	c.fromDisk = nil
 }
 
 func (c *Cursor) take(run []byte) { c.runs, c.runBytes = append(c.runs, run), c.runBytes+len(run) }
 
 // join returns the runs taken. A lone run, the usual case, is not copied.
 func (c *Cursor) join() (changes []byte) {
+	c.takeFromDisk()
 	if len(c.runs) == 1 {
 		changes = c.runs[0]
 	} else if len(c.runs) > 1 {

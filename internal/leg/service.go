@@ -49,6 +49,7 @@ type Service struct {
 	config                  Config
 	sentBytes, snapshotRows prometheus.Counter
 	recheckTimeout          time.Duration
+	replays                 *replayTurns
 
 	mu   sync.Mutex
 	legs map[string]map[*leg]struct{} // by subscription
@@ -58,7 +59,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	with := promauto.With(config.Metrics)
 	return &Service{
-		config: config, recheckTimeout: 500 * time.Millisecond, legs: make(map[string]map[*leg]struct{}),
+		config: config, replays: newReplayTurns(), recheckTimeout: 500 * time.Millisecond, legs: make(map[string]map[*leg]struct{}),
 		sentBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_delivered_bytes_total", Help: "Encoded changes and snapshot rows sent to consumers and gateways.",
 		}),

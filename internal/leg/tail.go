@@ -65,21 +65,19 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	var marks marks
 	var polled time.Time
 	var resolved uint64
+	var behind bool
 	highestAhead, unfed := l.ahead.Max(), l.ranges.Intersect(source.Unfed)
 	for {
 		marks.add(l.watch.Mark())
-		batch, err := cursor.Read()
+		batch, err := l.read(ctx, cursor, behind, highestAhead)
 		if err != nil {
-			return errFellBehind
+			return err
 		}
 		if l.watch.GapTS() > l.ts {
 			return errGap
 		}
 
 		message := &pullerv1.ReadResponse{Changes: batch.Changes}
-		if batch.LowTS <= max(l.ts, highestAhead) || batch.HasPrevious && !l.sub.PreviousValues {
-			message.Changes = l.trim(batch.Changes)
-		}
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
 		if resolved > l.ts && (len(unfed) == 0 || time.Since(polled) >= pollInterval) {
 			if len(unfed) > 0 {
@@ -98,13 +96,31 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 			}
 		}
 		wake := l.watch.News()
-		if batch.More {
+		if behind = batch.More; behind {
 			wake = immediately
 		}
 		if _, _, err := await(ctx, l, wake); err != nil {
 			return err
 		}
 	}
+}
+
+// read returns the next changes that the consumer lacks.
+func (l *leg) read(ctx context.Context, cursor *changelog.Cursor, behind bool, highestAhead uint64) (changelog.Batch, error) {
+	if turns := l.service.replays; behind && turns.crowded() {
+		if _, _, err := await(ctx, l, turns.free); err != nil {
+			return changelog.Batch{}, err
+		}
+		defer func() { turns.free <- struct{}{} }()
+	}
+	batch, err := cursor.Read()
+	if err != nil {
+		return batch, errFellBehind
+	}
+	if batch.LowTS <= max(l.ts, highestAhead) || batch.HasPrevious && !l.sub.PreviousValues {
+		batch.Changes = l.trim(batch.Changes)
+	}
+	return batch, nil
 }
 
 // immediately is always ready.

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/budget"
 )
@@ -89,16 +90,17 @@ func (f *File) Append(data []byte) (Extent, error) {
 	return extent, err
 }
 
-// Read returns what was written.
-func (f *File) Read(extent Extent) ([]byte, error) {
-	data := make([]byte, extent.size)
+// Read appends what was written to dst.
+func (f *File) Read(dst []byte, extent Extent) ([]byte, error) {
+	whole := slices.Grow(dst, int(extent.size))[:len(dst)+int(extent.size)]
+	data := whole[len(dst):]
 	if _, err := f.file.ReadAt(data, extent.offset); err != nil {
 		return nil, err
 	}
 	if crc32.Checksum(data, castagnoli) != extent.checksum {
 		return nil, fmt.Errorf("%w: %s at %d", ErrCorrupt, f.file.Name(), extent.offset)
 	}
-	return data, nil
+	return whole, nil
 }
 
 // Remove deletes the file. Reads still under way fail.

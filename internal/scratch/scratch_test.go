@@ -20,7 +20,7 @@ func write(t *testing.T, disk *Disk) (*File, Extent) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if data, err := file.Read(extent); err != nil || string(data) != content {
+	if data, err := file.Read(nil, extent); err != nil || string(data) != content {
 		t.Fatalf("read back %q, %v", data, err)
 	}
 	return file, extent
@@ -54,7 +54,7 @@ func TestDamageIsNoticed(t *testing.T) {
 		if err := damage(file.file); err != nil {
 			t.Fatal(err)
 		}
-		if data, err := file.Read(extent); !errors.Is(err, want) || data != nil {
+		if data, err := file.Read(nil, extent); !errors.Is(err, want) || data != nil {
 			t.Errorf("read %q, %v; want %v", data, err, want)
 		}
 		file.Remove()
