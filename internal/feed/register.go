@@ -35,13 +35,8 @@ func (f *Feed) enqueueLocked(s *shard) {
 		n.parkLocked(s)
 		return
 	}
-	task := slots.Task{Node: s.route.Node, Class: sched.Recovery, Since: a.began, Due: time.Now()}
-	switch {
-	case f.onStandby(s):
-		task.Class, task.Due = sched.Standby, task.Due.Add(standbyDelay)
-	case a.cause == "":
-		task.Class, task.Due = sched.Start, task.Due.Add(startDelay)
-	}
+	task := slots.Task{Node: s.route.Node, Since: a.began}
+	task.Class, task.Due = f.urgency(s)
 	switch {
 	case a.cause == heldByTransaction:
 		task.Owner = heldShards
@@ -51,6 +46,17 @@ func (f *Feed) enqueueLocked(s *shard) {
 	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }
 	s.setState(queued)
 	a.ticket = f.slots.Submit(task)
+}
+
+func (f *Feed) urgency(s *shard) (_ sched.Class, due time.Time) {
+	switch now := time.Now(); {
+	case f.onStandby(s):
+		return sched.Standby, now.Add(standbyDelay)
+	case s.attempt.cause == "":
+		return sched.Start, now.Add(startDelay)
+	default:
+		return sched.Recovery, now
+	}
 }
 
 // registerLocked uses a slot that s was given, and keeps it until s is initialized or interrupted.

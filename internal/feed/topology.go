@@ -7,7 +7,6 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/source"
-	"github.com/fairfeed/fairfeed/internal/tso"
 )
 
 // These keep a very large subscription from holding up the rows as it comes and goes.
@@ -101,42 +100,6 @@ func (f *Feed) unwantedLocked(set keys.Set, span keys.Range) []*shard {
 		return nil
 	}
 	return unwanted
-}
-
-// SetStandby says which keys' recovery yields to all others'.
-func (f *Feed) SetStandby(set keys.Set) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var read []keys.Range
-	for w := range f.watches {
-		if set.Overlaps(w.span) {
-			read = append(read, w.span)
-		}
-	}
-	f.standby.Store(new(set.Subtract(keys.NewSet(read...))))
-}
-
-// SetServed says up to where most consumers of each range have its changes already.
-func (f *Feed) SetServed(served keys.Timeline) { f.served.Store(&served) }
-
-// servedElsewhere returns the timestamp up to which s need not catch up, or 0 unless it is a standby.
-func (f *Feed) servedElsewhere(s *shard) uint64 {
-	if !f.onStandby(s) {
-		return 0
-	}
-	return min(f.served.Load().At([]byte(s.span().Start)), tso.Add(f.Now(), -standbyHistory))
-}
-
-// promoteLocked takes the keys that w reads off standby.
-func (f *Feed) promoteLocked(w *Watch) {
-	if standby := *f.standby.Load(); standby.Overlaps(w.span) {
-		f.standby.Store(new(standby.Subtract(keys.Set{w.span})))
-	}
-}
-
-func (f *Feed) onStandby(s *shard) bool {
-	rest := f.standby.Load().From(s.span().Start)
-	return len(rest) > 0 && rest[0].Intersect(s.span()) == s.span()
 }
 
 // adoptLocked makes route one entry of the table and returns it, unregistered.

@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxOutOfTurn is how many slots in a row overdue tasks may take out of turn. A
 // paced scan is overdue for hours, and would otherwise shut out every newcomer.
@@ -41,6 +44,12 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 			return q.inTurnOf(t.Class)
 		}
 		return t
+	}
+
+	// Nobody waits for a standby, and each puller has a spare slot for it too. Beside
+	// a scan it would hold every slot for many seconds after each restart.
+	if inTurn.Class == Standby && q.running[Standby] > 0 {
+		return cmp.Or(q.inTurnOf(Page), q.inTurnOf(History), inTurn)
 	}
 	return inTurn
 }

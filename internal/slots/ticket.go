@@ -38,3 +38,18 @@ func (t *Ticket) Release() {
 		t.node.borrower.release(t)
 	}
 }
+
+// Reclassify gives a task that is still waiting another class and due time. It never blocks.
+func (b *Broker) Reclassify(t *Ticket, class sched.Class, due time.Time) {
+	b.borrower.mu.Lock()
+	defer b.borrower.mu.Unlock()
+	if !t.task.Waiting() {
+		return
+	}
+	n := t.node
+	n.waiting.Remove(&t.task)
+	n.touch(t.task.Lane)
+	t.task.Class, t.task.Due = class, b.offset(due)
+	n.waiting.Add(&t.task)
+	n.touch(t.task.Lane)
+}

@@ -1,0 +1,35 @@
+package feed
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/source"
+)
+
+func (r *rig) queuedByClass() map[string]uint64 {
+	counts := make(map[string]uint64)
+	queues, _ := r.slots.Stats()
+	for _, queue := range queues {
+		if queue.Queued > 0 {
+			counts[queue.Class] = queue.Queued
+		}
+	}
+	return counts
+}
+
+func TestStandbyThatGetsAReaderMovesUpTheQueue(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		routes := make([]source.Route, 20)
+		for i := range routes {
+			routes[i] = route(uint64(i+1), 1, 1, fmt.Sprintf("k%02d", i), fmt.Sprintf("k%02d", i+1))
+		}
+		r.SetStandby(set("a", "z"))
+		r.start(routes...)
+		defer r.Watch(set("k12", "k20"), 100, false).Close()
+		if got, want := r.queuedByClass(), map[string]uint64{"start": 8, "standby": 12 - slotsPerNode - 1}; !maps.Equal(got, want) {
+			r.t.Fatalf("queued %v, want %v", got, want)
+		}
+	})
+}
