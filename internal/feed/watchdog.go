@@ -32,7 +32,7 @@ const (
 func (f *Feed) guard(ctx context.Context) {
 	var placementUp atomic.Bool
 	f.workers.Go(func() { f.readClock(ctx, &placementUp) })
-	placementTicks := placementGraceTicks
+	placementTicks, sampled := placementGraceTicks, time.Now()
 	for tick := 1; wait.Sleep(ctx, tickInterval); tick++ {
 		if placementTicks++; !placementUp.Load() {
 			placementTicks = 0
@@ -41,7 +41,9 @@ func (f *Feed) guard(ctx context.Context) {
 			n.check(placementTicks >= placementGraceTicks, (tick+int(n.id%ticksPerSweep))%ticksPerSweep == 0)
 		}
 		if tick%ticksPerSample == 0 {
-			f.sampleLoad(time.Duration(ticksPerSample) * tickInterval)
+			// Ticks stretch on a busy puller.
+			f.sampleLoad(time.Since(sampled))
+			sampled = time.Now()
 		}
 	}
 }
