@@ -117,6 +117,11 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 	}
 	serving := snap.view.Serving()
 	p.roster = layout.Roster{Serving: slices.Concat(serving, p.excused), Draining: layout.Except(members, serving)}
+	for _, addr := range layout.Except(snap.state.seats, p.roster.Serving) {
+		if time.Since(c.absentSince[addr]) < c.cfg.timing.regroup {
+			p.roster.Expected = append(p.roster.Expected, addr)
+		}
+	}
 	return p
 }
 

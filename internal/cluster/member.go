@@ -56,7 +56,7 @@ type timing struct {
 	censusAge   time.Duration // the least time for which a census is reused
 	settle      time.Duration // for pullers to act on a layout before their reports count
 	heldBack    time.Duration // after which a low resolved timestamp no longer delays a hand-over
-	regroup     time.Duration // for which any puller that lost its lease keeps its slices, as it may be restarting
+	regroup     time.Duration // for which nobody replaces a puller that lost its lease or left, as it may be restarting
 	unleased    time.Duration // for which a puller that lost its lease but answers keeps its slices
 	forget      time.Duration // for which an absent puller keeps its seat
 	loadCheck   time.Duration

@@ -8,6 +8,9 @@ type Roster struct {
 	Serving []string
 	// Draining pullers keep theirs only until others are ready.
 	Draining []string
+	// Expected pullers are draining or have left, and may well be restarting. Their places are kept
+	// empty: substitutes would register all of those shards, only to hand them back.
+	Expected []string
 }
 
 // Ready reports whether puller has caught up well enough to stand in for owner.
@@ -41,6 +44,8 @@ type piece struct {
 	planned bool // whether a slice of the plan starts here
 	listed  []string
 	wanted  []string
+	// places is how many pullers it should have for now.
+	places int
 }
 
 func overlay(live, plan Layout, roster Roster) []piece {
@@ -56,7 +61,8 @@ func overlay(live, plan Layout, roster Roster) []piece {
 		listed := among(live[live.find(start)].Pullers, present)
 		// An absent puller's place goes to one that follows the keys already.
 		wanted := among(slices.Concat(home.Pullers, Except(listed, home.Pullers)), roster.Serving)
-		pieces = append(pieces, piece{start, home.Start == start, listed, wanted[:min(len(wanted), copies)]})
+		places := max(copies-len(among(home.Pullers, roster.Expected)), 1)
+		pieces = append(pieces, piece{start, home.Start == start, listed, wanted[:min(len(wanted), copies)], places})
 	}
 	return pieces
 }
@@ -70,7 +76,7 @@ func chooseSubstitutes(pieces []piece, serving []string) {
 		}
 	}
 	for i := range pieces {
-		for p := &pieces[i]; len(p.wanted) < min(copies, len(serving)); {
+		for p := &pieces[i]; len(p.wanted) < min(p.places, len(serving)); {
 			substitute := least(Except(serving, p.wanted), func(puller string) float64 { return busy[puller] })
 			p.wanted = append(p.wanted, substitute)
 			busy[substitute]++

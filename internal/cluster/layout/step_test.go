@@ -32,6 +32,27 @@ func TestStep(t *testing.T) {
 	}
 }
 
+func TestARestartRegistersNothingElsewhere(t *testing.T) {
+	plan := Layout{{Pullers: []string{"a", "b"}}, {Start: "m", Pullers: []string{"c", "a"}}}
+	live := plan
+	for _, step := range []struct{ name, serving, draining, expected, ready, want string }{
+		{"a drains, and waits for those that stay", "bc", "a", "a", "a", "ab ca"},
+		{"and goes", "bc", "a", "a", "bc", "b c"},
+		{"its places stay empty", "bc", "", "a", "bc", "b c"},
+		{"unless the last copy drains too", "c", "b", "ab", "bc", "bc c"},
+		{"which is called off", "bc", "", "a", "b", "bc c"},
+		{"it returns last", "abc", "", "", "bc", "bca ca"},
+		{"and takes over", "abc", "", "", "abc", "ab ca"},
+	} {
+		letters := func(s string) []string { return strings.Split(s, "") }
+		roster := Roster{Serving: letters(step.serving), Draining: letters(step.draining), Expected: letters(step.expected)}
+		live = Step(live, plan, roster, func(puller, _ string) bool { return strings.Contains(step.ready, puller) })
+		if got := strings.Join(live[0].Pullers, "") + " " + strings.Join(live[1].Pullers, ""); got != step.want {
+			t.Fatalf("%s: got %s, want %s", step.name, got, step.want)
+		}
+	}
+}
+
 func TestStepMakesBeforeItBreaksAndReachesThePlan(t *testing.T) {
 	weights := census(500)
 	forSeeds(t, 40, func(t *testing.T, rng *rand.Rand) {
@@ -44,6 +65,7 @@ func TestStepMakesBeforeItBreaksAndReachesThePlan(t *testing.T) {
 		for range 60 {
 			serving, fresh := among(pullers, append(some(0.8), pullers[rng.IntN(len(pullers))])), some(0.7)
 			roster := Roster{Serving: serving, Draining: Except(some(0.5), serving)}
+			roster.Expected = Except(some(0.5), serving)
 			if rng.IntN(8) == 0 {
 				plan = Rebalance(plan, weights, serving)
 			}
