@@ -46,9 +46,8 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 		return t
 	}
 
-	// Nobody waits for a standby, and each puller has a spare slot for it too. Beside
-	// a scan it would hold every slot for many seconds after each restart.
-	if inTurn.Class == Standby && q.running[Standby] > 0 {
+	// Nobody waits for a standby yet, so it leaves half of the slots to those who do wait.
+	if inTurn.Class == Standby && q.running[Standby] >= (q.cap+1)/2 {
 		return cmp.Or(q.inTurnOf(Page), q.inTurnOf(History), inTurn)
 	}
 	return inTurn
