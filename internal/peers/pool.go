@@ -1,4 +1,4 @@
-// Package peers keeps one gRPC connection to each puller, tuned for streams
+// Package peers keeps the gRPC connections to each puller, tuned for streams
 // of changes and for noticing quickly that a puller has come back.
 package peers
 
@@ -45,13 +45,13 @@ type Pool struct {
 	options []grpc.DialOption
 
 	mu    sync.Mutex
-	conns map[string]*grpc.ClientConn // nil once closed
+	peers map[string]*peer // nil once closed
 }
 
 // New returns an empty pool. Connections are in plain text unless options,
 // which override the defaults, supply transport credentials.
 func New(options ...grpc.DialOption) *Pool {
-	return &Pool{options: slices.Concat(defaults, options), conns: map[string]*grpc.ClientConn{}}
+	return &Pool{options: slices.Concat(defaults, options), peers: map[string]*peer{}}
 }
 
 // Conn returns the connection to addr without blocking; it connects at the
@@ -60,17 +60,17 @@ func New(options ...grpc.DialOption) *Pool {
 func (p *Pool) Conn(addr string) grpc.ClientConnInterface {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.conns == nil {
+	if p.peers == nil {
 		return brokenConn{status.Error(codes.Canceled, "the connection pool is closed")}
 	}
-	if conn, ok := p.conns[addr]; ok {
+	if conn, ok := p.peers[addr]; ok {
 		return conn
 	}
-	conn, err := grpc.NewClient(addr, p.options...)
+	conn, err := newPeer(func() (*grpc.ClientConn, error) { return grpc.NewClient(addr, p.options...) })
 	if err != nil {
 		return brokenConn{status.Errorf(codes.Unavailable, "connect to puller %q: %v", addr, err)}
 	}
-	p.conns[addr] = conn
+	p.peers[addr] = conn
 	return conn
 }
 
@@ -78,10 +78,10 @@ func (p *Pool) Conn(addr string) grpc.ClientConnInterface {
 func (p *Pool) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, conn := range p.conns {
-		_ = conn.Close() // Fails only if closed already.
+	for _, conn := range p.peers {
+		conn.close()
 	}
-	p.conns = nil
+	p.peers = nil
 }
 
 // brokenConn fails every call.

@@ -1,17 +1,23 @@
 package peers
 
 import (
+	"context"
+	"maps"
 	"net"
+	"runtime"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	grpcpeer "google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 )
 
-func TestPoolSharesAConnectionUntilClosed(t *testing.T) {
+// serve returns the address of a health service that ends with the test.
+func serve(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -19,9 +25,54 @@ func TestPoolSharesAConnectionUntilClosed(t *testing.T) {
 	server := grpc.NewServer()
 	healthv1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
 
-	pool, addr := New(), listener.Addr().String()
+func TestStreamsAreSpreadOverAFewConnections(t *testing.T) {
+	pool, addr := New(), serve(t)
+	defer pool.Close()
+	// open returns the local end of a new stream's connection, and a way to end the stream.
+	open := func() (string, func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		stream, err := healthv1.NewHealthClient(pool.Conn(addr)).Watch(ctx, &healthv1.HealthCheckRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ends, _ := grpcpeer.FromContext(stream.Context())
+		return ends.LocalAddr.String(), func() {
+			for cancel(); err == nil; {
+				_, err = stream.Recv()
+			}
+		}
+	}
+
+	first, end := open()
+	end()
+	// The stream is counted out by whichever goroutine sees it end first.
+	for p := pool.Conn(addr).(*peer); ; runtime.Gosched() {
+		p.mu.Lock()
+		idle := p.streams[0] == 0
+		p.mu.Unlock()
+		if idle {
+			break
+		}
+	}
+	streams := map[string]int{}
+	for i := range 2 * maxConns {
+		local, _ := open()
+		if streams[local]++; i == 0 && local != first {
+			t.Error("a lone stream got a second connection")
+		}
+	}
+	if counts := slices.Collect(maps.Values(streams)); !slices.Equal(counts, slices.Repeat([]int{2}, maxConns)) {
+		t.Errorf("streams by connection: %v", streams)
+	}
+}
+
+func TestPoolSharesAConnectionUntilClosed(t *testing.T) {
+	pool, addr := New(), serve(t)
 	check := func(conn grpc.ClientConnInterface, want codes.Code) {
 		t.Helper()
 		_, err := healthv1.NewHealthClient(conn).Check(t.Context(), &healthv1.HealthCheckRequest{})
