@@ -1,0 +1,101 @@
+# When a check fails: the product, or the check?
+
+A failing fault test is mended in the product. A check is replaced only if it is wrong, and then by one as strict.
+This page holds the failures that had been put down to the check or the store, and a second look at the checks that were changed.
+
+All runs shared a 32-core machine. "Calm" means that processes waited for a core under 15% of the time; "busy", 40 to 65%.
+
+## Snapshots that were late after faults
+
+The campaign's seeds 75, 80 and 125 were not fresh 30 s after their last fault. We had written that the check asks for more than
+the store can give. To find out, a copy of the store logged every use of a slot: who asked, for what, and when it began and ended.
+
+In each seed one node ends up leading nearly all the unread shards. It has three slots, so 84 slot-seconds while the faults last and 90 after them.
+This is that node on `3ce414c`, on a busy machine, in slot-seconds:
+
+| Seed | During the faults: new pages | Pages read again | Registrations | Idle | After them: new pages | Pages read again | Fresh after |
+|---|---|---|---|---|---|---|---|
+| 75 | 37 | 8 | 10 | 29 | 85 | 9 | 33.5 s |
+| 80 | 41 | 5 | 10 | 28 | 101, unfinished | 8 | Over 38 s |
+| 125 | 44 | 1 | 10 | 29 | 90 | 0 | 31.2 s |
+
+So the pile-up is real, and after the faults the slots were full. But before that a third of their time was idle, and the seeds missed by less.
+**The check was right, and stays as it was.** What was wasted:
+
+| Waste | Size | Fix |
+|---|---|---|
+| A page was thrown away if the safepoint could not be read after it | Most of 185 pages in seed 75, and of 133 in seed 80 | The page waits for the placement server |
+| A puller cut off from a node never gave a slot back, and by turns soon held all three | 5 s of the whole node in seed 80 | A slot goes to the puller that holds the fewest |
+| That did not help when it was cut off in the midst of registering, and held most of them already | The same 5 s | It probes the node, and its slots are lent again if only it gets no answer |
+| A dead puller's slots waited out a lease | About 1 s a death | Half of that, once its stream has broken |
+
+Seconds until fresh, bound 30, on a calm machine:
+
+| Build | Seed 75 | Seed 80 | Seed 125 |
+|---|---|---|---|
+| `24d8cf1`: the first two fixes | 23.1 | **32.8** | 27.8 |
+| `d3ece95`: and the probe, four runs | 20.5, 22.2, 26.3, 27.7 | 28.2, 28.4, 28.7, **30.2** | 24.6, 25.0, 25.6, 25.9 |
+
+Seed 80 has little to spare. Most of the idle time that is left is the second that it takes to notice each fault.
+On a busy machine all three still miss, often without finishing, since every handover of a slot then waits for a core.
+Runs side by side on two crowded cores read 6 to 8% fewer pages than with the old leases, and missed either way.
+
+We guessed that scanning one slice at a time on each puller was a main cause. It may idle healthy nodes while another fails over, but the seeds did not need that changed.
+
+## The scan cap under starvation
+
+A peer that was silent for a second was taken for dead. Starved pullers therefore each became the home of every node, and each lent the whole cap.
+A puller that woke also used the grants that had waited in its socket.
+
+| Option | Why not, or why |
+|---|---|
+| A longer lease | Every frozen home would idle its nodes for that long. Not built |
+| A lease that grows with the delays seen | The first stall still breaks the cap, and one pause slows the next failover. Not built |
+| Keep the short lease, but lend only the share of the pullers that are heard | Failover is as quick, and the shares of all homes add up to the cap. Chosen |
+
+The price is a third of the slots, with three pullers, while one is frozen. [scheduler.md](../docs/scheduler.md#across-pullers) has the rules.
+
+`small.yaml` with a longer scan, where 4 pages and 7 tasks are allowed on a node. The lab was not told of the stalls, so it excused nothing:
+
+| The pullers | Before | After |
+|---|---|---|
+| Stopped at random, for 0.6 s on average | 8 pages | 4 pages and 7 tasks, in two runs |
+| At the lowest priority on one core, beside 3 and 8 busy loops | 12 tasks in both | 7 tasks in both |
+
+Frozen nodes were a second cause. The first puller to give one up freed slots whose requests the node had yet to see, and others sent more.
+`paused-nodes.yaml` showed 8 tasks of 6 in one run of two, and held in two with the probe. The 13 of 9 in the ten-minute runs may have been this; those were not traced.
+
+A third showed on separate machines, as 7 pages of 6 with no lease lapsed. We inferred, and did not reproduce, that a page was cancelled and its slot
+freed before the cancellation had crossed a saturated link.
+
+## Snapshots that outlast history
+
+The history check's seed 20214 with `--fault-gap 500ms` was said never to end. It does, after both of its two-minute waits, and breaks `delivered`.
+Six snapshots took turns on a store that keeps 12 s of history. All were outlived, sought again and outlived again, twenty times over.
+
+Served one at a time they fit, so the product was at fault. Now a puller that sees a snapshot outlived serves them one by one for a while.
+The order is fixed: oldest first would give each the slots just before it is outlived. Side by side, the seed failed without that and was fresh in 21 s with it.
+
+## Checks that had been changed
+
+| Change | Verdict | Now |
+|---|---|---|
+| `many-rows` and `wide-rows` measure from 5 s (`076d891`) | Right. Time 0 only means a lag under 5 s, the goal is a sustained rate, and the window kept its length. But it left 5 s unjudged | Those are held to 5 s |
+| `scale-out` starts at a low rate, and measures from 30 s (`e5a8713`, `2e0ded1`) | Softened. A backlog of up to 25 s went unjudged, and its cause was a guess. The same two pullers passed 300,000 changes a second before and 250,000 after, which raised the ratio from 4.7 to 5.6 | The first 30 s are held to 5 s, and the old window is reported. A ratio should use the best rate that the two have shown |
+| The campaign's writes were cut by 60%, and its pullers to one core (`c96001c`) | Softened. The machine was overloaded, and fewer seeds at once was the cure | Restored |
+| The history check let a replaced session see `Opened` (`3870211`) | Softened. It hid the stale cache that later served such a session rows | Allowed only while a fault keeps some puller from etcd, which is the documented exception |
+| The layout test asks for even owners in a quarter of the keys, and not standbys | The first claim was wrong: standbys rotate on purpose. But nothing took its place | It asserts the 1.5 times the mean that the rotation gives |
+| Short scenarios got four cores each, after they passed the scan cap (`42b801f`) | Softened. The cap is a promise at any speed | Restored. Four at once on four busy cores passed all ten |
+| `history-gone` is played alone (`ea667f8`) | Right. Its consumer must be back within ten seconds, and the error that it got was true | Unchanged |
+
+## Clauses that nothing checked
+
+| Clause | Check | Found |
+|---|---|---|
+| Time spent waiting for the consumer is reported | `consumer_wait`, in `scan-status.yaml` | It fell from 9.7 s to 0 when a slice finished. Now within 1.1 s of the truth, though a reconnection still forgets it |
+| A scan's estimate | `scan_estimate`, in the same | Within 0.5 s of 18 for an undisturbed scan. After the consumer's pause it was 0.1, 10.9 and 9.6 s off in three runs. That part was meant to be judged; it is only reported, and is **open** |
+| The cap and silent stalls among random faults | The campaign judges `scan_cap` and `no_silent_stall` | Seeds 4 to 43 held both on a busy machine. Four of them missed freshness there |
+| `OUT_OF_RANGE` is true | The history check reads the safepoint after each | No false one, in a run that was told so 206 times |
+| `ABORTED` after a retried seek | It is excused only if the generations show that the seek can have taken effect twice | Nothing |
+
+The campaign still leaves out `task_wait`: a 68 s run cannot break a bound of ten minutes, and its freshness check is the stricter.
