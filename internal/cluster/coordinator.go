@@ -91,7 +91,8 @@ func (c *coordinator) observe(snap *snapshot) {
 	absent := map[string]time.Time{}
 	for _, addr := range layout.Except(slices.Concat(snap.state.seats, snap.state.live.Pullers()), snap.view.Serving()) {
 		since, known := c.absentSince[addr]
-		if !known {
+		// A drain can take as long as a restart may, so the clock starts when it has gone.
+		if !known || slices.ContainsFunc(snap.view.Members, func(m Info) bool { return m.Address == addr }) {
 			since = time.Now()
 		}
 		absent[addr] = since
