@@ -36,10 +36,10 @@ func (f *Feed) promoteLocked(w *Watch) {
 	}
 }
 
-// setStandbyLocked also moves up the registrations that were queued as a standby's and no longer are.
+// setStandbyLocked also moves the queued registrations whose urgency that changes.
 func (f *Feed) setStandbyLocked(set keys.Set) {
-	promoted := f.standby.Swap(&set).Subtract(set)
-	for _, s := range f.table.find(promoted, func(c *chunk) bool { return c.summarize().states[queued] > 0 }) {
+	old := *f.standby.Swap(&set)
+	for _, s := range f.table.find(old.Subtract(set).Union(set.Subtract(old)), func(c *chunk) bool { return c.summarize().states[queued] > 0 }) {
 		if s.state == queued {
 			class, due := f.urgency(s)
 			f.slots.Reclassify(s.attempt.ticket, class, due)

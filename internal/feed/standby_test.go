@@ -19,7 +19,7 @@ func (r *rig) queuedByClass() map[string]uint64 {
 	return counts
 }
 
-func TestStandbyThatGetsAReaderMovesUpTheQueue(t *testing.T) {
+func TestStandbyIsUrgentWhileItHasAReader(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		routes := make([]source.Route, 20)
 		for i := range routes {
@@ -27,9 +27,14 @@ func TestStandbyThatGetsAReaderMovesUpTheQueue(t *testing.T) {
 		}
 		r.SetStandby(set("a", "z"))
 		r.start(routes...)
-		defer r.Watch(set("k12", "k20"), 100, false).Close()
-		if got, want := r.queuedByClass(), map[string]uint64{"start": 8, "standby": 12 - slotsPerNode - 1}; !maps.Equal(got, want) {
+		const waiting = 20 - slotsPerNode - 1
+		watch := r.Watch(set("k12", "k20"), 100, false)
+		if got, want := r.queuedByClass(), map[string]uint64{"start": 8, "standby": waiting - 8}; !maps.Equal(got, want) {
 			r.t.Fatalf("queued %v, want %v", got, want)
+		}
+		watch.Close()
+		if r.SetStandby(set("a", "z")); r.queuedByClass()["standby"] != waiting {
+			r.t.Fatalf("without the reader, queued %v", r.queuedByClass())
 		}
 	})
 }

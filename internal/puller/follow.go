@@ -42,9 +42,11 @@ func (p *Puller) followCluster(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-keep.C:
-			subs := p.catalog.All()
+			view, subs := p.member.View(), p.catalog.All()
 			p.log.Keep(p.oldestUseful(subs))
-			p.feed.SetServed(p.resumePoints(p.member.View(), subs))
+			// Streams that came to a standby may have gone back to its owner.
+			p.feed.SetStandby(view.Standby(p.config.Advertise))
+			p.feed.SetServed(p.resumePoints(view, subs))
 		case <-linger.C:
 			p.feed.Retain(wantedLately)
 			wantedLately = wanted
