@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/scratch"
 	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/source"
 )
 
 const (
@@ -61,7 +63,7 @@ func run(t *testing.T, store *fakeStore, test func(*fixture)) {
 
 func (f *fixture) wantSlotsFree() {
 	f.t.Helper()
-	time.Sleep(time.Second)
+	time.Sleep(pageGrace + time.Second)
 	_, nodes := f.Slots.Stats()
 	for _, node := range nodes {
 		if node.ScansRunning > 0 || node.TasksQueued > 0 {
@@ -199,6 +201,32 @@ func TestRowTooLargeIsAnError(t *testing.T) {
 	run(t, store, func(f *fixture) {
 		if err := f.failure(snapshot(keys.Everything)); !errors.Is(err, ErrRowTooLarge) {
 			t.Errorf("the job ended with %v", err)
+		}
+	})
+}
+
+// slowStore takes a second for each page, and notes those that are cancelled meanwhile.
+type slowStore struct {
+	*fakeStore
+	cancelled atomic.Int64
+}
+
+func (s *slowStore) ReadPage(ctx context.Context, r source.PageRequest) (source.Page, error) {
+	if time.Sleep(time.Second); ctx.Err() != nil {
+		s.cancelled.Add(1)
+	}
+	return s.fakeStore.ReadPage(ctx, r)
+}
+
+// Only the node's answer shows that it has freed the slot.
+func TestAnUnwantedPageIsLeftToFinish(t *testing.T) {
+	store := &slowStore{fakeStore: newFakeStore(1, 20)}
+	run(t, store.fakeStore, func(f *fixture) {
+		f.Store = store
+		job, stop := f.start(snapshot(keys.Everything))
+		<-job.Pages()
+		if stop(); store.cancelled.Load() > 0 {
+			t.Errorf("%d pages were cancelled", store.cancelled.Load())
 		}
 	})
 }

@@ -23,6 +23,8 @@ const (
 	// A node does not say when it has stopped a cancelled read. So an unwanted read
 	// gets cancelGrace to finish, and if it does not, keeps its slot as long again.
 	cancelGrace = 200 * time.Millisecond
+	// A snapshot page is bounded, so it gets longer: on a busy link a cancellation can be late too.
+	pageGrace = 5 * time.Second
 	// changeOverheadBytes is about what encoding adds to a key and value.
 	changeOverheadBytes = 24
 )
@@ -119,12 +121,16 @@ func (j *Job) report(r result) {
 
 // read uses one slot, and gives each reader its result. Only history has more than one reader.
 func (j *Job) read(ctx context.Context, ticket *slots.Ticket, readers []*reader) {
-	ctx, cancel := withGrace(ctx)
+	grace := cancelGrace
+	if j.request.History == nil {
+		grace = pageGrace
+	}
+	ctx, cancel := withGrace(ctx, grace)
 	defer cancel()
 	first, t, began := readers[0], readers[0].task, time.Now()
 	release := func() {
 		if ctx.Err() != nil {
-			time.AfterFunc(cancelGrace, ticket.Release)
+			time.AfterFunc(grace, ticket.Release)
 			return
 		}
 		ticket.Release()
@@ -178,10 +184,10 @@ func fail(readers []*reader, trouble string) {
 	}
 }
 
-// withGrace returns a context that ends cancelGrace after parent.
-func withGrace(parent context.Context) (context.Context, context.CancelFunc) {
+// withGrace returns a context that ends grace after parent.
+func withGrace(parent context.Context, grace time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
-	stop := context.AfterFunc(parent, func() { time.AfterFunc(cancelGrace, cancel) })
+	stop := context.AfterFunc(parent, func() { time.AfterFunc(grace, cancel) })
 	return ctx, func() { stop(); cancel() }
 }
 
