@@ -27,6 +27,11 @@ func (j *Job) oldestNeeded(t *task) uint64 {
 // readHistory makes each reader a page from one catch-up, which the store does not page:
 // a page stops at the first key after its limit, and the next registers again from there.
 func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
+	leave, err := p.yield.enter(ctx, p.Slots.UrgentRegistrations)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := readers[0].task
@@ -43,7 +48,7 @@ func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 		}
 	}
 	open := slices.Clone(sieves)
-	err := p.Store.History(ctx, first.route, first.span, from, to, func() { stalled.Reset(first.patience()) }, func(row *source.Row) bool {
+	err = p.Store.History(ctx, first.route, first.span, from, to, func() { stalled.Reset(first.patience()) }, func(row *source.Row) bool {
 		open = slices.DeleteFunc(open, func(s *sieve) bool { return !s.take(row) })
 		return len(open) > 0
 	})

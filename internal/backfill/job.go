@@ -55,6 +55,7 @@ type Pool struct {
 	Costs  Costs
 
 	queued        queuedHistory
+	yield         yield
 	oneByOneUntil atomic.Pointer[time.Time]
 }
 

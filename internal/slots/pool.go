@@ -98,9 +98,10 @@ func (p *pool) dispatch(now time.Duration) {
 
 // neediest returns who gets the slot that first won for its lane: the borrower in that
 // lane who holds the fewest. One that is cut off from the node never gives a slot back,
-// and by turns would soon have them all. History and overdue pages keep their order.
+// and by turns would soon have them all. One that is short of CPU would hold them while
+// the others idle. Overdue pages keep their order.
 func (p *pool) neediest(first *claim, now time.Duration) *claim {
-	if class := first.task.Class; class == sched.History || class == sched.Page && first.task.Due <= now {
+	if first.task.Class == sched.Page && first.task.Due <= now {
 		return first
 	}
 	best, fewest := first, first.account.held()

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 )
 
 // historyGroup may be any: a history read has a stream to itself.
 const historyGroup = 1
+
+// historyBatches keeps work space between reads, each of which is only a message or two.
+var historyBatches = sync.Pool{New: func() any { return new(Batch) }}
 
 // History calls visit with each change committed in span above from and at or
 // below to, until visit returns false. Keys ascend, and each key's changes come
@@ -26,6 +30,9 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 	if err != nil {
 		return err
 	}
+	spare := historyBatches.Get().(*Batch)
+	stream.batch = *spare
+	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
 	route.Range = span
 	if err := stream.Send(Request{Group: historyGroup, Route: route, Checkpoint: from}); err != nil {
 		return fmt.Errorf("registering shard %d: %w", route.Shard, err)
