@@ -33,12 +33,13 @@ Seconds until fresh, bound 30, on a calm machine:
 
 | Build | Seed 75 | Seed 80 | Seed 125 |
 |---|---|---|---|
-| `24d8cf1`: the first two fixes | 23.1 | **32.8** | 27.8 |
+| `24d8cf1`: the first two fixes (how calm was not recorded) | 23.1 | **32.8** | 27.8 |
 | `d3ece95`: and the probe, four runs | 20.5, 22.2, 26.3, 27.7 | 28.2, 28.4, 28.7, **30.2** | 24.6, 25.0, 25.6, 25.9 |
 
 Seed 80 has little to spare. Most of the idle time that is left is the second that it takes to notice each fault.
 On a busy machine all three still miss, often without finishing, since every handover of a slot then waits for a core.
 Runs side by side on two crowded cores read 6 to 8% fewer pages than with the old leases, and missed either way.
+On one core, seed 125 read 180 pages against 142, and seed 80 only 22 against 150; there the old leases passed the cap.
 
 We guessed that scanning one slice at a time on each puller was a main cause. It may idle healthy nodes while another fails over, but the seeds did not need that changed.
 
@@ -59,14 +60,14 @@ The price is a third of the slots, with three pullers, while one is frozen. [sch
 
 | The pullers | Before | After |
 |---|---|---|
-| Stopped at random, for 0.6 s on average | 8 pages | 4 pages and 7 tasks, in two runs |
-| At the lowest priority on one core, beside 3 and 8 busy loops | 12 tasks in both | 7 tasks in both |
+| Stopped at random, for 0.6 s on average | 8 pages; 1,727 read | 4 pages and 7 tasks in two runs; 1,061 and 1,696 read |
+| At the lowest priority on one core, beside 3 and 8 busy loops | 12 tasks in both; 73 and 23 pages read | 7 tasks in both; 10 and 8 read |
 
 Frozen nodes were a second cause. The first puller to give one up freed slots whose requests the node had yet to see, and others sent more.
 `paused-nodes.yaml` showed 8 tasks of 6 in one run of two, and held in two with the probe. The 13 of 9 in the ten-minute runs may have been this; those were not traced.
 
 A third showed on separate machines, as 7 pages of 6 with no lease lapsed. We inferred, and did not reproduce, that a page was cancelled and its slot
-freed before the cancellation had crossed a saturated link.
+freed before the cancellation had crossed a saturated link. An unwanted page is now left to finish.
 
 ## Snapshots that outlast history
 
