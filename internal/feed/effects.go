@@ -61,7 +61,7 @@ func (n *node) publishLocked() {
 		s.setState(live)
 	}
 	for _, s := range e.advanced {
-		s.setResolved(s.resolved)
+		s.publishResolved()
 	}
 	o.advanced = o.advanced || len(e.advanced) > 0
 	for _, r := range e.rejections {
@@ -71,6 +71,7 @@ func (n *node) publishLocked() {
 	if cap(e.encoded) > 2*maxUnpublishedBytes {
 		e.encoded = nil
 	}
+	clear(e.advanced) // or the garbage collector would visit every shard once more
 	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], advanced: e.advanced[:0], sampled: e.sampled[:0]}
 	n.overdue.Store(false)
 }

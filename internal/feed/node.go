@@ -37,7 +37,6 @@ type node struct {
 	// mu guards these, and the rows of the shards registered here.
 	mu     sync.Mutex
 	conn   *source.Stream // nil until connected
-	cancel context.CancelCauseFunc
 	shards map[uint64]*shard
 	// retired holds the registrations that were ended from here and whose last
 	// event is still to come. A successor must not take their name.
@@ -56,6 +55,7 @@ type node struct {
 
 	// These change under both mutexes. A doubted node is silent, but keeps its stream.
 	down, doubted bool
+	cancel        context.CancelCauseFunc
 
 	// Feed.mu guards these.
 	registrations int
@@ -190,6 +190,9 @@ func (n *node) markDown(cause error) {
 		f.interruptLocked(s)
 		s.attempt.cause = why
 		n.parkLocked(s)
+	}
+	if n.failingOver {
+		n.unparkLocked(len(n.parked))
 	}
 	clear(n.retired)
 	n.conn, n.cancel, n.outbox, n.pulse = nil, nil, nil, newPulse()

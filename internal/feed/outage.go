@@ -46,8 +46,6 @@ func (n *node) judgeSilenceLocked() error {
 	case !silent:
 		n.doubted = false
 		n.unparkLocked(len(n.parked))
-	case n.doubted && n.failingOver:
-		return errFailedOver
 	case p.quietTicks > patience+grace:
 		return errNodeQuiet
 	case p.unresolvedTicks > max(patience, unresolvedTicks)+grace:
@@ -78,6 +76,19 @@ func (n *node) doubtLocked() {
 		s.attempt.cause = "its node is silent"
 		n.parkLocked(s)
 	}
+}
+
+// failOverLocked follows a look-up that found one of the node's shards led
+// elsewhere. If the node is away, so are the rest. The caller holds the feed's mutex.
+func (n *node) failOverLocked() {
+	switch {
+	case n.failingOver:
+	case n.doubted:
+		n.cancel(errFailedOver)
+	case n.down:
+		n.unparkLocked(len(n.parked))
+	}
+	n.failingOver = true
 }
 
 // probeParked asks after a node that is down, and after new leaders for its shards.

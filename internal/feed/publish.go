@@ -10,15 +10,17 @@ import (
 )
 
 const (
-	// publishInterval is how long a change may wait for its block.
-	publishInterval = 10 * time.Millisecond
+	// PublishInterval is how long a change may wait for its block.
+	PublishInterval = 10 * time.Millisecond
+	// keptEditionBytes is the buffer that an edition keeps however little it held: a late tick is followed by a short one.
+	keptEditionBytes = 2 << 20
 	// Every ticksPerStamp, a block says how far each slice is resolved.
 	ticksPerStamp = 50
 	// A watch with no news is woken after this many stamps, so that it does not hold the log back.
 	maxIdleStamps = 3
 	// Marks are taken at most once in markCostMultiple times what they cost.
 	markCostMultiple = 5
-	minMarkInterval  = publishInterval * 3 / 2
+	minMarkInterval  = PublishInterval * 3 / 2
 	maxMarkInterval  = 250 * time.Millisecond
 )
 
@@ -87,7 +89,7 @@ func (f *Feed) publish(ctx context.Context) {
 		}
 	})
 
-	ticker := time.NewTicker(publishInterval)
+	ticker := time.NewTicker(PublishInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -167,7 +169,7 @@ func (f *Feed) release(e *edition) {
 		}
 	}
 	clear(e.watches)
-	if cap(e.encoded) > max(8*len(e.encoded), maxUnpublishedBytes) { // a burst's buffer is not kept
+	if cap(e.encoded) > max(8*len(e.encoded), keptEditionBytes) { // a burst's buffer is not kept
 		e.encoded = nil
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// lookupSpacing gathers retries into one look-up.
-	lookupSpacing = 4 * time.Millisecond
+	lookupSpacing = 10 * time.Millisecond
 	// routePoll is how often a shard asks whether a stale route has changed.
 	routePoll = 8 * time.Millisecond
 	// routesPerLock keeps a large look-up from holding up the rows.
@@ -122,7 +122,7 @@ func (f *Feed) useRoutes(routes []source.Route) {
 		if s := f.adoptLocked(route); s != nil {
 			f.enqueueLocked(s)
 			if n := f.nodes[oldNode]; n != nil && oldNode != route.Node {
-				n.failingOver = true
+				n.failOverLocked()
 			}
 		}
 	}

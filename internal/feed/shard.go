@@ -106,9 +106,11 @@ func (s *shard) registered() bool  { return s.state == catchingUp || s.state == 
 func (s *shard) shedding() bool    { return s.oddity != nil && s.oddity.shedding }
 
 func (s *shard) setResolved(ts uint64) {
-	s.resolved, s.chunk.resolved[s.slot] = ts, ts
-	s.chunk.lowestKnown = false
+	s.resolved = ts
+	s.publishResolved()
 }
+
+func (s *shard) publishResolved() { s.chunk.resolved[s.slot], s.chunk.lowestKnown = s.resolved, false }
 
 func (s *shard) setSince(ts uint64) {
 	c := s.chunk

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/spare"
 )
 
 // ErrPageTooLarge means that a page exceeded its MaxBytes and was not read.
@@ -35,7 +37,28 @@ type Page struct {
 	End  string
 	// Locks, if any, begin at End, and must be resolved before reading on.
 	Locks []*kvrpcpb.LockInfo
+
+	space *pageSpace
 }
+
+// Recycle lets a later page use the memory of Rows. It is optional.
+func (p Page) Recycle() {
+	if p.space != nil {
+		spare.Put(p.space.encoded)
+		p.space.encoded = nil
+		clear(p.space.pairs)
+		sparePages.Put(p.space)
+	}
+}
+
+// pageSpace is what a page's rows point into.
+type pageSpace struct {
+	encoded []byte
+	pairs   []kvrpcpb.KvPair
+	rows    []*kvrpcpb.KvPair
+}
+
+var sparePages = sync.Pool{New: func() any { return new(pageSpace) }}
 
 // ReadPage reads one page of a snapshot. It does not check the GC safepoint.
 func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
@@ -49,7 +72,8 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	request.Context.NotFillCache = true
-	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(pageCodec{}))
+	codec := new(pageCodec)
+	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
 	switch {
 	case status.Code(err) == codes.ResourceExhausted:
 		return Page{}, ErrPageTooLarge
@@ -64,10 +88,11 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	if slices.ContainsFunc(pairs, isLocked) {
 		return lockedPage(r.Span, pairs)
 	}
-	if len(pairs) < r.MaxRows {
-		return Page{Rows: pairs, End: r.Span.End}, nil
+	page := Page{Rows: pairs, End: r.Span.End, space: codec.space}
+	if len(pairs) >= r.MaxRows {
+		page.End = keys.Next(string(pairs[len(pairs)-1].Key))
 	}
-	return Page{Rows: pairs, End: keys.Next(string(pairs[len(pairs)-1].Key))}, nil
+	return page, nil
 }
 
 func isLocked(pair *kvrpcpb.KvPair) bool { return pair.Error != nil }
@@ -90,27 +115,31 @@ func lockedPage(span keys.Range, pairs []*kvrpcpb.KvPair) (Page, error) {
 	return page, nil
 }
 
-// pageCodec decodes a page's rows in place. The generated code allocates three times for each.
-type pageCodec struct{ feedCodec }
+// pageCodec decodes one page's rows in place. The generated code allocates three times for each.
+type pageCodec struct {
+	feedCodec
+	space *pageSpace
+}
 
-func (pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	response := v.(*kvrpcpb.ScanResponse)
-	encoded := data.Materialize()
+func (c *pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	response, space := v.(*kvrpcpb.ScanResponse), sparePages.Get().(*pageSpace)
+	c.space, space.encoded = space, spare.Get(data.Len())[:data.Len()]
+	data.CopyTo(space.encoded)
 	const pairsField = 2
 	count := 0
-	for f := (fields{rest: encoded}); f.next(); count++ {
+	for f := (fields{rest: space.encoded}); f.next(); count++ {
 		if f.number != pairsField {
-			return response.Unmarshal(encoded) // it has an error
+			return response.Unmarshal(space.encoded) // it has an error
 		}
 	}
-	pairs := make([]kvrpcpb.KvPair, count)
-	response.Pairs = make([]*kvrpcpb.KvPair, 0, count)
-	f := fields{rest: encoded}
+	space.pairs, space.rows = slices.Grow(space.pairs[:0], count)[:count], slices.Grow(space.rows[:0], count)
+	f := fields{rest: space.encoded}
 	for f.next() {
-		pair := &pairs[len(response.Pairs)]
-		response.Pairs = append(response.Pairs, pair)
+		pair := &space.pairs[len(space.rows)]
+		space.rows = append(space.rows, pair)
 		f.check(decodePair(pair, f.bytes))
 	}
+	response.Pairs = space.rows
 	return f.err
 }
 
