@@ -80,7 +80,7 @@ type History struct {
 	PreviousValues bool
 }
 
-// Page is encoded changes that bring the job's keys within Range up to TS.
+// Page is encoded changes that bring the job's keys within Range up to TS. A snapshot's are the receiver's alone.
 type Page struct {
 	keys.Step
 	Changes []byte

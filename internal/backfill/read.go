@@ -14,6 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sched"
 	"github.com/fairfeed/fairfeed/internal/slots"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/spare"
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
@@ -201,6 +202,7 @@ func (j *Job) readSnapshot(ctx context.Context, t *task, maxRows, maxBytes int, 
 		Route: t.route, Span: t.span, TS: j.request.TS, MaxRows: maxRows, MaxBytes: maxBytes, Bypass: t.bypass,
 	})
 	release()
+	defer page.Recycle()
 	switch {
 	case errors.Is(err, source.ErrPageTooLarge):
 		if !t.makeRoom(maxRows, maxBytes) {
@@ -236,7 +238,7 @@ func (j *Job) encodeRows(t *task, rows []*kvrpcpb.KvPair) []byte {
 	j.mu.sizes.observe(len(rows), size)
 	j.mu.Unlock()
 
-	encoded := make([]byte, 0, size)
+	encoded := spare.Get(size)
 	wanted := j.request.Ranges.Clip(t.span)
 	for _, row := range rows {
 		if len(wanted) == 1 || wanted.Contains(string(row.Key)) {

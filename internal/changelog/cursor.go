@@ -9,6 +9,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/spare"
 )
 
 // A cursor that is behind gathers blocks up to either of these.
@@ -31,6 +32,8 @@ type Cursor struct {
 	runBytes int
 	// fromDisk is the changes that follow runs. Chunks are read onto its end, and sifted in place.
 	fromDisk []byte
+	// buffers were made for the batch that is being read.
+	buffers [][]byte
 }
 
 // Batch is a cursor's changes from one or more blocks.
@@ -45,6 +48,15 @@ type Batch struct {
 	Resolved uint64
 	// More says that the cursor has not reached the end.
 	More bool
+
+	buffers [][]byte
+}
+
+// Recycle says, at most once, that nothing refers to Changes any more.
+func (b *Batch) Recycle() {
+	for _, buffer := range b.buffers {
+		spare.Put(buffer)
+	}
 }
 
 // Seek returns a cursor that will see every change of ranges above ts, and
@@ -84,7 +96,10 @@ func (c *Cursor) Passed() uint64 { return c.next.Load() }
 
 // Read returns the next changes without waiting for any. After an error the cursor is of no use.
 func (c *Cursor) Read() (batch Batch, _ error) {
-	defer func() { batch.Changes = c.join() }()
+	defer func() {
+		batch.Changes = c.join()
+		batch.buffers, c.buffers = c.buffers, nil
+	}()
 	batch.LowTS = math.MaxUint64
 	var space [blocksPerLock]block
 	var ahead []block
@@ -151,7 +166,7 @@ func (c *Cursor) readChunks(b *block) error {
 			continue
 		}
 		if c.fromDisk == nil {
-			c.fromDisk = make([]byte, 0, batchBytes+2*chunkBytes)
+			c.fromDisk = spare.Get(batchBytes + 2*chunkBytes)
 		}
 		read, err := b.file.Read(c.fromDisk, chunk.extent)
 		if err != nil {
@@ -173,8 +188,12 @@ func (c *Cursor) takeFromDisk() {
 	switch n := len(c.fromDisk); {
 	case n > cap(c.fromDisk)/4:
 		c.take(c.fromDisk[:n:n])
+		c.buffers = append(c.buffers, c.fromDisk)
 	case n > 0: // so that a few rows do not keep the whole buffer
 		c.take(bytes.Clone(c.fromDisk))
+		fallthrough
+	default:
+		spare.Put(c.fromDisk)
 	}
 	c.fromDisk = nil
 }
@@ -187,7 +206,8 @@ func (c *Cursor) join() (changes []byte) {
 	if len(c.runs) == 1 {
 		changes = c.runs[0]
 	} else if len(c.runs) > 1 {
-		changes = bytes.Join(c.runs, nil)
+		changes = spare.Concat(c.runs)
+		c.buffers = append(c.buffers, changes)
 	}
 	clear(c.runs)
 	c.runs, c.runBytes = c.runs[:0], 0

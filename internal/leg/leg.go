@@ -36,6 +36,8 @@ type leg struct {
 	watch   watch
 	out     sender
 	opened  time.Time
+	// outCopies says that out keeps nothing of a message.
+	outCopies bool
 
 	sub       *catalog.Subscription
 	heartbeat *time.Ticker

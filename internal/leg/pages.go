@@ -2,13 +2,13 @@ package leg
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/backfill"
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/spare"
 )
 
 // packer gathers pages into messages.
@@ -35,7 +35,12 @@ func (l *leg) sendPages(ctx context.Context, request *backfill.Request, pages []
 			return err
 		}
 	}
-	return p.flush(ctx)
+	if err = p.flush(ctx); err == nil && p.snapshot && l.outCopies {
+		for _, page := range pages {
+			spare.Put(page.Changes)
+		}
+	}
+	return err
 }
 
 // addSnapshot cuts a page to fit. Each part has the progress that it completes,
@@ -86,7 +91,9 @@ func (p *packer) flush(ctx context.Context) error {
 	}
 	message := &pullerv1.ReadResponse{Changes: p.changes[0], Pages: p.done, Snapshot: p.snapshot}
 	if len(p.changes) > 1 {
-		message.Changes = slices.Concat(p.changes...)
+		if message.Changes = spare.Concat(p.changes); p.outCopies {
+			defer spare.Put(message.Changes)
+		}
 	}
 	send := p.sendChanges
 	if p.snapshot {

@@ -93,17 +93,21 @@ func legRanges(sub *catalog.Subscription, l *pullerv1.Leg) keys.Set {
 
 // Read serves a leg over gRPC.
 func (s *Service) Read(request *pullerv1.ReadRequest, stream pullerv1.Puller_ReadServer) error {
-	return s.Serve(stream.Context(), request, stream.Send)
+	return s.serve(stream.Context(), request, stream.Send, true)
 }
 
 // Serve runs a leg until ctx ends or it cannot go on. send may block, and may keep what it is given.
 func (s *Service) Serve(ctx context.Context, request *pullerv1.ReadRequest, send func(*pullerv1.ReadResponse) error) error {
+	return s.serve(ctx, request, send, false)
+}
+
+func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send sender, sendCopies bool) error {
 	sub, err := s.admit(ctx, request.GetLeg().GetReader())
 	if err != nil {
 		return err
 	}
 	l := newLeg(s, sub, request, send)
-	if len(l.ranges) == 0 {
+	if l.outCopies = sendCopies; len(l.ranges) == 0 {
 		return status.Errorf(codes.InvalidArgument, "subscription %q has no keys in %s", sub.Name, keys.FromProto(request.Leg.Span))
 	}
 	s.mu.Lock()

@@ -67,6 +67,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	var resolved uint64
 	var behind bool
 	highestAhead, unfed := l.ahead.Max(), l.ranges.Intersect(source.Unfed)
+	pace := l.newReplayPace(cursor)
 	for {
 		marks.add(l.watch.Mark())
 		batch, err := l.read(ctx, cursor, behind, highestAhead)
@@ -95,11 +96,16 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 				return err
 			}
 		}
-		wake := l.watch.News()
-		if behind = batch.More; behind {
-			wake = immediately
+		if l.outCopies {
+			batch.Recycle()
 		}
-		if _, _, err := await(ctx, l, wake); err != nil {
+		if behind = batch.More; behind {
+			err = l.pause(ctx, pace.delay(cursor))
+		} else {
+			pace = nil
+			_, _, err = await(ctx, l, l.watch.News())
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -122,13 +128,6 @@ func (l *leg) read(ctx context.Context, cursor *changelog.Cursor, behind bool, h
 	}
 	return batch, nil
 }
-
-// immediately is always ready.
-var immediately = func() <-chan struct{} {
-	ready := make(chan struct{})
-	close(ready)
-	return ready
-}()
 
 // trim drops what the consumer already has, and the previous values that it did not ask for.
 func (l *leg) trim(encoded []byte) []byte {

@@ -48,7 +48,7 @@ const (
 	maxLogMemoryBytes = 512 << 20
 	maxHugePageBytes  = 8 << 30
 	// Each collection visits every shard, so they are made rarer than the default makes them.
-	gcPercent = 200
+	gcPercent = 400
 )
 
 const connectRetryDelay = 200 * time.Millisecond
@@ -201,7 +201,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster} {
+	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster, collectGarbage} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

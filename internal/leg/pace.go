@@ -1,0 +1,50 @@
+package leg
+
+import (
+	"context"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/changelog"
+	"github.com/fairfeed/fairfeed/internal/feed"
+)
+
+// replaySpeed is how many times faster than they were logged the changes after a snapshot are sent.
+// Go has no priorities, so at full speed they would take the processors from every live stream.
+const replaySpeed = 25
+
+// replayPace spreads out the changes that a snapshot has left to send. Nil is full speed.
+type replayPace struct {
+	began time.Time
+	first uint64
+}
+
+func (l *leg) newReplayPace(cursor *changelog.Cursor) *replayPace {
+	if len(l.request.Unscanned) == 0 {
+		return nil
+	}
+	return &replayPace{began: time.Now(), first: cursor.Passed()}
+}
+
+// delay returns how far cursor is ahead of the pace.
+func (p *replayPace) delay(cursor *changelog.Cursor) time.Duration {
+	if p == nil {
+		return 0
+	}
+	return time.Duration(cursor.Passed()-p.first)*feed.PublishInterval/replaySpeed - time.Since(p.began)
+}
+
+func (l *leg) pause(ctx context.Context, delay time.Duration) (err error) {
+	if delay > 0 {
+		_, _, err = await(ctx, l, time.After(delay))
+	} else {
+		_, _, err = await(ctx, l, immediately)
+	}
+	return err
+}
+
+// immediately is always ready.
+var immediately = func() <-chan struct{} {
+	ready := make(chan struct{})
+	close(ready)
+	return ready
+}()
