@@ -94,7 +94,7 @@ The order is fixed: oldest first would give each the slots just before it is out
 | Clause | Check | Found |
 |---|---|---|
 | Time spent waiting for the consumer is reported | `consumer_wait`, in `scan-status.yaml` | It fell from 9.7 s to 0 when a slice finished. Now within 1.1 s of the truth, though a reconnection still forgets it |
-| A scan's estimate | `scan_estimate`, in the same | Within 0.5 s of 18 for an undisturbed scan. After the consumer's pause it was 0.1, 10.9 and 9.6 s off in three runs. That part was meant to be judged; it is only reported, and is **open** |
+| A scan's estimate | `scan_estimate`, in the same | Within 0.5 s of 18 for an undisturbed scan. After the consumer's pause it was 0.1, 10.9 and 9.6 s off in three runs, as one pause made the consumer look slow. Only recent sends count now: 0.1 to 0.2 s |
 | The cap and silent stalls among random faults | The campaign judges `scan_cap` and `no_silent_stall` | Seeds 4 to 43 held both on a busy machine. Four of them missed freshness there |
 | `OUT_OF_RANGE` is true | The history check reads the safepoint after each | No false one, in a run that was told so 206 times |
 | `ABORTED` after a retried seek | It is excused only if the generations show that the seek can have taken effect twice | Nothing |

@@ -23,6 +23,5 @@ pass:
   - {check: scan_cap, basis: promise}
   - {check: consumer_wait, subs: [analyst], under_s: 3, basis: derived}
   - {check: scan_estimate, subs: [auditor], under_s: 3, basis: derived}
-  # Until the slice in which it paused is read, the estimate can take the consumer for a slow one.
-  - {check: scan_estimate, subs: [analyst], window_s: [20, 40], under_s: 3, basis: report}
+  - {check: scan_estimate, subs: [analyst], window_s: [20, 40], under_s: 3, basis: derived}
   - {check: drained, subs: all, basis: derived}

@@ -114,8 +114,8 @@ func (p scanProgress) ownLimit(rowsPerSecond, left uint64) (time.Duration, strin
 		byRate = float64(p.rows) / float64(p.sampled) * float64(left) / float64(rowsPerSecond)
 	}
 	for _, leg := range p.legs {
-		if leg.SecondsWaitingForConsumer < 1 {
-			consumerPace = math.Inf(1) // This leg's consumer keeps up.
+		if leg.ConsumerKeepsUp || leg.SecondsWaitingForConsumer < 1 {
+			consumerPace = math.Inf(1)
 			break
 		}
 		consumerPace += float64(max(leg.ShardsDone, 1)) / leg.SecondsWaitingForConsumer

@@ -53,6 +53,8 @@ func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
 	}
 	leg.SecondsWaitingForConsumer = 1000
 	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "its consumer")
+	leg.ConsumerKeepsUp = true // so that wait was a pause
+	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "its own rate limit")
 
 	leg.Phase = peerv1.LegReport_HISTORY
 	if sub = w.show("orders"); sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {

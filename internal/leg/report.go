@@ -14,6 +14,8 @@ import (
 const (
 	// blockedAfter is how long a send takes before the consumer is named as the cause.
 	blockedAfter = 100 * time.Millisecond
+	// A consumer keeps up if no send has taken slowSend for keptUpAfter.
+	slowSend, keptUpAfter = 5 * time.Millisecond, time.Second
 	// explainAfter is the lag from which a heartbeat names the slowest shard.
 	explainAfter = 1500 * time.Millisecond
 )
@@ -29,8 +31,8 @@ type progress struct {
 	paused        bool
 	hindrance     string
 	// sendingSince is zero between sends.
-	sendingSince, lastSent time.Time
-	consumerWait           time.Duration
+	sendingSince, lastSent, lastSlowSend time.Time
+	consumerWait                         time.Duration
 }
 
 func (p *progress) update(change func()) {
@@ -53,6 +55,9 @@ func (p *progress) endSend(resolved uint64) {
 	p.update(func() {
 		p.lastSent = time.Now()
 		p.consumerWait = p.consumerWaitLocked()
+		if p.blockedForLocked() > slowSend {
+			p.lastSlowSend = p.lastSent
+		}
 		p.sendingSince, p.sentTS = time.Time{}, max(p.sentTS, resolved)
 	})
 }
@@ -116,6 +121,7 @@ func (l *leg) report() *peerv1.LegReport {
 	defer p.mu.Unlock()
 	report.Phase, report.SentTs, report.SnapshotRows = p.phase, p.sentTS, p.snapshotRows
 	report.SecondsWaitingForConsumer = p.consumerWaitLocked().Seconds()
+	report.ConsumerKeepsUp = p.blockedForLocked() <= slowSend && time.Since(p.lastSlowSend) > keptUpAfter
 	if p.snapshot != nil {
 		scan := p.snapshot.Status()
 		report.ShardsDone, report.ShardsQueued, report.ShardsScanning = uint64(scan.ShardsDone), uint64(scan.Queued), uint64(scan.Reading)
