@@ -15,6 +15,9 @@ const (
 	maxMessageBytes = 256 << 20
 	// windowBytes bounds what one stream buffers unread.
 	windowBytes = 1 << 20
+	// readGrace allows for a feed that is silent only because its packets were lost.
+	// Reads that the node is still serving would give up their slots too early.
+	readGrace = time.Second
 )
 
 // Node is a storage node.
@@ -61,12 +64,14 @@ func (s *Store) Address(node uint64) string {
 	return ""
 }
 
-// Disconnect fails the reads in flight on a node that has stopped answering.
+// Disconnect fails the reads in flight on a node that has stopped answering, unless they end within readGrace.
 func (s *Store) Disconnect(node uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n := s.mu.nodes[node]; n != nil {
-		n.disconnect()
+	if n := s.mu.nodes[node]; n != nil && n.reads != nil {
+		reads := n.reads
+		n.reads = nil
+		time.AfterFunc(readGrace, func() { _ = reads.Close() })
 	}
 }
 

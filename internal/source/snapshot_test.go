@@ -50,3 +50,16 @@ func TestPageBeyondItsMemoryIsNotRead(t *testing.T) {
 		t.Fatalf("got error %v", err)
 	}
 }
+
+func TestAPageThatTheNodeIsServingOutlastsADisconnect(t *testing.T) {
+	stores := make(chan *Store, 1)
+	store := connect(t, &fakeStore{scan: func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+		(<-stores).Disconnect(wholeRoute.Node)
+		return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b")}}}
+	}})
+	stores <- store
+	page, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 2, MaxBytes: 1 << 10})
+	if err != nil || len(page.Rows) != 1 {
+		t.Fatalf("got %+v and error %v", page, err)
+	}
+}
