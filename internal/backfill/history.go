@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/scratch"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/spare"
 )
 
 // historyPagesAtOnce keeps pages small enough for many to be read together: one slot is slow.
@@ -44,7 +45,7 @@ func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 		from, to = min(from, r.task.oldest), max(to, r.job.request.TS)
 		sieves[i] = &sieve{
 			reader: r, wanted: r.job.request.Ranges.Clip(r.task.span),
-			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, end: r.task.span.End},
+			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, end: r.task.span.End, ordered: spare.Get(int(r.job.lastHistoryBytes.Load()))},
 		}
 	}
 	open := slices.Clone(sieves)
@@ -55,6 +56,7 @@ func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 	for _, s := range sieves {
 		t := s.task
 		s.result = s.page.finish(t.span.Start, s.job.request.TS)
+		s.job.lastHistoryBytes.Store(int64(min(len(s.result.page.Changes), minPageBytes/4)))
 		if t.minBytes = 0; s.page.end != t.span.End {
 			t.minBytes = min(s.maxBytes*growth, maxPageBytes, int(p.Memory.Free()/historyPagesAtOnce))
 		}

@@ -80,7 +80,7 @@ type History struct {
 	PreviousValues bool
 }
 
-// Page is encoded changes that bring the job's keys within Range up to TS. A snapshot's are the receiver's alone.
+// Page is encoded changes that bring the job's keys within Range up to TS. They are the receiver's alone.
 type Page struct {
 	keys.Step
 	Changes []byte
@@ -112,6 +112,9 @@ type Job struct {
 	ended   <-chan struct{}
 	workers sync.WaitGroup
 	err     error
+
+	// lastHistoryBytes is the guess at the next page's size.
+	lastHistoryBytes atomic.Int64
 
 	fresh   keys.Set
 	retries []*task

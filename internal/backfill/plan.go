@@ -184,7 +184,8 @@ func (j *Job) resubmit(ctx context.Context) {
 	j.mu.Lock()
 	var need int64
 	n := 0
-	for ; n < len(j.waiting); n++ {
+	// With the consumer's room nearly used up, most would only give their slots straight back.
+	for ; n < len(j.waiting) && j.mu.unsentBytes < maxUnsentBytes/2; n++ {
 		_, bytes := j.mu.sizes.limits(j.waiting[n])
 		if need += int64(bytes); !j.hasRoomLocked(need) || n > 0 && need > j.pool.Memory.Free()/2 {
 			break

@@ -102,6 +102,34 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 	}
 }
 
+func TestEveryChangeOfALargeHistoryComesWithItsProgress(t *testing.T) {
+	page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: "b", End: "g"}, TS: 100}}
+	for i := range 90 {
+		page.Changes = change.Append(page.Changes, &change.Change{Key: fmt.Appendf(nil, "f%d", i/30), Value: make([]byte, 80<<10), CommitTS: uint64(1 + i%30)})
+	}
+	r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{MaxPages: 256})
+	if err := r.sendPages(t.Context(), &backfill.Request{Ranges: subscribed, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
+		t.Fatal(err)
+	}
+	var claimed keys.Timeline
+	var changes []byte
+	for _, message := range r.sent {
+		before := slices.Clone(claimed)
+		for _, page := range message.Pages {
+			claimed.Raise(keys.FromProto(page.Range), page.Ts)
+		}
+		for c := range change.All(message.Changes) {
+			if c.CommitTS <= before.At(c.Key) || c.CommitTS > claimed.At(c.Key) || len(message.Changes) > maxMessageBytes {
+				t.Fatalf("%s at %d came in %d bytes with %v, after %v", c.Key, c.CommitTS, len(message.Changes), message.Pages, before)
+			}
+		}
+		changes = append(changes, message.Changes...)
+	}
+	if !bytes.Equal(changes, page.Changes) || !slices.Equal(claimed, keys.Timeline{page.Step}) {
+		t.Errorf("it sent %d of %d bytes, and claimed %v", len(changes), len(page.Changes), claimed)
+	}
+}
+
 func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
 	whole := newPage(40, 10)
 	var pages []backfill.Page

@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"math"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -35,7 +36,7 @@ func (l *leg) sendPages(ctx context.Context, request *backfill.Request, pages []
 			return err
 		}
 	}
-	if err = p.flush(ctx); err == nil && p.snapshot && l.outCopies {
+	if err = p.flush(ctx); err == nil && l.outCopies {
 		for _, page := range pages {
 			spare.Put(page.Changes)
 		}
@@ -62,26 +63,50 @@ func (p *packer) addSnapshot(ctx context.Context, page backfill.Page) error {
 	return nil
 }
 
-// addHistory claims only ranges: the leg's keys between those were not read.
+// addHistory cuts a page to fit, in the midst of a key if need be. The reader
+// would have to remember any change that came without its progress.
 func (p *packer) addHistory(ctx context.Context, page backfill.Page, ranges keys.Set) error {
-	for _, r := range (keys.Set{page.Range}).Subtract(p.ranges.Clip(page.Range).Subtract(ranges)) {
-		if err := p.add(ctx, page.Changes, keys.Step{Range: r, TS: page.TS}); err != nil {
+	for len(page.Changes) > maxMessageBytes {
+		head, rest, _ := change.Cut(page.Changes, math.MaxInt, maxMessageBytes)
+		if len(rest) == 0 {
+			break
+		}
+		var last change.Change
+		for last = range change.All(head) {
+		}
+		key := keys.Range{Start: string(last.Key), End: keys.Next(string(last.Key))}
+		before := keys.Step{Range: keys.Range{Start: page.Start, End: key.Start}, TS: page.TS}
+		if err := p.add(ctx, head, append(p.claim(before, ranges), keys.Step{Range: key, TS: last.CommitTS})...); err != nil {
 			return err
 		}
-		p.ahead.Raise(r, page.TS)
-		page.Changes = nil
+		page.Changes, page.Start = rest, key.Start
 	}
-	return nil
+	return p.add(ctx, page.Changes, p.claim(page.Step, ranges)...)
 }
 
-func (p *packer) add(ctx context.Context, changes []byte, done keys.Step) error {
-	if len(p.done) >= int(p.request.MaxPages) || p.bytes+len(changes) > maxMessageBytes {
-		if err := p.flush(ctx); err != nil {
-			return err
+// claim leaves out of done the leg's keys that are not in ranges, and so were not read.
+func (p *packer) claim(done keys.Step, ranges keys.Set) (steps []keys.Step) {
+	for _, r := range keys.NewSet(done.Range).Subtract(p.ranges.Clip(done.Range).Subtract(ranges)) {
+		steps = append(steps, keys.Step{Range: r, TS: done.TS})
+	}
+	return steps
+}
+
+// add takes changes, and the progress that they complete.
+func (p *packer) add(ctx context.Context, changes []byte, done ...keys.Step) error {
+	for _, step := range done {
+		if len(p.done) >= int(p.request.MaxPages) || len(changes) > 0 && p.bytes+len(changes) > maxMessageBytes {
+			if err := p.flush(ctx); err != nil {
+				return err
+			}
+		}
+		if len(changes) > 0 {
+			p.changes, p.bytes, changes = append(p.changes, changes), p.bytes+len(changes), nil
+		}
+		if p.done = append(p.done, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS}); !p.snapshot {
+			p.ahead.Raise(step.Range, step.TS)
 		}
 	}
-	p.changes, p.bytes = append(p.changes, changes), p.bytes+len(changes)
-	p.done = append(p.done, &pullerv1.Progress{Range: done.Proto(), Ts: done.TS})
 	return nil
 }
 
@@ -89,17 +114,15 @@ func (p *packer) flush(ctx context.Context) error {
 	if len(p.done) == 0 {
 		return nil
 	}
-	message := &pullerv1.ReadResponse{Changes: p.changes[0], Pages: p.done, Snapshot: p.snapshot}
-	if len(p.changes) > 1 {
+	message := &pullerv1.ReadResponse{Pages: p.done, Snapshot: p.snapshot}
+	if len(p.changes) == 1 {
+		message.Changes = p.changes[0]
+	} else if len(p.changes) > 1 {
 		if message.Changes = spare.Concat(p.changes); p.outCopies {
 			defer spare.Put(message.Changes)
 		}
 	}
-	send := p.sendChanges
-	if p.snapshot {
-		send = p.send // it is cut already, but for a single huge row
-	}
-	if err := send(ctx, message); err != nil {
+	if err := p.send(ctx, message); err != nil {
 		return err
 	}
 	p.service.snapshotRows.Add(float64(p.rows))
