@@ -65,7 +65,7 @@ func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 // choice is the puller to read from.
 type choice struct {
 	puller string
-	// costly says that it would read from the store, and the current one is still the slice's.
+	// costly says that it would read from the store, and the current one, which is still the slice's, might not.
 	costly bool
 	// compared says that the current one answered too.
 	compared bool
@@ -122,7 +122,9 @@ func (p *piece) choose(ctx context.Context, at place) choice {
 	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
 		best = 0
 	}
-	return choice{puller: candidates[best], costly: stillListed && answers[best].GetLogStartTs() > at.ts, compared: compared}
+	// If both must read from the store, the owner's doing so spreads that work over the pullers.
+	costly := stillListed && answers[best].GetLogStartTs() > at.ts && (!compared || answers[current].LogStartTs <= at.ts)
+	return choice{puller: candidates[best], costly: costly, compared: compared}
 }
 
 // pick returns the fresh answer that is cheapest to read, or -1. It prefers a log
