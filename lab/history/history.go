@@ -34,6 +34,7 @@ type Options struct {
 	Seed uint64
 	// Duration is how long faults keep starting, about one in each FaultGap.
 	Duration, FaultGap time.Duration
+	LongestFault       time.Duration
 	PullerBin          string
 	// Dir is an empty directory for the disks and the logs.
 	Dir                            string
@@ -54,7 +55,7 @@ type Report struct {
 
 // setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
 func (o Options) setting() rig.Config {
-	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, Shards: o.Shards, Hold: 24 * time.Hour}
+	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, Shards: o.Shards, Hold: 24 * time.Hour, LongestFault: o.LongestFault}
 	config.ClockOffset = []time.Duration{0, 7 * time.Minute, -7 * time.Minute}[o.Seed%3]
 	if o.Seed%5 == 4 {
 		config.Hold = 4 * time.Second
@@ -133,7 +134,7 @@ func (r *run) load(ctx context.Context) error {
 	defer fleet.Stop(&r.history)
 	stopWriting := background(ctx, func(ctx context.Context) { r.store.Write(ctx, r.Seed, r.Writers) })
 
-	recovery, cancel := context.WithTimeout(ctx, r.Duration+patience)
+	recovery, cancel := context.WithTimeout(ctx, r.Duration+max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
 	defer cancel()
 	r.rig.Disturb(recovery, faults, r.FaultGap, r.note)
 	r.history.Outages = r.rig.Outages()

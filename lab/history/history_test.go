@@ -23,7 +23,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		t.Skip("it runs seven processes for half a minute")
 	}
 	o := history.Options{
-		Seed: 2, Duration: 12 * time.Second, FaultGap: time.Second, Shards: 16, Writers: 2, Subscriptions: 9,
+		Seed: 2, Duration: 12 * time.Second, FaultGap: time.Second, LongestFault: rig.UsualLongestFault, Shards: 16, Writers: 2, Subscriptions: 9,
 		Dir: t.TempDir(), PullerBin: filepath.Join(t.TempDir(), "fairfeed"),
 	}
 	if output, err := exec.Command("go", "build", "-ldflags=-s", "-o", o.PullerBin, "github.com/fairfeed/fairfeed/cmd/fairfeed").CombinedOutput(); err != nil {

@@ -26,14 +26,15 @@ func main() {
 	flag.Uint64Var(&o.Seed, "seed", 1, "the source of every choice")
 	flag.DurationVar(&o.Duration, "duration", 30*time.Second, "how long faults keep starting")
 	flag.DurationVar(&o.FaultGap, "fault-gap", time.Second, "mean time between faults of processes, links and shards")
+	flag.DurationVar(&o.LongestFault, "longest-fault", rig.UsualLongestFault, "the most time that one such fault lasts")
 	flag.StringVar(&o.PullerBin, "puller-bin", "fairfeed", "the fairfeed `program` to check")
 	flag.IntVar(&o.Shards, "shards", 48, "shards that the store starts with")
 	flag.IntVar(&o.Writers, "writers", 6, "concurrent writers, besides the one of long transactions")
 	flag.IntVar(&o.Subscriptions, "subscriptions", 12, "subscriptions to create")
 	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")
 	flag.Parse()
-	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 {
-		fmt.Fprintln(os.Stderr, "error: every number must be positive, --shards at least 4, and there are no arguments")
+	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.LongestFault <= rig.ShortestFault || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 {
+		fmt.Fprintln(os.Stderr, "error: every number must be positive, --shards at least 4, --longest-fault over 100ms, and there are no arguments")
 		os.Exit(2)
 	}
 	if err := check(o, *keep); err != nil {

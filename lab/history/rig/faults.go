@@ -17,8 +17,12 @@ import (
 	"github.com/fairfeed/fairfeed/lab/store/control"
 )
 
-// longestFault outlasts a puller's lease and a storage node's failover.
-const longestFault = 7 * time.Second
+const (
+	// ShortestFault is the least length that is drawn. Half of all faults are then cut to a fifth.
+	ShortestFault = 100 * time.Millisecond
+	// UsualLongestFault outlasts a puller's lease and a storage node's failover.
+	UsualLongestFault = 7 * time.Second
+)
 
 // fault is a failure that has undone itself by the time that play returns.
 type fault struct {
@@ -58,7 +62,7 @@ func (r *Rig) Disturb(ctx, faults context.Context, gap time.Duration, note func(
 	var playing sync.WaitGroup
 	defer playing.Wait()
 	for chance.Sleep(faults, chance.Between(random, 0, 2*gap)) {
-		f, length := r.draw(random), chance.Between(random, 100*time.Millisecond, longestFault)
+		f, length := r.draw(random), chance.Between(random, ShortestFault, r.config.LongestFault)
 		if random.IntN(2) == 0 {
 			length /= 5
 		}

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -67,7 +68,8 @@ type Config struct {
 	// ClockOffset is how far the store's clock is ahead of the pullers'.
 	ClockOffset time.Duration
 	// Hold is the most history beyond Retention that the store keeps on request.
-	Hold time.Duration
+	Hold         time.Duration
+	LongestFault time.Duration
 }
 
 // HoldsLapse reports whether a consumer can outlive its history within a run.
@@ -201,7 +203,8 @@ func (r *Rig) startPullers(placements []store.Endpoint) error {
 		args := []string{"serve", "--pd", placements[i].Advertise, "--listen", endpoint.Listen, "--advertise-addr", endpoint.Advertise, "--data-dir", m.dir}
 		m.command = func() (*exec.Cmd, error) {
 			cmd := exec.Command(r.config.PullerBin, append(args, r.config.PullerFlags...)...)
-			cmd.Env = []string{"GOMAXPROCS=2"}
+			// A puller built with -race then exits at a race, which is reported like any crash.
+			cmd.Env = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}
 			return cmd, nil
 		}
 		r.start(m)
@@ -247,11 +250,10 @@ func succeeds(request *http.Request) bool {
 }
 
 func (r *Rig) start(m *member) {
-	log := filepath.Join(r.config.Dir, m.name+".log")
 	cmd, err := m.command()
 	var p *proc.Process
 	if err == nil {
-		p, err = proc.StartLogged(cmd, log)
+		p, err = proc.StartLogged(cmd, r.logOf(m))
 	}
 	if err != nil {
 		r.mishap(fmt.Errorf("start %s: %w", m.name, err))
@@ -297,7 +299,19 @@ func (r *Rig) SafePoint(ctx context.Context) (uint64, error) {
 	return status.SafePoint, err
 }
 
-// Close kills every process, and lists those that failed to start or exited unasked.
+// auditLog reports a puller that found its own scheduler at fault.
+func (r *Rig) auditLog(m *member) error {
+	const complaint = "scheduler invariant violated"
+	text, err := os.ReadFile(r.logOf(m))
+	if err == nil && bytes.Contains(text, []byte(complaint)) {
+		err = fmt.Errorf("%s logged %q", m.name, complaint)
+	}
+	return err
+}
+
+func (r *Rig) logOf(m *member) string { return filepath.Join(r.config.Dir, m.name+".log") }
+
+// Close kills every process, and lists those that failed to start, exited unasked or fail auditLog.
 func (r *Rig) Close() []string {
 	r.closed.Store(true)
 	for _, m := range slices.Concat(r.pullers, r.nodes, []*member{r.placement}) {
@@ -307,6 +321,7 @@ func (r *Rig) Close() []string {
 		m.faulty.Lock()
 		if p := m.process.Load(); p != nil {
 			p.Kill()
+			r.mishap(r.auditLog(m))
 		}
 		m.faulty.Unlock()
 	}

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/pingcap/log"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
 	"go.uber.org/zap/zapcore"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -22,6 +24,9 @@ const (
 	accountCount = 48
 	hotCount     = 4
 	retryGap     = 100 * time.Millisecond
+
+	readsAtOnce      = 24
+	lookupPatienceMS = 20_000
 )
 
 // The client logs every retry, and a run is full of them.
@@ -53,9 +58,13 @@ func Open(ctx context.Context, placement string) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{client: client}
-	s.initial, s.FirstTS, err = s.read(ctx)
-	if s.witnessed = s.FirstTS; err == nil {
+	// The hold comes first, since reading a large store can outlast its history.
+	if s.witnessed, err = s.Now(ctx); err == nil {
 		err = s.hold(ctx)
+	}
+	if err == nil {
+		s.initial, s.FirstTS, err = s.read(ctx)
+		s.witnessed = s.FirstTS
 	}
 	if err != nil {
 		s.Close()
@@ -94,12 +103,34 @@ func (s *Store) read(ctx context.Context) (rows map[string]record.Value, now uin
 	if now, err = s.Now(ctx); err != nil {
 		return nil, 0, err
 	}
-	rows = map[string]record.Value{}
-	it, err := s.client.GetSnapshot(now).Iter(nil, nil)
-	for ; err == nil && it.Valid(); err = it.Next() {
-		rows[string(it.Key())] = record.ValueOf(it.Value())
-	}
+	shards, err := s.client.GetRegionCache().LoadRegionsInKeyRange(tikv.NewBackoffer(ctx, lookupPatienceMS), nil, nil)
 	if err != nil {
+		return nil, 0, fmt.Errorf("list the shards: %w", err)
+	}
+	// The cuts only share out the work, so they may be stale.
+	cuts := []string{""}
+	for _, shard := range shards {
+		cuts = append(cuts, string(shard.StartKey()))
+	}
+	slices.Sort(cuts)
+	cuts = append(slices.Compact(cuts), "")
+
+	rows = map[string]record.Value{}
+	var mu sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(readsAtOnce)
+	for i := range len(cuts) - 1 {
+		reads.Go(func() error {
+			it, err := s.client.GetSnapshot(now).Iter([]byte(cuts[i]), []byte(cuts[i+1]))
+			for ; err == nil && it.Valid(); err = it.Next() {
+				mu.Lock()
+				rows[string(it.Key())] = record.ValueOf(it.Value())
+				mu.Unlock()
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
 		return nil, 0, fmt.Errorf("read the store: %w", err)
 	}
 	return rows, now, nil
