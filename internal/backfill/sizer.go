@@ -7,6 +7,8 @@ const (
 	minPageBytes    = 256 << 10
 	targetPageBytes = 6 << 20
 	maxPageBytes    = 16 << 20
+	// minSizedPageBytes applies once pages have been measured. It lets one puller fill the slots of hundreds of nodes.
+	minSizedPageBytes = 64 << 10
 	// firstPageRows is the limit until a row size is known.
 	firstPageRows = 512
 	// growth is how fast a page that did not fit gets more memory, and then fewer rows.
@@ -29,14 +31,14 @@ func (s *sizer) observe(rows, bytes int) {
 
 // limits returns the limits of t's next page.
 func (s *sizer) limits(t *task) (rows, bytes int) {
-	rows = firstPageRows
+	rows, bytes = firstPageRows, minPageBytes
 	if s.rowBytes > 0 {
-		rows = max(int(targetPageBytes/s.rowBytes), 1)
+		rows, bytes = max(int(targetPageBytes/s.rowBytes), 1), minSizedPageBytes
 	}
 	if t.maxRows > 0 {
 		rows = min(rows, t.maxRows)
 	}
-	return rows, max(min(int(s.pageBytes*1.25), maxPageBytes), minPageBytes, t.minBytes)
+	return rows, max(min(int(s.pageBytes*1.25), maxPageBytes), bytes, t.minBytes)
 }
 
 // makeRoom follows a page that exceeded bytes. It reports false if nothing more can be done.
