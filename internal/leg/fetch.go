@@ -75,6 +75,11 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request) error {
 		case !open:
 			return jobError(job.Err())
 		}
+		if request.History == nil {
+			if err := l.giveWay(ctx); err != nil {
+				return err
+			}
+		}
 		if err := l.sendPages(ctx, &request, pages); err != nil {
 			return err
 		}

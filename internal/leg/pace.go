@@ -25,12 +25,15 @@ func (l *leg) newReplayPace(cursor *changelog.Cursor) *replayPace {
 	return &replayPace{began: time.Now(), first: cursor.Passed()}
 }
 
-// delay returns how far cursor is ahead of the pace.
-func (p *replayPace) delay(cursor *changelog.Cursor) time.Duration {
+// keepPace waits while cursor is ahead of the pace, or live streams need the network.
+func (l *leg) keepPace(ctx context.Context, p *replayPace, cursor *changelog.Cursor) error {
 	if p == nil {
-		return 0
+		return l.pause(ctx, 0)
 	}
-	return time.Duration(cursor.Passed()-p.first)*feed.PublishInterval/replaySpeed - time.Since(p.began)
+	if err := l.giveWay(ctx); err != nil {
+		return err
+	}
+	return l.pause(ctx, time.Duration(cursor.Passed()-p.first)*feed.PublishInterval/replaySpeed-time.Since(p.began))
 }
 
 func (l *leg) pause(ctx context.Context, delay time.Duration) (err error) {

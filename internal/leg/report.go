@@ -32,7 +32,10 @@ type progress struct {
 	hindrance     string
 	// sendingSince is zero between sends.
 	sendingSince, lastSent, lastSlowSend time.Time
-	consumerWait                         time.Duration
+	// leftEnd is when the leg last stopped waiting at the end of the log, if it ever has.
+	leftEnd      time.Time
+	atEnd        bool
+	consumerWait time.Duration
 }
 
 func (p *progress) update(change func()) {
@@ -60,6 +63,20 @@ func (p *progress) endSend(resolved uint64) {
 		}
 		p.sendingSince, p.sentTS = time.Time{}, max(p.sentTS, resolved)
 	})
+}
+
+func (p *progress) reachEnd() { p.update(func() { p.atEnd = true }) }
+
+func (p *progress) leaveEnd() { p.update(func() { p.atEnd, p.leftEnd = false, time.Now() }) }
+
+// behindFor returns how long it is since the leg had sent all of the log.
+func (p *progress) behindFor() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.atEnd {
+		return 0
+	}
+	return time.Since(p.leftEnd)
 }
 
 func (p *progress) quietFor(d time.Duration) bool {

@@ -51,6 +51,8 @@ type Service struct {
 	recheckTimeout          time.Duration
 	replays                 *replayTurns
 
+	congestion congestion
+
 	mu   sync.Mutex
 	legs map[string]map[*leg]struct{} // by subscription
 }

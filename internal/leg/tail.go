@@ -100,10 +100,12 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 			batch.Recycle()
 		}
 		if behind = batch.More; behind {
-			err = l.pause(ctx, pace.delay(cursor))
+			err = l.keepPace(ctx, pace, cursor)
 		} else {
 			pace = nil
+			l.progress.reachEnd()
 			_, _, err = await(ctx, l, l.watch.News())
+			l.progress.leaveEnd()
 		}
 		if err != nil {
 			return err
