@@ -48,6 +48,7 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 // ResolveLocks clears the shard's locks at or below ts whose transactions have
 // ended or expired. The feed never does, and until then they hold its resolved
 // timestamp. It stops at a transaction that is alive, and says for how long at least.
+// An older one does not speak for the transaction that began at ts, if that has locks here.
 func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive time.Duration, _ error) {
 	kv, err := s.transactional()
 	if err != nil {
@@ -78,6 +79,10 @@ func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive
 			return 0, err
 		}
 		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
+		own := slices.DeleteFunc(slices.Clone(holding), func(l *txnlock.Lock) bool { return l.TxnID != ts })
+		if err == nil && aliveMS > 0 && 0 < len(own) && len(own) < len(holding) {
+			aliveMS, err = resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, own)
+		}
 		if err != nil || aliveMS > 0 || len(response.Locks) < locksPerScan {
 			return time.Duration(aliveMS) * time.Millisecond, err
 		}

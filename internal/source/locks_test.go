@@ -18,19 +18,21 @@ func TestResolveLocks(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		before *kvrpcpb.LockInfo
+		ts     uint64
 		alive  bool
 	}{
-		"behind a live write": {lock(kvrpcpb.Op_Del, aliveTS), true},
+		"asked about a later one": {lock(kvrpcpb.Op_Del, aliveTS), deadTS + 1, true},
+		"behind a live write":     {lock(kvrpcpb.Op_Del, aliveTS), deadTS, false},
 		// These two do not hold a feed, so they must not speak for the one that does.
-		"behind a live pessimistic lock": {lock(kvrpcpb.Op_PessimisticLock, aliveTS), false},
-		"behind a shared lock":           {lock(kvrpcpb.Op_SharedLock, 0), false},
+		"behind a live pessimistic lock": {lock(kvrpcpb.Op_PessimisticLock, aliveTS), deadTS, false},
+		"behind a shared lock":           {lock(kvrpcpb.Op_SharedLock, 0), deadTS, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fake := &fakeStore{locks: []*kvrpcpb.LockInfo{test.before, lock(kvrpcpb.Op_Put, deadTS)}, aliveTS: aliveTS}
-			alive, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, deadTS)
+			alive, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, test.ts)
 			fake.mu.Lock()
 			defer fake.mu.Unlock()
-			if err != nil || (alive > 0) != test.alive || !slices.Equal(fake.rolledBack, []uint64{deadTS}) {
+			if err != nil || (alive > 0) != test.alive || !slices.Equal(slices.Compact(fake.rolledBack), []uint64{deadTS}) {
 				t.Fatalf("rolled back %v, alive for %v, error %v", fake.rolledBack, alive, err)
 			}
 		})
