@@ -39,6 +39,8 @@ type fixture struct {
 	t     *testing.T
 	store *fakeStore
 	dir   string
+	// pause is how long read takes over each page.
+	pause time.Duration
 }
 
 // run gives test a pool over store, and then checks that its jobs left nothing behind.
@@ -129,6 +131,7 @@ func (f *fixture) read(request Request) (largestPage int) {
 	}
 	var claimed keys.Timeline
 	for page := range pagesOf(job) {
+		time.Sleep(f.pause)
 		largestPage = max(largestPage, len(page.Changes))
 		for c := range change.All(page.Changes) {
 			k, _ := strconv.Atoi(string(c.Key[1:]))
@@ -279,6 +282,17 @@ func TestHotKeyIsTurnedInBoundedMemory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSpillIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
+	store := newHotStore()
+	store.split(hotKey + 1)
+	store.split(hotKey + 2)
+	store.split(hotKey + 3)
+	run(t, store, func(f *fixture) {
+		f.pause = time.Second
+		f.read(history(keyRange(hotKey, hotKey+4)))
+	})
 }
 
 func TestDamagedSpillIsReadAgain(t *testing.T) {

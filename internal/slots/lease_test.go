@@ -145,6 +145,20 @@ func TestALapsedBorrowerGetsNoGrantsUntilItIsBack(t *testing.T) {
 	s.expect(0, 3, 0)
 }
 
+func TestASilentHomeIsPassedOverAfterALease(t *testing.T) {
+	s := newStage(t, 3)
+	s.b.wantPages(1)
+	for ticks := 0; ticks <= leaseTicks; ticks++ {
+		if s.b.nodes[s.node].home != s.b.link {
+			t.Fatalf("the home was passed over after %d ticks", ticks)
+		}
+		s.b.tick()
+	}
+	if s.b.nodes[s.node].home == s.b.link {
+		t.Fatal("a silent puller is still the home")
+	}
+}
+
 func TestLateGrantsGoBack(t *testing.T) {
 	s := newStage(t, 3)
 	s.b.wantPages(3)
