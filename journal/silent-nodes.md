@@ -1,0 +1,35 @@
+# Keeping a silent node's stream
+
+## The problem
+
+A node that sent nothing for a second was given up: its stream was closed, and every shard on it registered again.
+Queue depths from `larkspur-chaos.yaml` showed the price. A node paused for 1.9 s, less than a failover, came back with all its
+leaders. Three pullers then registered its shards again through six slots, which took over 15 s. A 4 s partition from half of the
+nodes cost one puller 25 s. In both cases the connection had been sound all along, with every row waiting in it.
+
+## The options
+
+- **Drop the stream** (`721f0dd`). It is simple, and the quickest cure if the connection really is dead.
+- **Keep it** (`7c844c8`). Sixteen shards are taken off it, and their routes polled, so a failover is seen as soon as before.
+  Otherwise it is kept for about as long as registering everything again would take: 4 ms a shard, at most 10 s.
+- **Keep it until a fresh connection answers.** Not built. A node that is cut off from placement answers too, and would be dropped for nothing.
+
+`brief-outages.yaml`, at Larkspur's load on a shared 32-core machine, one run each. The second column is `6c60ea8`.
+
+| Longest lag | Drop | Keep |
+|---|---|---|
+| A node pauses for 2 s | 6.6 s | **2.2 s** |
+| Every puller loses half of the nodes for 4 s | 13.8 s | **5.6 s** |
+
+## The choice
+
+Keep it. The price is that a connection which is silently lost costs up to 11 s instead of 1, during which the standby serves.
+A small store hardly changes, since its wait is short.
+
+## What we got wrong
+
+The one-second limit was chosen on small stores, where registering again is free. It also fired when the puller, and not the node,
+was the slow one, and so added work exactly when there was no room for it.
+
+A node that restarts within the failover time still costs all of its registrations, 15 to 20 s at this size. Each takes 2 ms in the
+node and about 10 ms in all on a busy machine, most of it in handing the slot on. The cap forbids asking ahead.
