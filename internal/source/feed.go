@@ -45,7 +45,7 @@ func (s *Store) OpenStream(ctx context.Context, node uint64) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := s.dial(address)
+	conn, err := s.dial(address, feedInFlightBytes)
 	if err != nil {
 		return nil, err
 	}

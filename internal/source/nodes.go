@@ -15,6 +15,9 @@ const (
 	maxMessageBytes = 256 << 20
 	// windowBytes bounds what one stream buffers unread.
 	windowBytes = 1 << 20
+	// These bound what one connection has on the wire. Large pages come from many
+	// nodes at once, and would fill the network's queues ahead of the live feeds.
+	feedInFlightBytes, readsInFlightBytes = 16 << 20, 128 << 10
 	// readGrace allows for a feed that is silent only because its packets were lost.
 	// Reads that the node is still serving would give up their slots too early.
 	readGrace = time.Second
@@ -109,15 +112,15 @@ func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, er
 	n := s.mu.nodes[node]
 	var err error
 	if n.reads == nil {
-		n.reads, err = s.dial(n.address)
+		n.reads, err = s.dial(n.address, readsInFlightBytes)
 	}
 	return n.reads, err
 }
 
-func (s *Store) dial(address string) (*grpc.ClientConn, error) {
+func (s *Store) dial(address string, inFlightBytes int32) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address, Reconnect,
 		grpc.WithTransportCredentials(s.credentials),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(16*windowBytes),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(inFlightBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
 }
