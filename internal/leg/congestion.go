@@ -41,7 +41,7 @@ func (s *Service) congested() bool {
 		var longest time.Duration
 		var counts bool
 		for l := range legs {
-			if behind := l.progress.behindFor(); behind < slipMemory {
+			if behind, moving := l.progress.behindFor(); moving && behind < slipMemory {
 				longest, counts = max(longest, behind), true
 			}
 		}
@@ -61,6 +61,10 @@ func (s *Service) congested() bool {
 
 // giveWay holds back one message of a snapshot, or of the replay after it, while live streams are slipping.
 func (l *leg) giveWay(ctx context.Context) error {
+	if !l.service.congested() {
+		return nil
+	}
+	defer l.progress.hinder("the puller's live streams to catch up")()
 	for until := time.Now().Add(giveWayFor); l.service.congested() && time.Now().Before(until); {
 		if err := l.pause(ctx, verdictLasts); err != nil {
 			return err

@@ -11,11 +11,12 @@ func TestBackfillGivesWayOnlyWhileManyLiveStreamsHaveJustSlipped(t *testing.T) {
 	for name, c := range map[string]struct {
 		fresh, slipped int
 		ago            time.Duration
-		want           bool
+		stopped, want  bool
 	}{
 		"half have slipped":        {fresh: 5, slipped: 5, ago: time.Second, want: true},
 		"but only a moment ago":    {fresh: 5, slipped: 5, ago: slipLag / 2},
 		"their consumers are slow": {fresh: 5, slipped: 5, ago: slipMemory},
+		"or have stopped":          {fresh: 5, slipped: 5, ago: time.Second, stopped: true},
 		"most are fresh":           {fresh: 6, slipped: 5, ago: time.Second},
 		"too few to tell":          {slipped: minWitnesses - 1, ago: time.Second},
 	} {
@@ -26,6 +27,9 @@ func TestBackfillGivesWayOnlyWhileManyLiveStreamsHaveJustSlipped(t *testing.T) {
 					l := new(leg)
 					if l.progress.reachEnd(); i < c.slipped {
 						l.progress.leaveEnd()
+					}
+					if c.stopped {
+						l.progress.beginSend()
 					}
 					service.legs[fmt.Sprint(i)] = map[*leg]struct{}{l: {}}
 				}

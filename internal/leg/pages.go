@@ -141,8 +141,7 @@ func (p *packer) throttle(ctx context.Context, rows int) error {
 	if err := p.flush(ctx); err != nil {
 		return err
 	}
-	p.progress.update(func() { p.progress.hindrance = "its scan rate limit" })
-	defer p.progress.update(func() { p.progress.hindrance = "" })
+	defer p.progress.hinder("its scan rate limit")()
 	_, _, err := await(ctx, p.leg, time.After(delay-time.Since(now)))
 	return err
 }

@@ -52,6 +52,12 @@ func (p *progress) enter(phase peerv1.LegReport_Phase, job *backfill.Job) {
 	})
 }
 
+// hinder names what the leg waits for, until over is called.
+func (p *progress) hinder(what string) (over func()) {
+	p.update(func() { p.hindrance = what })
+	return func() { p.update(func() { p.hindrance = "" }) }
+}
+
 func (p *progress) beginSend() { p.update(func() { p.sendingSince = time.Now() }) }
 
 func (p *progress) endSend(resolved uint64) {
@@ -69,14 +75,15 @@ func (p *progress) reachEnd() { p.update(func() { p.atEnd = true }) }
 
 func (p *progress) leaveEnd() { p.update(func() { p.atEnd, p.leftEnd = false, time.Now() }) }
 
-// behindFor returns how long it is since the leg had sent all of the log.
-func (p *progress) behindFor() time.Duration {
+// behindFor returns how long it is since the leg had sent all of the log, and whether it
+// is still sending. A full link slows a leg, but only its consumer or a pause stops it.
+func (p *progress) behindFor() (_ time.Duration, moving bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.atEnd {
-		return 0
+		return 0, true
 	}
-	return time.Since(p.leftEnd)
+	return time.Since(p.leftEnd), !p.paused && p.blockedForLocked() < slipLag
 }
 
 func (p *progress) quietFor(d time.Duration) bool {
