@@ -22,8 +22,8 @@ var (
 	errFailedOver     = errors.New("it is silent, and its shards have new leaders")
 )
 
-// away reports whether shards that are routed to the node should wait for it, or for new leaders.
-func (n *node) away() bool { return n.down || n.doubted }
+// refuses reports whether a must wait for the node, or for new leaders.
+func (n *node) refuses(a *attempt) bool { return n.down || n.doubted && !a.scout }
 
 // judgeSilenceLocked returns why the stream should be given up. After a pause or a
 // partition it carries on where it stopped, which is far cheaper than starting over,
@@ -58,8 +58,9 @@ func (n *node) judgeSilenceLocked() error {
 	return nil
 }
 
-// doubtLocked parks a few live shards, whose routes will show a failover. One
-// always stays, since nothing is expected of a stream that has none.
+// doubtLocked parks a few live shards, whose routes will show a failover. Another is registered
+// again: if the node is well and only its registrations are lost, that one's rounds will show
+// the rest to be silent. One always stays, since nothing is expected of a stream that has none.
 func (n *node) doubtLocked() {
 	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", len(n.shards))
 	n.doubted, n.failingOver = true, false
@@ -71,10 +72,10 @@ func (n *node) doubtLocked() {
 			}
 		}
 	}
-	for _, s := range sample[1:] {
+	for i, s := range sample[1:] {
 		n.feed.interruptLocked(s)
-		s.attempt.cause = "its node is silent"
-		n.parkLocked(s)
+		s.attempt.cause, s.attempt.scout = "its node is silent", i == 0
+		n.feed.enqueueLocked(s)
 	}
 }
 

@@ -86,14 +86,30 @@ func (n *silentNode) registered(node uint64) (count int) {
 func TestPausedNodeKeepsItsRegistrations(t *testing.T) {
 	withSilentNode(t, func(n *silentNode) {
 		n.ticks(20)
-		if count := n.registered(1); count != 0 {
+		if count := n.registered(1); count != 1 {
 			n.t.Fatalf("%d registrations took slots on a silent node", count)
 		}
 		n.resolve(n.Now(), n.directory[0])
 		n.ticks(1)
 		count := n.registered(1)
-		if shards := n.Count(set("a", "z")); n.cause != nil || count != parkedProbes || shards.Live != silentShards {
+		if shards := n.Count(set("a", "z")); n.cause != nil || count != parkedProbes-1 || shards.Live != silentShards {
 			n.t.Fatalf("the stream ended with %v; after %d registrations the shards are {%v}", n.cause, count, shards)
+		}
+	})
+}
+
+func TestSoundNodeWhoseShardsAreAllSilentIsFoundOut(t *testing.T) {
+	withSilentNode(t, func(n *silentNode) {
+		sent := n.requests(1)
+		scout := sent[len(sent)-1].Route
+		n.send(scout, initialized)
+		n.readSafepoint(0)
+		for range silentRounds + 3 {
+			n.resolve(n.Now(), scout)
+			n.ticks(2)
+		}
+		if shards := n.Count(set("a", "z")); n.cause != nil || shards.Live != 1 {
+			n.t.Fatalf("the stream ended with %v, and the shards are {%v}", n.cause, shards)
 		}
 	})
 }

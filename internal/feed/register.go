@@ -31,7 +31,7 @@ const (
 func (f *Feed) enqueueLocked(s *shard) {
 	a, n := s.attempt, f.nodeLocked(s.route.Node)
 	a.hinted = false
-	if n.away() {
+	if n.refuses(a) {
 		n.parkLocked(s)
 		return
 	}
@@ -65,10 +65,10 @@ func (n *node) registerLocked(g grant) {
 	if g.attempt.abandoned {
 		return
 	}
-	if n.away() || n.shards[s.route.Shard] != nil {
+	if n.refuses(g.attempt) || n.shards[s.route.Shard] != nil {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
-		if g.ticket.Release(); n.away() {
+		if g.ticket.Release(); n.refuses(g.attempt) {
 			n.parkLocked(s)
 		} else { // one of the two has a stale route, and the store will say which
 			n.feed.failLocked(s, "another range is registered under its shard id")

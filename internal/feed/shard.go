@@ -74,6 +74,8 @@ type attempt struct {
 	ticket, slot *slots.Ticket
 	// nodeTS is the highest timestamp that its node had resolved when it was registered there.
 	nodeTS uint64
+	// scout says that it may be registered on a node that is in doubt.
+	scout bool
 	// abandoned says that the shard is no longer followed.
 	abandoned bool
 	// quietTicks counts watchdog ticks since its catch-up last brought a row.

@@ -122,7 +122,7 @@ func (f *Feed) Nodes(self string) []*fairfeedv1.NodeStatus {
 	var statuses []*fairfeedv1.NodeStatus
 	for _, n := range f.nodes {
 		status := &fairfeedv1.NodeStatus{Id: n.id, Address: f.store.Address(n.id), Registrations: uint64(n.registrations)}
-		if n.away() && len(n.parked) > 0 {
+		if (n.down || n.doubted) && len(n.parked) > 0 {
 			status.UnreachableFrom = []string{self}
 		}
 		if !n.down || len(n.parked) > 0 {
