@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/slots"
 )
 
 // If the store will not hold history for as long as snapshots take by turns, none of them
@@ -11,8 +13,7 @@ import (
 const (
 	oneByOneFor = 10 * time.Minute
 	// Such snapshots share a lane, and fall due within rankWindow after rankWindow.
-	sharedOwner = 0
-	rankWindow  = 4 * time.Minute
+	rankWindow = 4 * time.Minute
 )
 
 // noteEnd learns from a snapshot that the store collected while it was being read.
@@ -28,6 +29,6 @@ func (j *Job) noteEnd() {
 func (j *Job) rank() {
 	if until := j.pool.oneByOneUntil.Load(); until != nil && j.began.Before(*until) && j.request.History == nil {
 		place := rand.New(rand.NewPCG(j.request.Owner, 0)).Int64N(int64(rankWindow))
-		j.request.Owner, j.rankedDue = sharedOwner, j.began.Add(rankWindow+time.Duration(place))
+		j.request.Owner, j.rankedDue = slots.SharedOwner, j.began.Add(rankWindow+time.Duration(place))
 	}
 }

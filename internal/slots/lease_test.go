@@ -88,10 +88,12 @@ func (a *actor) take(resp *peerv1.BorrowResponse) {
 	a.running = append(a.running, a.takeStarting()...)
 }
 
-func (a *actor) wantPages(count int) {
+func (a *actor) wantPages(count int) { a.wantPagesFor(0, count) }
+
+func (a *actor) wantPagesFor(owner uint64, count int) {
 	for range count {
 		t := new(Ticket)
-		t.task = sched.Task[*Ticket]{Lane: sched.Lane{Class: sched.Page}, Due: a.stage.now + time.Hour, Value: t}
+		t.task = sched.Task[*Ticket]{Lane: sched.Lane{Class: sched.Page, Owner: owner}, Due: a.stage.now + time.Hour, Value: t}
 		a.submit(a.stage.node, t)
 	}
 }
@@ -187,6 +189,19 @@ func TestAHomeThatWakesTakesOnlyItsShare(t *testing.T) {
 
 	s.talk(s.a, s.b, s.c)
 	s.expect(6, 0, 0)
+}
+
+func TestSnapshotsThatGoOneByOneKeepTheirOrderAcrossPullers(t *testing.T) {
+	s := newStage(t, 3)
+	s.b.wantPagesFor(SharedOwner, 100)
+	s.talk(s.b)
+	s.now += time.Millisecond
+	s.c.wantPagesFor(SharedOwner, 100)
+	for range 5 {
+		s.b.finishAll()
+		s.talk(s.a, s.b, s.c)
+		s.expect(0, 3, 0)
+	}
 }
 
 func TestABorrowerWhosePagesHangGetsOnlyItsShare(t *testing.T) {
