@@ -1,0 +1,86 @@
+# Lag after a move, late rows, and a frozen node's locks
+
+## The problem
+
+Three of Larkspur's goals were missed at `721f0dd`: lag above the store's own (0.45-0.48 s, goal 0.4), row latency
+(55-86 ms, goal 50) and the cost of a frozen node (5.6 s, goal 4.5). Nobody had measured where the time went.
+
+Every figure below is from a 32-core virtual machine that ran nothing else, with two builds in turn and three seeds each.
+Its host had other tenants. A run marked † had its cores kept waiting for over 50 s in all, and says little.
+The counters are in the tags `experiment/latency-stages` and `experiment/latency-causes`; see `probe.sh` there.
+
+## A shard that moves
+
+Larkspur cut to 60 s. Milliseconds, as median and p99, from seed 403.
+
+| Stage | Before | After |
+|---|---|---|
+| Error to route, for a move | 198; 252 | 198; 261 |
+| Error to route, for a split | 81; 254 | 82; 255 |
+| Route to slot | 0; 63 | 0; 64 |
+| The node's own queue, and the catch-up | 9; 76 | 9; 77 |
+| Caught up to first advance | 113; 214 | 19; 33 |
+| A moved shard's greatest lag | 426; 630 | 331; 489 |
+
+The stale route is the store's. The next largest part was the wait for the new node's next round, which is not needed.
+**A timestamp that a node had resolved for any shard before a registration was sent holds for that registration too, short of the oldest lock in its catch-up:**
+
+- A two-phase commit at or below it had prewritten before it was issued.
+- Before it resolves, a node raises the floor for one-phase and async commits on all of its shards, and lowers the timestamp to any such write in flight.
+- The catch-up is read later, after a read index, so it has each of those changes or its lock.
+
+A round heard after the request will not do, unless it lists the shard: the node may have been deposed since it read the catch-up.
+This was read against `register_min_ts_event`, `on_min_ts`, `Initializer::initialize` and `on_capture_change` in tikv/tikv `8e964719db0d`.
+It has not been run on a real TiKV, and TiKV does not document it as a contract. In `TestSimulation`, ignoring the locks fails 10 of 60
+histories, and taking the present time instead of the node's fails 3. The shard still waits for its safepoint check, and a round that comes meanwhile is now kept.
+
+| | Before | After |
+|---|---|---|
+| Excess lag p99, in 60 s | 2.11†, 0.57, 0.48 s | 0.31, 0.32, 0.32 s |
+| Lag p99 with a 1 s interval, in 45 s (`721f0dd`, `1bc2edf`) | 2.36†, 2.42, 2.21 s | 2.05, 2.02, 2.05 s |
+
+The queues behind running pages were left alone, since the goal is met without idling a slot.
+
+## Late rows
+
+The median row takes 6 ms to reach the feed, 12 to be gathered, 14 to reach a leg and 15 to reach a consumer. The gateway adds about 1 ms.
+The tail is made inside the puller, whenever its four cores are all busy. It uses 2.7 in a scan, and a garbage collection takes over
+one more for about 200 ms, in which the median row reaches its leg after 45 ms. Of rows that a gateway's consumer received, 1.1-1.5% took over 50 ms:
+0.9% beside a collection, and most of the rest beside a replay or the 300 large shards.
+
+Larkspur cut to 90 s, the last two rows to 75 s. Each row adds to the one above, but for the last two, which replace the limit on sending. Other work changed the base between rows.
+
+| Build | Collections a puller | Worst subscription's p99, ms |
+|---|---|---|
+| With the change above | 11-15 | 2,146†, 139†, 83 |
+| A gateway reads its own standby copy | 12-14 | 111†, 66, 80 |
+| Small pages and joined batches are reused; a snapshot's replay goes at 25 times real time | 9-13 | 782†, 61, 72 |
+| Collect at five times the live heap, not three | 6-8 | 237†, 50, 69 |
+| All of a leg's buffers are reused; snapshots are sent at 64 MiB/s a core at most | 4-6 | 136, 75, 66 |
+| Collections begin early, so that the publisher need not help to mark | 4-6 | 58, 54, 55 |
+| Large pages start at that rate | 3-5 | 81, 57, 68 |
+| And blocks are published every 5 ms | 3-4 | 77, 82, 95 |
+
+Kept: reuse, rarer and earlier collections, and the replay's pace. Only the number of collections moved by more than the spread between runs.
+Dropped: both limits on snapshot bytes, which showed no gain and idle slots, and the shorter tick, which cost CPU.
+Not tried in a run: a shard table with fewer pointers. Marking a model of 330,000 shards took 63 ms, and 28 ms with slabs and two pointers less, on a busy machine.
+
+## A frozen node
+
+Its clients leave locks on other nodes' shards, which expire after 3 s. The guess was that sweeps, the liveness floor and timeouts added the rest.
+Rewriting the resolver for those showed no gain on a small store on a busy machine: 5.7-6.8 s, against 5.5-15.6 s. Its log then showed locks over 4 s old
+reported alive. **The official client judges expiry by a timestamp that it refreshes every two seconds.** It is now given a fresh one first.
+
+The rewrite stayed: each old transaction of a shard is handed over a second early, and waits for no other. It brought a fault of its own, found by
+reading: an older live transaction could speak for a dead one. A failover is also acted on at once, not two ticks later. The three were measured only together.
+
+| Whole `larkspur-faults.yaml`, seeds 461-463 | Goal | `721f0dd` | `10beffd` |
+|---|---|---|---|
+| A node freezes | 4.5 s | 6.24, 6.27, 5.66 s | 3.90, 3.94, 3.87 s |
+| A node is killed | 4.5 s | 4.38, 4.16, 4.02 s | 4.03, 3.91, 4.01 s |
+| Rejected requests a second for one shard | 5 | 0.8-1.0 | 0.8-1.0 |
+
+## Other wrong guesses
+
+- Live rows queue behind pages on a shared connection. Each of the lab's consumers has connections of its own, and rows were late before they were sent.
+- A perfect puller's lag is 0.59 s. That model waits for the next round.
