@@ -3,77 +3,125 @@
 ## The problem
 
 On one machine a delivery is a copy in memory. Larkspur's 2.2 million deliveries a second are about 400 MB/s on a wire, and every node
-sends every puller up to 125 messages a second. Nothing had shown what that costs, or what a real power loss does.
+sends every puller up to 125 messages a second. With 300 nodes and three pullers on separate machines, 721f0dd had a lag p99 of 6 to 24 s,
+and the analyst never went live. One puller sent 200 MB/s and no more, while the others sent 110 and 122.
 
-The machines were virtual, of 2 to 8 AMD EPYC cores. Their traffic went through tunnels that use their own cores, and their
-processors varied. Each figure is one run. No run lost, misordered or invented a row.
+The machines were virtual, of 2 to 8 AMD EPYC cores, and one loop took from 33 to 73 ms on them. Each figure is one run.
+No run lost, misordered or invented a row.
+
+## What the network allowed
+
+| Limit | How it was measured |
+|---|---|
+| The machines lay in two zones. One TCP flow carried 41 to 99 MB/s across them, and 145 to 280 within one | Bulk transfers between idle machines |
+| Across zones, eight flows between two machines carried 94 MB/s, where one carried 46 | The same |
+| A machine's traffic goes through a tunnel with one thread. It was full at about 45,000 packets a second in, 25,000 out and 350 to 400 MB/s both ways together, and then dropped packets | The thread's CPU time and the interface's counters, every 3 s |
+
+So there was no one ceiling of 200 MB/s. Three pullers that share the work evenly use 70 to 90% of that thread, and anything uneven fills it.
 
 ## Larkspur on 300 nodes
 
-The store had ten 4-core machines. Lag is the p99 from 10 to 130 s, bound 5 s; the analyst must be live by 170 s.
+Three pullers, and the store on ten 4-core machines. Lag is the p99 from 10 to 130 s, bound 5 s; the analyst must be live by 170 s.
+Pullers had 8 cores but in the first run. "Mixed" is two pullers in one zone and one in the other. "Near" is all three in the zone of the analyst and of most consumers.
 
-| Commit | Pullers | Consumer machines | Faults | Lag | Analyst live |
+| Commit | What was new | Pullers, consumer machines | Lag | Analyst live | Most pages on a node (cap 6) |
 |---|---|---|---|---|---|
-| 4bd7844 | 3, on 6 cores | 3 | None | 23.8 s | Never |
-| 4bd7844 | 3, on 6 cores | 3 | None; asked for a 2 ms round trip | 6.2 s | Never |
-| 903f1b7 | 3, on 6 cores | 8 | None | Never reached time 0 | |
-| b1b85d7 | 3, on 8 cores | 5 | None | 16.6 s | Never |
-| b1b85d7 | 3, on 8 cores | 5 | 3 ms round trip, a power loss | 9.7 s | Never |
-| 903f1b7 | 6, on 6 cores | 5 | None | 0.99 s | 158 s |
-| 903f1b7 | 6, on 6 cores | 5 | 3 ms round trip, a power loss | 1.07 s | 142 s |
+| d3ece95 | Slices weighed by their readers | 6 cores, 4 | 7.9 s | Never | 7 |
+| ef4f842 and a9b24d3 | Load divided by the real period | Mixed, 4 | Never reached time 0 | | |
+| 9f9d93f, a9b24d3 and b651e74 | Four connections to a puller | Mixed, 7 | 10.1 s | Never | 7 |
+| b651e74 | | Mixed, 8 | 13.1 s | 183 s | 8 |
+| 5176984 and patches | Unwanted pages finish; paced reads | Mixed, 8 | 5.04 s | Never | 6 |
+| 598a795 and a patch | Paced reads | Near, 8 | 1.22 s | 149 s | 6 |
+| 598a795 | | Near, 8 | 1.25 s | 147 s | 6 |
+| 8f075b7 | The changes below | Near, 8 | 1.23 s | 128 s | 6 |
 
-With three, the feeds were 0.2 s behind and the busiest puller used under two of its four cores. Its machine sent about 200 MB/s and no more,
-while the others sent 110 and 122 MB/s. So two things combine. The tunnels set a ceiling, and the layout does not spread what is sent:
-it weighs a change once, however many subscriptions read it, and no recut came. That is still so.
+The passes therefore owe something to the machines. No later build was tried on the mixed ones.
 
-Three guesses were wrong. More consumer machines did not help, and nor did more cores. Nor is the ceiling one of bytes: an idle 6-core
-machine sent 552 MB/s in bulk. A puller's also receives 40,000 packets a second, which is the likely difference.
+Next, with a 2 ms round trip, one puller's machine lost power at 60 s and came back 5 s later. All were near.
+
+| Commit | What was new | Lag | Analyst live | Most pages |
+|---|---|---|---|---|
+| 6c60ea8 | | 9.3 s | 173 s | 8 |
+| c044fcb | Smaller reservations; a grace for reads; snapshots give way. Two other machines | 13.7 s | 147 s | 6 |
+| d8f83a2 | 128 KiB on the wire for each node's pages | 1.6 s | 142 s | 6 |
+| 8f075b7 | | 3.3 s | 138 s | 6 |
+
+## What was changed
+
+| Finding | Change | Result |
+|---|---|---|
+| The layout weighed a change once, however many read it, and no recut came | A delivery weighs half a change. The first cut is corrected after two measurements | 890,000, 960,000 and 855,000 deliveries a second |
+| That recut made things worse: 79, 220 and 120 MB/s. Rates were divided by a nominal 5 s, and on the busiest puller the period was twice that | Divide by the time that passed | As above |
+| All of a consumer's legs shared one flow, which a subscription's catch-up filled | Streams are spread over up to four connections | Time 0 came after 24 s, where it had not in over 100 s. That run also had more consumer machines |
+| A cancelled page gave up its slot before the node heard of it | It may finish | The cap held |
+| Each page of 11 KB reserved 256 KiB, so a puller had about 700 in flight and two could not fill 1,800 slots. Up to 35,000 slots a second were granted and given straight back | 64 KiB, once pages have been measured | Live at 147 s, from 173 |
+| Lost packets silenced a node's feed, which closed its healthy read connection and freed those slots | The reads get a second to finish | The cap held |
+| The 300 large shards' pages came in at 300 MB/s and silenced the feeds for a second. Healthy nodes were then registered again | 128 KiB in flight on each read connection | Lag 1.6 s, from 13.7 |
+
+A silent node is still given up as soon as any of its shards is found to have a new leader, even by an ordinary move.
+
+Whole Larkspur, on 60 nodes, used to miss `live` on these machines. On 6c60ea8, with near ones, it passed: lag p99 0.69 s, live in 1.22 times the scan floor.
+A stream was fair by message, and a page was one message of 11 to 18 KB against a replay's 256 KiB; pages now go together. That change was not measured alone.
+
+## Wrong guesses
+
+| Guess | Measured |
+|---|---|
+| Acknowledgements can be delayed with `TCP_QUICKACK` | No change on loopback: 0.6 packets out for each one in |
+| Acknowledgements fill the tunnel. So read each node's socket only every 30 ms | 17,000 packets a second out instead of 25,000, and 6% less CPU, but the tunnel was as busy and the verdict the same. It costs latency, and was dropped |
+| gRPC's pings add packets | The windows were static already |
+| More cores would do | The tunnel uses one |
 
 ## Ten minutes of faults
 
 `larkspur-chaos.yaml` draws 70 faults. On top, each of the three pullers' machines lost power once, and there were four real partitions of 15 s.
+Pullers had 8 cores, the store six machines of 4, and the consumers eight.
 
-| Commit | Store machines | Result |
-|---|---|---|
-| b1b85d7 | 3 of 6 cores | Invalid: a power loss took a saved disk, the lab gave up on that puller, and lag was 200 s at the end |
-| 2e0ded1 | 3 of 6 cores | Failed: one subscription stopped at 126 s and never caught up |
-| 2e0ded1 less 38d2ad0 | 6 of 4 cores | Failed: 29 of 30 standing subscriptions were fresh as the faults ended, one took 55 s, and the analyst had its snapshot but was not live |
-| 42b801f, cut to 240 s and three real faults | 6 of 8 cores | Failed: the analyst had 97% of its snapshot. The worst standing lag was 36 s |
+| Commit | Standing subscriptions | Analyst | Worst lag | Verdict |
+|---|---|---|---|---|
+| 598a795 | All fresh 5 s after the last fault | Had its snapshot at about 345 s; never live | 75 s | Failed |
+| 8f075b7 | All fresh as it ended | Had its snapshot at about 320 s; never live | 105 s | Failed |
 
-In the first, feeds restarted 17 s after the place where most of their readers had stopped, since other subscriptions had carried on.
-With the analyst's replay, 94,868 history reads were queued. 38d2ad0 therefore resumed each slice from its own readers' positions. The second run has that change
-and was worse: a restarted puller caught up from 90 s back, and at the end 66,477 history reads held 78 slots while the analyst's pages held 184.
-The third lacks it, but also had more store machines, so these runs do not settle it. The fourth has the later rule of 6049056. A small test with both copies of a slice killed showed no difference,
-because the third puller took over within 10 s.
+Safety and the scan cap held in both. In three earlier runs, up to 2e0ded1, standing subscriptions also needed minutes, and a node had 13 tasks where 9 are allowed.
 
-What is certain is that a standing subscription which falls to history reads at this size can need minutes, and that no analyst went live among the faults.
-In each ten-minute run the scan cap was also passed outside the periods that the check excuses: 13 on a node, where 9 are allowed.
-
-## From 2 pullers to 16
-
-Each puller had a 2-core machine, tunnel included, and those machines were the limit: 80 to 99% busy at the failing rates.
-This is `scale-out.yaml` at 2e0ded1, with lag p99 over 30 s.
-
-| Pullers | Passed | Failed |
-|---|---|---|
-| 2, a fast pair | 250,000/s (0.60 s) | 300,000/s (6.3 s) |
-| 2, a slow pair | 200,000/s (0.83 s) | 225,000/s (1.8 s) |
-| 2, a third pair | Not tried lower | 250,000/s (2.7 s) |
-| 16, those six among them | 1,400,000/s (0.88 s) | 1,600,000/s (1.9 s); 1,800,000/s (1.6 and 6.6 s); 2,000,000/s (3.4 s) |
-
-That is 5.6 times the fast pair and 7.0 times the slow one, against a goal of 6.4 and an ideal of 8. Slices are even, so the slowest machine sets the rate.
-
-The scenario changed twice before these runs. At first it measured from 5 s after a cold start at the full rate, and the fast pair passed 300,000/s.
-Then it started at a low rate, and every run failed on a backlog in the first 5 to 25 s, which I put down to the standbys' registrations. It now measures from 30 s.
-
-At 400,000/s one pair took four nodes for dead, registered again, and broke the scan cap: 14 on a node, where 8 are allowed.
+The analyst fails by arithmetic. After its snapshot it is owed over five minutes of changes at 65 MB/s, which restarted pullers must read from the store,
+taking in three bytes for each that they send. Its consumer is killed at 404 s, and a position has one timestamp for all slices, so that replay starts again.
+About 140 million rows came twice in each run. A position that kept the progress of a replay would be the next thing to try.
+The store's machines were 85 to 95% busy at one reading during the replay, so they may be a limit too.
 
 ## Ten times Larkspur
 
-`tenfold.yaml` has not been run. By the figures above it needs over 650 cores, and about 260 could be had.
-A fifth of it (120 nodes, a million shards, 800,000 changes a second, 61 subscriptions) ran on ten 8-core pullers, twice its share, and failed:
+`tenfold.yaml` has not been run. At the rate below it needs about 1,000 cores, and at most 236 could be had. These are parts of it, with every count scaled,
+on ten 8-core pullers, sixteen 4-core store machines and sixteen for the consumers.
 
-- Subscriptions to the densest keys stalled for up to 16 s after the first leader changes. The cause was not found.
-- The analyst had nearly all its snapshot at 190 s, and was not live. Its status put half of the first 41 s down to waiting for its consumers.
+| Part | Commit | Lag | Analyst live | Verdict |
+|---|---|---|---|---|
+| A fifth: 120 nodes, a million shards, 800,000 changes a second, 61 subscriptions | Before 721f0dd | Stalls of up to 16 s | Never | Failed |
+| The same | 1bc2edf | 0.55 s | 141 s, 1.298 times the floor | Passed, goals included |
+| Three tenths: 180 nodes, 1.5 million shards, 1.2 million changes a second, 91 subscriptions | d8f83a2 | 77 s | Never | Failed |
 
-So the largest size that passed on separate machines is Larkspur's own.
+The stalls did not come back, so which of the changes cured them is not known.
+
+At three tenths two things ran out. One gateway subscription over the densest keys fell behind, while every other was under half a second at 100 s:
+it is a single flow, and it crossed zones. And one puller's tunnel was full, at 97% where the others were mostly at 55 to 88%, so its share of the scan ended last, after the logs had filled.
+The layout gives a slow machine as much as a fast one.
+
+## From 2 pullers to 16
+
+Each puller had a 2-core machine, tunnel included. This is `scale-out.yaml`, with lag p99 from 30 to 60 s, bound 1 s.
+
+| Commit | Pullers | Passed | Failed |
+|---|---|---|---|
+| 2e0ded1 | 2, a fast pair | 250,000/s (0.60 s) | 300,000/s (6.3 s) |
+| 2e0ded1 | 2, a slow pair | 200,000/s (0.83 s) | 225,000/s (1.8 s) |
+| 2e0ded1 | 16 | 1,400,000/s (0.88 s) | 1,600,000/s (1.9 s); 1,800,000/s (1.6 and 6.6 s); 2,000,000/s (3.4 s) |
+| 8f075b7 | 2, in eight pairs | 150,000/s (0.59 s); 175,000/s (0.31 s); 200,000/s on two pairs (0.33 and 0.54 s) | 200,000/s on three (1.1 to 5.3 s); 225,000/s on two (1.03 and 3.3 s); 250,000/s on six (2.0 to 3.9 s); 300,000/s on two (1.5 and 3.7 s) |
+| 8f075b7 | 2, the best pair | | 250,000/s (0.54 s), for 7.6 s in the first 30 s, where the bound is 5 |
+| 8f075b7 | 13 | | 1,000,000/s and 1,100,000/s (0.46 and 0.52 s), for 5.8 and 5.6 s in the first 30 s |
+| 8f075b7 | 16 | 1,300,000/s (0.46 s); 1,450,000/s (0.53 s) | 1,600,000/s (2.9 s) |
+
+On 2e0ded1 that is 5.6 times the fast pair and 7.0 times the slow one, against a goal of 6.4. An earlier form of the scenario, which measured from 5 s after a cold start,
+let the fast pair pass 300,000/s; against that it is 4.7. Those runs did not judge the first 30 s, as the scenario now does.
+
+On 8f075b7 it is 7.25 times the best rate at which a pair passed every check, and 5.8 times the best that a pair sustained. The noise is larger than that difference:
+one pair had 1.5 s at 300,000/s and 5.3 s at 200,000/s, and the hosts took up to 0.4 of a machine's two cores. The backlog of the first 30 s is still unexplained.
