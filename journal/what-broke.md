@@ -49,7 +49,7 @@ Reading and simulation found every lost or misordered change. The rest took real
 | Watermarks stopped for ever, again. The lock resolver's client had no key codec, and cached the boundaries in a node's errors still encoded. A lock just after one was resolved in the shard before, with no error | The soak, after 16 minutes | The codec. `abandoned-in-churn.yaml` failed 42 seeds of 72 before, and none after |
 | A standing subscription lagged 40 s because seven history reads, the last class, waited for two scans to end | The campaign, seeds 75 and 125, and a scenario | History has one slot on demand |
 | With a cap of two, pages and history on demand would have left registrations nothing | Reading that fix | There, history yields |
-| Twenty laggards took turns, so all finished after the log had moved on, and began again | The history check, seed 100 | They are served one by one. That seed still fails; see the end |
+| Twenty laggards took turns, so all finished after the log had moved on, and began again | The history check, seed 100 | They are served one by one, and [share their reads](shared-history.md) |
 | A puller reached 133 MiB under a limit of 128. The runtime's limit leaves out 29 MiB of code | The campaign with small limits, 15 seeds of 15 | The shares are of what is left after 32 MiB |
 | That fix left 32 MiB to work in under a limit of 64. With rows of 5 MiB, consumers took minutes to recover, or never did | The history check, six seeds | There are always 64 MiB, so a limit under 96 may be passed |
 
@@ -108,6 +108,14 @@ In the second soak, as medians of five minutes, goroutines stayed within three o
 | Resident MiB, puller 1 | 215 | 213 | 233 | 244 | 258 | 251 |
 | Resident MiB, puller 2 | 150 | 211 | 189 | 192 | 221 | 205 |
 
+A third, on `8f075b7`, passed too. That build lets the heap grow to five times what is live, not three. Goroutines were flat, between 334 and 386:
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 |
+|---|---|---|---|---|---|---|
+| Resident MiB, puller 0 | 207 | 218 | 273 | 274 | 258 | 319 |
+| Resident MiB, puller 1 | 213 | 251 | 245 | 258 | 298 | 310 |
+| Resident MiB, puller 2 | 193 | 221 | 261 | 254 | 262 | 234 |
+
 ## Restarts at full load
 
 Small stores hid these. They showed only at Larkspur's size, where a puller takes 10 to 30 s to register its shards.
@@ -120,20 +128,27 @@ Small stores hid these. They showed only at Larkspur's size, where a puller take
 | The lock resolver's cached route led to a frozen node, and watermarks stood for 12 s | It looks the primary key up afresh, with a short first try |
 | A frozen puller could act late on a takeover that its consumer had retried, and fence that consumer. We inferred this from one unexplained `ABORTED` | A takeover can name the session that it replaces, and the Go client's does |
 
+Ten minutes of such faults broke more. [overload.md](overload.md), [silent-nodes.md](silent-nodes.md) and [checks.md](checks.md) have the figures.
+
+| What broke | Found by | Fix |
+|---|---|---|
+| Watermarks stood for good while pieces moved between stuck pullers, and their replays starved the feeds | `larkspur-chaos.yaml`, seed 9 | A move must gain more than its replay costs |
+| Two graceful stops left one puller serving everything | The same | A leaver's places are kept |
+| A 2 s pause of a node cost all of its registrations | Seed 2 | Its stream is kept |
+| One slow acknowledgement silenced a stream's for 15 s, and a restarted puller caught up from there | Seed 1 | The pause only doubles |
+| A change of puller rewound a whole read of history | Separate machines | Every message carries its progress |
+| The scan cap was passed by starved pullers, at a node's waking, and by cancelled pages | Scenarios, and separate machines | Homes lend only the share of those they hear; nodes are probed; pages finish |
+| Snapshots took turns until history outlived them all | The history check, seeds 20214 and 70024 | They go one by one, across pullers too |
+| Keeping a silent stream made a sound node with silent shards lag 6.8 s | `silent-shards.yaml` | One shard is registered as a test |
+| A live transaction spoke for a dead one on the same shard | Reading | Each is judged by its own locks |
+
 ## Still open
 
-- **`larkspur-chaos.yaml` has never passed.** Four runs on separate machines lost nothing, but were not fresh in 30 s ([scale.md](scale.md)). Two on one
-  overloaded machine were stopped, minutes behind. A restart loses the log, and laggards do not share their reads from the store. A log that
-  survives a restart, or one history read for all who need a shard, is the likely cure. In the second of those runs a third of the consumers' time went on the
-  maps that strip a long replay.
-- **Snapshots after faults.** The campaign's late seeds on `85dc173` (22, 75, 80, 91 and 139) missed by 1 to 7 s, and only for the two snapshots. A node that returns leads nothing,
-  so those faults leave most shards on one or two nodes, with three slots each. In over 90% of the samples afterwards at least a node's worth of slots was reading pages, and standing subscriptions
-  were fresh within 3 s. The check asks for more than the store can give, and we left it as it is. At nearly three times the faults, 23 seeds of 30 missed it for a snapshot, and all drained.
-- **Many laggards in little memory.** The history check's seed 100 with 24 subscriptions fails `delivered` on an idle machine too. Its pullers held
-  about 80 MB of heap under a limit of 64 MiB, and had each collected garbage some 10,000 times. Freeing 40 MB of idle buffers (`393a087`) did not cure it.
-- **Snapshots that outlast history.** In seed 20214, seven snapshots shared two slots a node and the store kept 12 s of history. Each got `OUT_OF_RANGE` and was sought again, without end.
-- **The scan cap** was passed once in these campaigns, with 4 pages of 3 in seed 108 on `4bd7844`, at the moment when a paused node woke.
-- **The cap under starvation.** Short scenarios on a machine at a load of 100 saw up to 12 pages under a cap of 6, probably from lapsed leases.
-- **Unchecked clauses.** Nothing compares a scan's estimate with its real end, or measures the time reported as waiting for a consumer. The
-  campaign does not judge `task_wait` or `no_silent_stall`. The history check accepts any `ABORTED` or `OUT_OF_RANGE` after a retried seek, and any
-  `OUT_OF_RANGE` on the seeds with short history.
+- **`larkspur-chaos.yaml` fails on separate machines,** with three power losses and four partitions on top of its 70 faults. Nothing is lost, and the thirty standing subscriptions are fresh in time.
+  The analyst is not. Its snapshot ends at about 320 s, and its consumer is killed at 404 s, before a first watermark, so it must have every change since 10 s again.
+  That needs about 210 MB/s from then on, and the pullers gave it 110 to 190. On one machine it is live by 200 s and the kill costs nothing.
+  A scan that is quicker among faults would cure it. So might leaving the replay until the scan has ended, once the log has been lost.
+- **The campaign's seeds 75 and 80** were fresh after 30.9 and 35.3 s on `8f075b7`. The check is right ([checks.md](checks.md)): the one node that ends up with the shards idles while faults are noticed.
+- **Memory was not flat in the third soak.** Two pullers of three grew by half. The live heap was not sampled, so that run cannot tell a leak from the collector's slack.
+- **Any moved shard of a node in doubt is taken for a failover,** which costs that node's registrations.
+- **`task_wait` among faults.** On separate machines it read 629 s, for a snapshot that was whole by 345 s. We take it for a page whose node died before reporting it, but did not trace it.
