@@ -65,6 +65,15 @@ Kept: reuse, rarer and earlier collections, and the replay's pace. Only the numb
 Dropped: both limits on snapshot bytes, which showed no gain and idle slots, and the shorter tick, which cost CPU.
 Not tried in a run: a shard table with fewer pointers. Marking a model of 330,000 shards took 63 ms, and 28 ms with slabs and two pointers less, on a busy machine.
 
+| Whole `larkspur.yaml`, seeds 471-473 | Goal | `721f0dd` | `a2ce1cd` |
+|---|---|---|---|
+| Row latency p99 | 50 ms | 717†, 73, 50.2 ms | **54**, 40, 46 ms |
+| Excess lag p99 | 0.4 s | 1.94†, 0.49, 0.47 s | 0.32, 0.30, 0.33 s |
+| Go-live, over the scan floor | 1.2 | 1.18†, 1.10, 1.09 | 1.11, 1.11, 1.11 |
+| Puller CPU | | 1,481†, 1,349, 1,317 s | 1,328, 1,322, 1,328 s |
+
+So one seed of three still misses.
+
 ## A frozen node
 
 Its clients leave locks on other nodes' shards, which expire after 3 s. The guess was that sweeps, the liveness floor and timeouts added the rest.
