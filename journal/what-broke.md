@@ -87,6 +87,8 @@ All ran on 8-core AMD EPYC virtual machines, five or six seeds to a machine, or 
 | `soak.yaml` again, on a shared 32-core machine | `a335200` | Passed |
 | The campaign's 204 seeds again | `eb82d8b` | No safety violation. Seeds 75, 80 and 125 were not fresh in 30 s, and 80 did not drain |
 | The history check, seeds 50001 to 50072: 291,876 transactions and 8.9 million rows | `eb82d8b` | All passed |
+| The campaign's 204 seeds, with its write load restored and the scan cap judged | `8f075b7` | No safety violation. Seeds 75 and 80 were not fresh in 30 s |
+| The history check, 144 seeds on a 32-core machine: 744,034 transactions and 26.9 million rows | `a2ce1cd` | All passed, five of them fresh only after 45 s or more |
 
 The first soak's three pullers, as medians of four minutes:
 
