@@ -152,5 +152,6 @@ Ten minutes of such faults broke more. [overload.md](overload.md), [silent-nodes
   A scan that is quicker among faults would cure it. So might leaving the replay until the scan has ended, once the log has been lost.
 - **The campaign's seeds 75 and 80** were fresh after 30.9 and 35.3 s on `8f075b7`. The check is right ([checks.md](checks.md)): the one node that ends up with the shards idles while faults are noticed.
 - **Memory was not flat in the third soak.** Two pullers of three grew by half. The live heap was not sampled, so that run cannot tell a leak from the collector's slack.
+- **A frozen node cost 5.3 s** in `larkspur-faults.yaml` on `a2ce1cd`, against 3.9 s for three other seeds on `10beffd`. The test registration of `1e5b1a1` came between them, and has not been ruled out.
 - **Any moved shard of a node in doubt is taken for a failover,** which costs that node's registrations.
 - **`task_wait` among faults.** On separate machines it read 629 s, for a snapshot that was whole by 345 s. We take it for a page whose node died before reporting it, but did not trace it.
