@@ -127,7 +127,7 @@ func startStoreBehindTLS(t *testing.T, credentials string) (plain, secure string
 	}
 	plain, secure = launch(placement.Run, store.Config{Dir: t.TempDir()})
 	for i := range small.Store.Nodes {
-		launch(node.Run, store.Config{Node: i, Placement: plain})
+		launch(node.Run, store.Config{Node: i, Placement: plain, Dir: t.TempDir()})
 	}
 	client, err := control.Dial(plain)
 	check(t, err)

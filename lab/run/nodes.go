@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -35,7 +36,7 @@ func (r *storeRole) start(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		config := store.Config{Scenario: r.scenario, Endpoints: endpoints, Node: n, Placement: r.PD}
+		config := store.Config{Scenario: r.scenario, Endpoints: endpoints, Node: n, Placement: r.PD, Dir: filepath.Join(r.dataDir, fmt.Sprint("node-", n))}
 		if r.nodes[n], err = r.newLabService(fmt.Sprint("node-", n), NodeCommand, config, cores); err != nil {
 			return err
 		}

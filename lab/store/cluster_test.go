@@ -56,6 +56,7 @@ type cluster struct {
 
 	placement     store.Config
 	stopPlacement func()
+	nodeDirs      []string
 	stopNode      []func()
 
 	mu    sync.Mutex
@@ -83,6 +84,7 @@ func newCluster(t *testing.T, sets ...string) *cluster {
 	c.startPlacement()
 	c.stopNode = make([]func(), c.scenario.Store.Nodes)
 	for i := range c.stopNode {
+		c.nodeDirs = append(c.nodeDirs, t.TempDir())
 		c.startNode(i)
 	}
 	c.control = must(control.Dial(c.placement.Endpoints[0].Listen))
@@ -120,7 +122,7 @@ func (c *cluster) startPlacement() {
 }
 
 func (c *cluster) startNode(i int) {
-	_, c.stopNode[i] = c.launch(node.Run, store.Config{Scenario: c.scenario, Node: i, Placement: c.placement.Endpoints[0].Listen, Endpoints: freePorts()})
+	_, c.stopNode[i] = c.launch(node.Run, store.Config{Scenario: c.scenario, Node: i, Dir: c.nodeDirs[i], Placement: c.placement.Endpoints[0].Listen, Endpoints: freePorts()})
 }
 
 func (c *cluster) dial(address string) *grpc.ClientConn {

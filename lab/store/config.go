@@ -30,7 +30,7 @@ type Config struct {
 	// node's n-th, which is how the store tells pullers apart.
 	Endpoints []Endpoint
 
-	// Dir holds placement's state. Nodes keep none.
+	// Dir holds placement's state, or the part of a node's record that is yet to be reported.
 	Dir string
 	// ClockOffset sets placement's clock, and so the whole store's, ahead of the
 	// machine's, or behind it. It must not fall between restarts.

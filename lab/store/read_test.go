@@ -73,6 +73,26 @@ func TestPagesShareSlotsAndAreRecorded(t *testing.T) {
 	}
 }
 
+func TestAPageIsRecordedThoughItsNodeDiesWhilePlacementIsAway(t *testing.T) {
+	c := newCluster(t, "store.nodes=1")
+	ts, region := c.now(), c.regionAt(3)
+	kv, where := c.kv(region)
+	// Once a node has served a timestamp, it needs placement no more for it.
+	must(c.page(c.ctx, 0, ts))
+	c.stopPlacement()
+	request := &kvrpcpb.ScanRequest{Context: where, StartKey: c.truth.KeyAt(3), Limit: 1, Version: ts}
+	if reply := must(kv.KvScan(c.ctx, request)); len(reply.Pairs) != 1 {
+		t.Fatal(reply)
+	}
+	c.stopNode[0]()
+	c.startPlacement()
+	c.startNode(0)
+	c.until("both pages are on record", func() bool {
+		pages, _ := c.control.FirstPages(c.ctx, ts)
+		return len(pages) == 2
+	})
+}
+
 func TestHistoryIsLostSilentlyUnlessHeld(t *testing.T) {
 	c := newCluster(t, "store.history_retention_s=0.2", "writes.0.range=[0, 1]", "store.failover_s=60")
 	hold := func(ts uint64, ttl int64) uint64 {

@@ -147,7 +147,7 @@ func (r *Rig) startStore(ctx context.Context) error {
 	}
 	r.Placement, r.placement = placement.Endpoints[0].Listen, r.startStoreProcess("placement", placement)
 	for i := range nodes {
-		node := store.Config{Scenario: s, Node: i, Placement: r.Placement}
+		node := store.Config{Scenario: s, Node: i, Placement: r.Placement, Dir: filepath.Join(r.config.Dir, fmt.Sprint("node-", i))}
 		if node.Endpoints, err = r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: i}); err != nil {
 			return err
 		}

@@ -152,7 +152,7 @@ func (c *Client) Offered(ctx context.Context, ranges []scenario.Range, at []uint
 }
 
 // FirstPages returns, in key order, when each shard first began a page of the
-// snapshot at ts. Spans may overlap where shards were split or merged meanwhile.
+// snapshot at ts. Spans are disjoint: shards that were split or merged meanwhile come in pieces.
 func (c *Client) FirstPages(ctx context.Context, ts uint64) ([]Page, error) {
 	return FirstPagesMethod.Call(ctx, c.conn, ts)
 }

@@ -71,7 +71,7 @@ type Retries struct {
 }
 
 // Record is what the store has seen since its origin. It outlives the kill of
-// any process, except for a killed node's last 100 ms.
+// any process, except for what a killed node had not reported: usually its last 100 ms.
 type Record struct {
 	// Load has one entry for each Bucket since the origin.
 	Load              []Load

@@ -1,12 +1,13 @@
 // Package node is the stand-in for a TiKV node: change feeds, snapshot reads
 // and transactions for the shards that it leads.
 //
-// It keeps nothing on disk. Background data is computed as time passes, and
+// It keeps no data on disk. Background data is computed as time passes, and
 // client data comes from placement over the link. One lock guards all state;
 // scans read a snapshot outside it.
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -88,13 +89,19 @@ func Run(ctx context.Context, config store.Config) error {
 		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
 	}
 	n.slots = slots{size: n.config.ScanSlotsPerNode, queueLimit: n.config.ScanQueueLimit, recorder: &n.recorder}
+	alive, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if err := n.recorder.open(config.Dir, fail); err != nil {
+		return err
+	}
+	defer n.recorder.kept.close()
 
 	server := grpc.NewServer(append(rpc.ServerOptions(), grpc.WaitForHandlers(true))...)
 	cdcpb.RegisterChangeDataServer(server, feeds{n})
 	tikvpb.RegisterTikvServer(server, &kv{node: n})
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 
-	group, running := errgroup.WithContext(ctx)
+	group, running := errgroup.WithContext(alive)
 	hello := &link.Hello{Node: n.number, Incarnation: uint64(time.Now().UnixNano()), Addresses: endpoints.Addresses}
 	group.Go(func() error { return endpoints.Serve(running, server) })
 	group.Go(func() error { return n.stayLinked(running, conn, hello) })
@@ -103,7 +110,7 @@ func Run(ctx context.Context, config store.Config) error {
 		config.Ready(endpoints.Addresses)
 	}
 	if err := group.Wait(); !errors.Is(err, ctx.Err()) {
-		return err
+		return cmp.Or(context.Cause(alive), err)
 	}
 	return nil
 }

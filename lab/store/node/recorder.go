@@ -14,6 +14,17 @@ type recorder struct {
 
 	sent   *link.Report // kept until placement has it
 	number uint64
+	kept   *pageFile
+}
+
+// open takes over the pages that the node's last process may not have reported.
+func (r *recorder) open(dir string, fail func(error)) (err error) {
+	var left []pageEntry
+	r.kept, left, err = openPageFile(dir, fail)
+	for _, entry := range left {
+		r.addPage(entry)
+	}
+	return err
 }
 
 // count changes the numbers of pages, catch-ups and registrations.
@@ -37,10 +48,16 @@ func (r *recorder) advance(now uint64) {
 }
 
 func (r *recorder) firstPage(ts uint64, page control.Page) {
+	entry := pageEntry{ts, page}
+	r.kept.add(entry)
+	r.addPage(entry)
+}
+
+func (r *recorder) addPage(entry pageEntry) {
 	if r.Pages == nil {
 		r.Pages = map[uint64][]control.Page{}
 	}
-	r.Pages[ts] = append(r.Pages[ts], page)
+	r.Pages[entry.SnapshotTS] = append(r.Pages[entry.SnapshotTS], entry.Page)
 }
 
 func (r *recorder) beat() *link.Beat {
@@ -52,7 +69,12 @@ func (r *recorder) beat() *link.Beat {
 	return &link.Beat{Number: r.number, Report: r.sent}
 }
 
-func (r *recorder) delivered() { r.sent = nil }
+func (r *recorder) delivered() {
+	r.sent = nil
+	if len(r.Pages) == 0 {
+		r.kept.clear()
+	}
+}
 
 func (n *node) noteLocked(kind link.EventKind, s *shard, endpoint int) {
 	n.recorder.Events = append(n.recorder.Events, link.Event{Kind: kind, Shard: s.ID, Term: s.Term, Puller: endpoint - 1, At: n.clock.now()})

@@ -204,10 +204,11 @@ func (s *server) handle(m *member, from *session, r *link.Request) {
 	case r.Beat != nil:
 		tick := s.tickLocked()
 		m.lastSeen, from.synced = tick.TS, true
-		m.send(&link.Update{Zero: s.workload.Zero(), Tick: tick})
 		if r.Beat.Report != nil && r.Beat.Number > m.LastReport {
 			s.commitLocked(&entry{Report: &report{Node: m.Node, Number: r.Beat.Number, Report: *r.Beat.Report}})
 		}
+		// The answer lets the node forget its report, so it comes after the journal.
+		m.send(&link.Update{Zero: s.workload.Zero(), Tick: tick})
 	}
 }
 

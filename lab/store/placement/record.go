@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -169,10 +168,27 @@ func (s *server) firstPages(ts uint64) ([]control.Page, error) {
 	s.mu.Lock()
 	pages := s.record.pages[ts]
 	s.mu.Unlock()
-	pages = slices.SortedFunc(slices.Values(pages), func(a, b control.Page) int {
-		return cmp.Or(cmp.Compare(a.Span.Lo, b.Span.Lo), cmp.Compare(a.At, b.At))
-	})
-	return slices.CompactFunc(pages, func(a, b control.Page) bool { return a.Span == b.Span }), nil
+	return earliest(pages), nil
+}
+
+// earliest gives each row the first of the pages that cover it. They overlap
+// where a shard was read again, perhaps after a split or a merge.
+func earliest(pages []control.Page) []control.Page {
+	var bounds []workload.Row
+	for _, page := range pages {
+		bounds = append(bounds, page.Span.Lo, page.Span.Hi)
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	first := make([]control.Page, len(bounds))
+	for _, page := range pages {
+		for i, _ := slices.BinarySearch(bounds, page.Span.Lo); bounds[i] < page.Span.Hi; i++ {
+			if first[i].Span.Empty() || page.At < first[i].At {
+				first[i] = control.Page{Span: workload.Span{Lo: bounds[i], Hi: bounds[i+1]}, At: page.At}
+			}
+		}
+	}
+	return slices.DeleteFunc(first, func(page control.Page) bool { return page.Span.Empty() })
 }
 
 // spans is sorted and disjoint.
