@@ -3,7 +3,9 @@ package source
 import (
 	"context"
 	"net"
+	"sync"
 	"testing"
+	"time"
 )
 
 func TestProbeOutlastsADisconnectFromASilentNode(t *testing.T) {
@@ -32,4 +34,41 @@ func TestProbeOutlastsADisconnectFromASilentNode(t *testing.T) {
 	}
 	cancel()
 	<-returned
+}
+
+func TestProbeTellsARefusalFromALostConnection(t *testing.T) {
+	store := connect(t, &fakeStore{})
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.mu.nodes[2] = &nodeClient{address: listener.Addr().String()}
+	ctx, cancel := context.WithCancel(t.Context())
+	var probing sync.WaitGroup
+	probing.Go(func() {
+		if store.Probe(ctx, 2); ctx.Err() == nil {
+			t.Error("the probe took a connection that failed late for an answer")
+		}
+	})
+	for range 3 {
+		conn, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * refusalWithin)
+		_ = conn.Close()
+	}
+	cancel()
+	probing.Wait()
+
+	_ = listener.Close()
+	store.Disconnect(2)
+	for { // a slow machine may take a refusal for silence, but not every time
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		store.Probe(ctx, 2)
+		refused := ctx.Err() == nil
+		if cancel(); refused {
+			return
+		}
+	}
 }
