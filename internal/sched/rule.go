@@ -27,12 +27,10 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 		return inTurn
 	}
 
-	// So do pages and history while no recovery waits. Otherwise a small scan would sit
-	// out a large one's registrations, and a gap in a live stream would wait for a whole scan.
-	for class := Page; class < Classes && inTurn.Class != Recovery && q.cap > 1; class++ {
-		// With two slots, both on demand would leave none for a registration.
-		crowded := class == History && q.cap == 2 && inTurn.Class.Registers()
-		if t := q.inTurnOf(class); t != nil && q.running[class] == 0 && !crowded {
+	// So do pages and history. Otherwise a small scan would sit out a large one's
+	// registrations, and a gap in a live stream would wait for a whole scan.
+	for class := Page; class < Classes; class++ {
+		if t := q.inTurnOf(class); t != nil && q.running[class] == 0 && q.spares(class, inTurn.Class) {
 			return t
 		}
 	}
@@ -47,8 +45,22 @@ func (q *Queue[T]) pick(now time.Duration) *Task[T] {
 	}
 
 	// Nobody waits for a standby yet, so it leaves half of the slots to those who do wait.
-	if inTurn.Class == Standby && q.running[Standby] >= (q.cap+1)/2 {
+	if inTurn.Class == Standby && q.running[Standby] >= max(q.cap/2, 1) {
 		return cmp.Or(q.inTurnOf(Page), q.inTurnOf(History), inTurn)
 	}
 	return inTurn
+}
+
+// spares reports whether pages or history may have a slot on demand while urgent waits.
+func (q *Queue[T]) spares(class, urgent Class) bool {
+	switch {
+	case urgent == Recovery:
+		// Recoveries spend half of their slots' time on the wire, and lose little by this.
+		return class == Page && q.cap > 2
+	case class == History && urgent.Registers():
+		// With two slots, both on demand would leave none for a registration.
+		return q.cap > 2
+	default:
+		return q.cap > 1
+	}
 }
