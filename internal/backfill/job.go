@@ -68,9 +68,9 @@ type Request struct {
 	History *History
 	// Owner takes turns with others at the scheduler.
 	Owner uint64
-	// A snapshot's shards fall due over Window, and history's after it. Shards estimates their number.
-	Window time.Duration
-	Shards func() int
+	// A snapshot's shards fall due over Window, which begins after Delay, and history's after it. Shards estimates their number.
+	Delay, Window time.Duration
+	Shards        func() int
 }
 
 // History is the changes above From, or above Ahead where that is later.
@@ -123,6 +123,7 @@ type Job struct {
 	// planned is how many shards have a due time, of about shards when they were counted.
 	planned, shards int
 	counted         time.Time
+	rerouted        time.Time
 	// rankedDue, unless zero, is when all of its shards are due.
 	rankedDue time.Time
 	// waiting lists the tasks that were given a slot when there was no room.
@@ -139,7 +140,6 @@ type Job struct {
 		sizes                  sizer
 		status                 Status
 		trouble                string
-		stopped                bool
 	}
 }
 
@@ -167,6 +167,7 @@ func (p *Pool) Start(ctx context.Context, request Request) *Job {
 }
 
 // Pages is closed once the job has ended and freed everything. Any one key's pages are in order.
+// An empty batch says, once, that a snapshot leaves slots idle which one of other keys could use.
 func (j *Job) Pages() <-chan []Page { return j.pages }
 
 // Err says, after Pages is closed, why the job did not finish.
@@ -193,15 +194,17 @@ func (j *Job) Status() Status {
 func (j *Job) run(ctx context.Context) error {
 	poll := time.NewTicker(retryPoll)
 	defer poll.Stop()
+	var idle, toldIdle bool
 	for j.plan(ctx); len(j.tasks)+len(j.retries)+len(j.fresh) > 0; {
 		var out chan<- []Page
-		if j.fillBatch(); len(j.batch) > 0 {
+		if j.fillBatch(); len(j.batch) > 0 || idle {
 			out = j.pages
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case out <- j.batch:
+			idle, toldIdle = false, toldIdle || len(j.batch) == 0
 			for range j.batch {
 				j.sent(ctx)
 			}
@@ -211,8 +214,10 @@ func (j *Job) run(ctx context.Context) error {
 				return err
 			}
 		case <-poll.C:
+			j.reroute(ctx)
 			j.plan(ctx)
 			j.resubmit(ctx)
+			idle = !toldIdle && j.leavesSlotsIdle()
 		}
 	}
 	return nil
@@ -274,16 +279,8 @@ func (j *Job) sent(ctx context.Context) {
 
 func (j *Job) stop() {
 	for t := range j.tasks {
-		j.pool.queued.remove(t)
+		j.withdraw(t)
 	}
-	j.mu.Lock()
-	j.mu.stopped = true
-	for t := range j.tasks {
-		if !t.reading {
-			t.ticket.Release()
-		}
-	}
-	j.mu.Unlock()
 	j.workers.Wait()
 	for len(j.results) > 0 {
 		(<-j.results).spill.remove()

@@ -47,7 +47,7 @@ type fixture struct {
 func run(t *testing.T, store *fakeStore, test func(*fixture)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		broker := slots.New(slots.Config{Self: "self", Cap: 2, Logger: slog.New(slog.DiscardHandler)})
+		broker := slots.New(slots.Config{Self: "self", Cap: 2, Probe: store.probe, Logger: slog.New(slog.DiscardHandler)})
 		broker.SetMembers([]string{"self"})
 		var running sync.WaitGroup
 		running.Go(func() { _ = broker.Run(t.Context()) })

@@ -32,8 +32,8 @@ type task struct {
 	failures   int
 	retryAt    time.Time
 	slotTime   time.Duration
-	// reading means that a worker has the ticket and will release it. The job's mutex guards it.
-	reading bool
+	// queued means that the ticket awaits a slot. Whoever clears it, under the job's mutex, must release the ticket.
+	queued bool
 
 	// These adapt its next page to what the last one met.
 	minBytes, maxRows int
@@ -146,7 +146,7 @@ func (j *Job) nextDue() time.Time {
 		return j.began.Add(window + min(time.Duration(shards)*time.Millisecond, window))
 	}
 	j.planned++
-	return j.began.Add(time.Duration(float64(window) * float64(j.planned) / float64(max(shards, j.planned))))
+	return j.began.Add(j.request.Delay + time.Duration(float64(window)*float64(j.planned)/float64(max(shards, j.planned))))
 }
 
 // retry looks t up again after a jittered back-off.
@@ -168,7 +168,7 @@ func (j *Job) setTrouble(waitingFor string) {
 func (j *Job) submit(ctx context.Context, t *task) {
 	j.mu.Lock()
 	j.mu.status.Queued++
-	t.reading = false
+	t.queued = true
 	j.mu.Unlock()
 	t.oldest = j.oldestNeeded(t)
 	j.pool.queued.add(t, func() *slots.Ticket {

@@ -73,14 +73,13 @@ func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
 	}()
 }
 
-// admit takes t out of the queue. It returns a reader that must be finished, or nil if there is no room.
+// admit takes t out of the queue. It returns a reader that must be finished, or nil if t is withdrawn or has no room.
 func (j *Job) admit(t *task) *reader {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.mu.stopped {
+	if !j.dequeueLocked(t) {
 		return nil
 	}
-	j.mu.status.Queued--
 	rows, bytes := j.mu.sizes.limits(t)
 	if !j.hasRoomLocked(int64(bytes)) {
 		if j.mu.unsentBytes == 0 {
@@ -95,7 +94,6 @@ func (j *Job) admit(t *task) *reader {
 	}
 	j.holdLocked(int64(bytes))
 	j.mu.status.Reading++
-	t.reading = true
 	j.workers.Add(1)
 	return &reader{job: j, task: t, maxRows: rows, maxBytes: bytes}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (
@@ -42,6 +43,8 @@ type fakeStore struct {
 	// deadLockTS, unless 0, is an abandoned transaction that stops every history read.
 	deadLockTS   uint64
 	historyReads int
+	// frozen, unless 0, is a node that answers nothing.
+	frozen uint64
 }
 
 func newFakeStore(seed uint64, shards int) *fakeStore {
@@ -117,8 +120,19 @@ func (s *fakeStore) Lookup(_ context.Context, set keys.Set, limit int) (routes [
 	return slices.DeleteFunc(routes, func(source.Route) bool { return s.troubled() }), rest, nil
 }
 
+// probe waits while node is frozen.
+func (s *fakeStore) probe(ctx context.Context, node uint64) {
+	for {
+		var frozen bool
+		if s.locked(func() { frozen = s.frozen == node }); !frozen || !wait.Sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+}
+
 // serve takes the time of one read, and refuses a stale route.
 func (s *fakeStore) serve(ctx context.Context, route source.Route, span keys.Range) (err error) {
+	s.probe(ctx, route.Node)
 	time.Sleep(time.Duration(1+s.roll(30)) * time.Millisecond)
 	if s.troubled() {
 		s.split(s.roll(keyCount))

@@ -32,7 +32,7 @@ type Config struct {
 	Cap int
 	// Dial returns a connection to another puller. It must not block.
 	Dial func(addr string) grpc.ClientConnInterface
-	// Probe returns once a storage node has answered this puller, or cannot be called at all.
+	// Probe returns once a storage node has answered this puller, or refused it.
 	// If it is nil, nodes are taken to answer.
 	Probe func(ctx context.Context, node uint64)
 	// Logger defaults to slog.Default.
@@ -54,6 +54,7 @@ type Broker struct {
 
 	members        atomic.Pointer[[]string]
 	membersChanged wait.Signal
+	unanswered     atomic.Pointer[[]uint64]
 }
 
 // New returns a broker. It starts nothing before Run, and uses only its spare
@@ -68,6 +69,7 @@ func New(cfg Config) *Broker {
 		lender:         newLender(cfg.Self),
 		membersChanged: wait.NewSignal(),
 	}
+	b.unanswered.Store(new([]uint64))
 	b.SetCap(cfg.Cap)
 	b.metrics = newMetrics(b, cfg.Metrics)
 	return b
@@ -88,6 +90,10 @@ func (b *Broker) Cap() int {
 	defer b.lender.mu.Unlock()
 	return b.lender.cap
 }
+
+// Unanswered lists the nodes that did not answer this puller at the last heartbeat. Its
+// tasks there wait until they do. The caller must not change the list.
+func (b *Broker) Unanswered() []uint64 { return *b.unanswered.Load() }
 
 // SetMembers names every puller that may run tasks, so draining ones too.
 func (b *Broker) SetMembers(addrs []string) {
@@ -185,6 +191,7 @@ func (b *Broker) keepLeases(ctx context.Context) {
 					b.borrower.probed(node)
 				})
 			}
+			b.unanswered.Store(new(b.borrower.unansweredNodes()))
 		}
 		auditor.tick()
 	}

@@ -43,7 +43,19 @@ func (b *borrower) nextProbes() (nodes []uint64) {
 	return nodes
 }
 
-// probed ends a probe. A failure will do for an answer, since tasks then fail quickly too.
+// unansweredNodes lists the nodes whose tasks get no grants.
+func (b *borrower) unansweredNodes() (nodes []uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, n := range b.nodes {
+		if n.probe.unanswered {
+			nodes = append(nodes, n.id)
+		}
+	}
+	return nodes
+}
+
+// probed ends a probe. A refusal will do for an answer, since tasks then fail quickly too.
 func (b *borrower) probed(node uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
