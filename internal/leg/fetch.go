@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/backfill"
 	"github.com/fairfeed/fairfeed/internal/keys"
 	"github.com/fairfeed/fairfeed/internal/tso"
@@ -74,6 +75,11 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request) error {
 			return err
 		case !open:
 			return jobError(job.Err())
+		case len(pages) == 0:
+			if err := l.send(ctx, &pullerv1.ReadResponse{SlotsIdle: true}); err != nil {
+				return err
+			}
+			continue
 		}
 		if request.History == nil {
 			if err := l.giveWay(ctx); err != nil {

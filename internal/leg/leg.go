@@ -93,8 +93,8 @@ func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 	defer log.Pin(l.ts).Close()
 
 	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
-		window := time.Duration(l.request.ScanWindowMs) * time.Millisecond
-		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Owner: l.sub.ID, Window: window}); err != nil {
+		delay, window := time.Duration(l.request.ScanDelayMs)*time.Millisecond, time.Duration(l.request.ScanWindowMs)*time.Millisecond
+		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Owner: l.sub.ID, Delay: delay, Window: window}); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/backfill"
 	"github.com/fairfeed/fairfeed/internal/change"
@@ -114,7 +116,7 @@ func (p *packer) flush(ctx context.Context) error {
 	if len(p.done) == 0 {
 		return nil
 	}
-	message := &pullerv1.ReadResponse{Pages: p.done, Snapshot: p.snapshot}
+	message := &pullerv1.ReadResponse{Pages: p.done, Snapshot: p.snapshot, RateLimited: p.snapshot && p.scanRate.Limit() != rate.Inf}
 	if len(p.changes) == 1 {
 		message.Changes = p.changes[0]
 	} else if len(p.changes) > 1 {

@@ -100,7 +100,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 			batch.Recycle()
 		}
 		if behind = batch.More; behind {
-			err = l.keepPace(ctx, pace, cursor)
+			err = l.keepPace(ctx, pace, cursor, len(batch.Changes))
 		} else {
 			pace = nil
 			l.progress.reachEnd()

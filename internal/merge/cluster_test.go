@@ -42,6 +42,8 @@ type condition struct {
 	down, hung bool
 	lag        time.Duration
 	refusal    error
+	// scanStuck keeps every snapshot from ending, and rateLimited is what its legs say.
+	scanStuck, rateLimited bool
 }
 
 // fakeCluster serves legs, as package leg promises to, from a store whose
@@ -218,8 +220,20 @@ func (l *fakeLeg) snapshot(unscanned keys.Set, ts uint64) {
 			message.Changes = change.Append(message.Changes, &change.Change{Key: []byte(page.Start), CommitTS: ts, Op: fairfeedv1.Change_SNAPSHOT})
 			message.Pages = append(message.Pages, &pullerv1.Progress{Range: page.Proto(), Ts: ts})
 		}
-		l.send(message)
+		message.RateLimited = l.condition().rateLimited
+		if l.send(message); l.oneIn(4) {
+			l.send(&pullerv1.ReadResponse{SlotsIdle: true})
+		}
 	}
+	for len(unscanned) > 0 && l.err == nil && l.condition().scanStuck {
+		l.send(&pullerv1.ReadResponse{SlotsIdle: true})
+		l.send(&pullerv1.ReadResponse{Snapshot: true, RateLimited: l.condition().rateLimited})
+	}
+}
+
+func (l *fakeLeg) condition() (state condition) {
+	l.locked(func() { state = l.pullers[l.puller] })
+	return state
 }
 
 // history reads half of the keys from the store. Some pages bring their progress in a second message.
@@ -275,7 +289,7 @@ func encode(dst []byte, k string, commits []uint64) []byte {
 
 // misbehave recuts, holds shards and breaks pullers for as long as the store takes writes, and then heals all.
 func (c *fakeCluster) misbehave(ctx context.Context) {
-	conditions := []condition{{}, {}, {}, {down: true}, {hung: true}, {lag: 200 * time.Millisecond}, {lag: 2 * time.Second}}
+	conditions := []condition{{}, {}, {}, {down: true}, {hung: true}, {lag: 200 * time.Millisecond}, {lag: 2 * time.Second}, {rateLimited: true}}
 	for now() < tso.Add(c.startTS, writeFor) && wait.Sleep(ctx, time.Duration(1+c.roll(600))*time.Millisecond) {
 		switch c.roll(6) {
 		case 0:

@@ -64,6 +64,7 @@ type merger struct {
 	pieces  []*piece
 	// scanDeadline is when the last snapshot page falls due.
 	scanDeadline time.Time
+	rateLimited  bool
 
 	at position.Position
 	// scanned is the snapshot pages delivered since the last checkpoint.
@@ -139,6 +140,14 @@ func (m *merger) handle(ctx context.Context, r report) error {
 		for _, page := range message.Pages {
 			m.scanned = append(m.scanned, keys.FromProto(page.Range))
 		}
+		if m.rateLimited != message.RateLimited {
+			m.rateLimited = message.RateLimited
+			m.startPieces(ctx)
+		}
+	}
+	if message.SlotsIdle {
+		merged.slotsIdle = true
+		m.startPieces(ctx)
 	}
 	if message.ResolvedTs == 0 {
 		return nil

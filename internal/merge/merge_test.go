@@ -138,6 +138,23 @@ func TestLegLeavesAnUnlistedPullerOnlyForAFreshOne(t *testing.T) {
 	})
 }
 
+func TestStuckScanHoldsUpOthersOnlyUnderARateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(1)
+		c.cut([]int{9, 20}, []string{"a"}, []string{"a"}, []string{"a"})
+		c.set("a", condition{scanStuck: true})
+		var stepping sync.WaitGroup
+		defer stepping.Wait()
+		stepping.Go(func() {
+			c.wantLegsSoon(t, map[string]int{"a": 3})
+			c.set("a", condition{scanStuck: true, rateLimited: true})
+			c.wantLegsSoon(t, map[string]int{"a": 1})
+			c.set("a", condition{})
+		})
+		newConsumer(c, plenty).catchUp(t, writeFor)
+	})
+}
+
 func TestAbandonedSliceIsReadElsewhere(t *testing.T) {
 	script(t, plenty, 2*writeFor, func(_ *testing.T, c *fakeCluster) {
 		c.cut([]int{20}, []string{"a", "b"}, []string{"c"})

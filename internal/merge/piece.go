@@ -35,17 +35,20 @@ type piece struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	merged struct {
-		ts         uint64
-		scanning   bool
+		ts       uint64
+		scanning bool
+		// slotsIdle says that its scan need not hold up the next.
+		slotsIdle  bool
 		waitingFor string
 	}
 
 	// The piece's goroutine owns these while it runs.
-	progress     progress
-	delivered    delivered
-	puller       string
-	scanLanes    int
-	scanDeadline time.Time
+	progress  progress
+	delivered delivered
+	puller    string
+	scanLanes int
+	// Its pages fall due between these, which do not change.
+	scanBegin, scanDeadline time.Time
 	// unansweredSince is zero while some candidate answers probes.
 	unansweredSince time.Time
 	// coldSince is zero unless only others than the owner answer, and have nothing yet.
@@ -105,6 +108,7 @@ func (p *piece) stop() {
 	if p.cancel != nil {
 		p.cancel()
 		<-p.done
+		p.cancel = nil
 	}
 }
 
@@ -189,9 +193,11 @@ func (p *piece) leg() *pullerv1.Leg {
 }
 
 func (p *piece) request() *pullerv1.ReadRequest {
+	delay := max(time.Until(p.scanBegin), 0)
 	request := &pullerv1.ReadRequest{
 		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
-		MaxPages: maxPages, ScanLanes: uint32(p.scanLanes), ScanWindowMs: uint64(max(time.Until(p.scanDeadline), minScanWindow).Milliseconds()),
+		MaxPages: maxPages, ScanLanes: uint32(p.scanLanes),
+		ScanDelayMs: uint64(delay.Milliseconds()), ScanWindowMs: uint64(max(time.Until(p.scanDeadline)-delay, minScanWindow).Milliseconds()),
 	}
 	for _, step := range p.progress.ahead {
 		request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})

@@ -62,24 +62,48 @@ func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
 	return p
 }
 
-// startPieces starts every piece that can run. Each puller scans one piece at
-// a time, so that a finished piece's changes are replayed while others scan.
+// scanLane is the unscanned pieces of one puller.
+type scanLane struct {
+	unstarted int
+	busy      bool
+	// free is when the pages of those that run have all fallen due.
+	free time.Time
+}
+
+// startPieces starts every piece that can run. Each puller scans its pieces in order, so that a
+// finished piece's changes are replayed while others scan. The next starts once the last leaves
+// slots idle, unless there is a rate limit, of which each puller has one share.
 func (m *merger) startPieces(ctx context.Context) {
-	unscanned, busy := make(map[string]int), make(map[string]bool)
+	lanes := make(map[string]*scanLane)
 	for _, p := range m.pieces {
-		if p.merged.scanning {
-			unscanned[p.owner()]++
-			busy[p.owner()] = busy[p.owner()] || p.cancel != nil
+		if !p.merged.scanning {
+			continue
+		}
+		lane := lanes[p.owner()]
+		if lane == nil {
+			lane = &scanLane{free: time.Now()}
+			lanes[p.owner()] = lane
+		}
+		if m.rateLimited && lane.busy {
+			p.stop()
+		}
+		if p.cancel == nil {
+			lane.unstarted++
+			continue
+		}
+		lane.busy = lane.busy || m.rateLimited || !p.merged.slotsIdle
+		if p.scanDeadline.After(lane.free) {
+			lane.free = p.scanDeadline
 		}
 	}
 	for _, p := range m.pieces {
-		if p.cancel != nil || p.merged.scanning && busy[p.owner()] {
+		lane := lanes[p.owner()]
+		if p.cancel != nil || p.merged.scanning && lane.busy {
 			continue
 		}
 		if p.merged.scanning {
-			busy[p.owner()] = true
-			p.scanLanes = len(unscanned)
-			p.scanDeadline = time.Now().Add(time.Until(m.scanDeadline) / time.Duration(unscanned[p.owner()]))
+			lane.busy, p.scanLanes, p.scanBegin = true, len(lanes), lane.free
+			p.scanDeadline = lane.free.Add(m.scanDeadline.Sub(lane.free) / time.Duration(lane.unstarted))
 		}
 		p.start(ctx)
 	}

@@ -411,7 +411,9 @@ type ReadRequest struct {
 	// How many legs of this stream scan at once, and so share its rate limit.
 	ScanLanes uint32 `protobuf:"varint,6,opt,name=scan_lanes,json=scanLanes,proto3" json:"scan_lanes,omitempty"`
 	// How many pages a response may carry, if more than one.
-	MaxPages      uint32 `protobuf:"varint,7,opt,name=max_pages,json=maxPages,proto3" json:"max_pages,omitempty"`
+	MaxPages uint32 `protobuf:"varint,7,opt,name=max_pages,json=maxPages,proto3" json:"max_pages,omitempty"`
+	// How long until the scan window begins. Until then the stream's earlier legs go first.
+	ScanDelayMs   uint64 `protobuf:"varint,8,opt,name=scan_delay_ms,json=scanDelayMs,proto3" json:"scan_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *ReadRequest) GetMaxPages() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetScanDelayMs() uint64 {
+	if x != nil {
+		return x.ScanDelayMs
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded fairfeed.v1.Changes.
@@ -507,7 +516,11 @@ type ReadResponse struct {
 	ResolvedTs    uint64 `protobuf:"varint,4,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
 	LayoutVersion uint64 `protobuf:"varint,5,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	// Set on a heartbeat.
-	WaitingFor    string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// The leg's snapshot leaves slots idle, which the stream's next leg could use.
+	SlotsIdle bool `protobuf:"varint,7,opt,name=slots_idle,json=slotsIdle,proto3" json:"slots_idle,omitempty"`
+	// Set with a snapshot's pages while it has a rate limit. Each puller then scans only one leg of the stream.
+	RateLimited   bool `protobuf:"varint,8,opt,name=rate_limited,json=rateLimited,proto3" json:"rate_limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +595,20 @@ func (x *ReadResponse) GetWaitingFor() string {
 		return x.WaitingFor
 	}
 	return ""
+}
+
+func (x *ReadResponse) GetSlotsIdle() bool {
+	if x != nil {
+		return x.SlotsIdle
+	}
+	return false
+}
+
+func (x *ReadResponse) GetRateLimited() bool {
+	if x != nil {
+		return x.RateLimited
+	}
+	return false
 }
 
 type ProbeResponse struct {
@@ -678,7 +705,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xa0\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xc4\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x12\x1b\n" +
 	"\tresume_ts\x18\x02 \x01(\x04R\bresumeTs\x122\n" +
@@ -687,7 +714,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x0escan_window_ms\x18\x05 \x01(\x04R\fscanWindowMs\x12\x1d\n" +
 	"\n" +
 	"scan_lanes\x18\x06 \x01(\rR\tscanLanes\x12\x1b\n" +
-	"\tmax_pages\x18\a \x01(\rR\bmaxPages\"\xe1\x01\n" +
+	"\tmax_pages\x18\a \x01(\rR\bmaxPages\x12\"\n" +
+	"\rscan_delay_ms\x18\b \x01(\x04R\vscanDelayMs\"\xa3\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -696,7 +724,10 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"resolvedTs\x12%\n" +
 	"\x0elayout_version\x18\x05 \x01(\x04R\rlayoutVersion\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\"y\n" +
+	"waitingFor\x12\x1d\n" +
+	"\n" +
+	"slots_idle\x18\a \x01(\bR\tslotsIdle\x12!\n" +
+	"\frate_limited\x18\b \x01(\bR\vrateLimited\"y\n" +
 	"\rProbeResponse\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x04R\n" +
 	"resolvedTs\x12 \n" +
