@@ -11,32 +11,41 @@ import (
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
-// resolvedPerPass is how many shards stay in the fastest cache between passes.
-const resolvedPerPass = 128
-
 // apply takes one message from the node. An error ends the stream. The work is
 // done under the node's mutex alone, so nodes run in parallel.
-func (n *node) apply(batch *source.Batch) (err error) {
+func (n *node) apply(batch *source.Batch) error {
 	n.mu.Lock()
 	defer n.unlockAndYield()
 	n.pulse.quietTicks = 0
-	n.listed = n.listed[:0]
-	for i := range batch.Events {
-		n.listed = append(n.listed, n.shards[batch.Events[i].Shard])
-	}
-	n.warmLocked(n.listed)
-	n.warmCommitsLocked(batch.Events)
-	for i := 0; i < len(batch.Events) && err == nil; i++ {
-		err = n.eventLocked(n.listed[i], &batch.Events[i])
+	for events := range slices.Chunk(batch.Events, shardsPerPass) {
+		if err := n.eventsLocked(events); err != nil {
+			return err
+		}
 	}
 	if len(batch.Resolved.Shards) > 0 {
 		n.resolvedLocked(&batch.Resolved)
 	}
-	return err
+	return nil
+}
+
+func (n *node) eventsLocked(events []source.Event) error {
+	var ids [shardsPerPass]uint64
+	for i := range events {
+		ids[i] = events[i].Shard
+	}
+	shards := n.warmLocked(ids[:len(events)])
+	n.warmRowsLocked(shards[:len(events)])
+	n.warmCommitsLocked(events)
+	for i := range events {
+		if err := n.eventLocked(shards[i], &events[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *node) eventLocked(s *shard, event *source.Event) error {
-	if s == nil || s.group != event.Group || len(n.effects.rejections) > 0 && n.shards[event.Shard] != s {
+	if s == nil || s.group != event.Group || len(n.effects.rejections) > 0 && n.shards.get(event.Shard) != s {
 		if event.Err != nil {
 			delete(n.retired, registration{event.Group, event.Shard})
 		}
@@ -47,7 +56,7 @@ func (n *node) eventLocked(s *shard, event *source.Event) error {
 		case source.Duplicate, source.Incompatible, source.ClusterMismatch:
 			return fmt.Errorf("the node refused shard %d: %w", event.Shard, event.Err)
 		default:
-			delete(n.shards, event.Shard)
+			n.shards.remove(event.Shard)
 			n.effects.rejections = append(n.effects.rejections, rejection{s, event.Err})
 			return nil
 		}
@@ -190,14 +199,11 @@ func (n *node) isNewLocked(s *shard, hash uint64, row *source.Row, catchUp bool)
 
 func (n *node) resolvedLocked(resolved *source.Resolved) {
 	n.pulse.heard(resolved.TS)
-	for ids := range slices.Chunk(resolved.Shards, resolvedPerPass) {
-		n.listed = n.listed[:0]
-		for _, id := range ids {
-			n.listed = append(n.listed, n.shards[id])
-		}
-		n.warmLocked(n.listed)
-		n.advanceLocked(n.listed, resolved)
+	for ids := range slices.Chunk(resolved.Shards, shardsPerPass) {
+		shards := n.warmLocked(ids)
+		n.advanceLocked(shards[:len(ids)], resolved)
 	}
+	n.effects.listed = append(n.effects.listed, resolved.Shards...)
 }
 
 func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
@@ -217,13 +223,13 @@ func (n *node) advanceLocked(listed []*shard, resolved *source.Resolved) {
 	}
 }
 
-// raiseLocked resolves s up to ts, if it may be and is not there yet.
+// raiseLocked resolves s up to ts, if it may be and is not there yet. The caller sees to publishing that.
 func (n *node) raiseLocked(s *shard, ts uint64) {
 	// A group reports its minimum, so a shard's value can fall.
 	if s.oddity != nil && !n.settleLocked(s, ts) || ts <= s.resolved {
 		return
 	}
-	s.resolved, n.effects.advanced = ts, append(n.effects.advanced, s)
+	s.resolved = ts
 	if before := s.seen.Len(); before > 0 {
 		s.seen.Forget(ts)
 		n.chargeLocked(s, int64(s.seen.Len()-before)*seen.EntryBytes)

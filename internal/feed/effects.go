@@ -1,6 +1,10 @@
 package feed
 
-import "github.com/fairfeed/fairfeed/internal/source"
+import (
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/source"
+)
 
 const (
 	// changesPerSample is how many commits one load sample stands for.
@@ -18,9 +22,11 @@ type effects struct {
 	highTS, bareTS uint64
 	memoryBytes    int64
 
-	gaps                                       []gap
-	registered, initialized, advanced, sampled []*shard
-	rejections                                 []rejection
+	gaps                             []gap
+	registered, initialized, sampled []*shard
+	rejections                       []rejection
+	// listed holds the ids of the shards that may have been resolved further.
+	listed []uint64
 }
 
 type gap struct {
@@ -54,26 +60,39 @@ func (n *node) publishLocked() {
 	}
 	for _, s := range e.registered {
 		s.setState(catchingUp)
+		f.showResolvedLocked(s)
 		n.registrations++
 	}
 	for _, s := range e.initialized {
 		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0, nil
 		s.setState(live)
 	}
-	for _, s := range e.advanced {
-		s.publishResolved()
+	for ids := range slices.Chunk(e.listed, shardsPerPass) {
+		shards := n.warmLocked(ids)
+		for _, s := range shards[:len(ids)] {
+			if s != nil {
+				f.showResolvedLocked(s)
+			}
+		}
 	}
-	o.advanced = o.advanced || len(e.advanced) > 0
 	for _, r := range e.rejections {
+		f.showResolvedLocked(r.shard) // it has left the roster
 		f.rejectedLocked(r.shard, r.err)
 	}
 
 	if cap(e.encoded) > 2*maxUnpublishedBytes {
 		e.encoded = nil
 	}
-	clear(e.advanced) // or the garbage collector would visit every shard once more
-	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], advanced: e.advanced[:0], sampled: e.sampled[:0]}
+	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], sampled: e.sampled[:0], listed: e.listed[:0]}
 	n.overdue.Store(false)
+}
+
+// showResolvedLocked shows readers how far s is resolved.
+func (f *Feed) showResolvedLocked(s *shard) {
+	if s.resolved != s.published() {
+		s.publishResolved()
+		f.output.advanced = true
+	}
 }
 
 // warnLocked tells the affected watches that the log lacks some of their changes at or below ts.

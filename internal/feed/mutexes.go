@@ -48,15 +48,19 @@ func (n *node) unlock() {
 	n.mu.Unlock()
 }
 
-// unlockAndYield releases the node's mutex, first publishing if the publisher
-// found it busy or it has gathered much. It then waits while the log is behind.
+// unlockAndYield releases the node's mutex, first publishing if the publisher found it
+// busy, it has gathered much, or that is cheapest now. It then waits while the log is behind.
 func (n *node) unlockAndYield() {
-	if !n.overdue.Load() && int64(len(n.effects.encoded))+n.effects.memoryBytes < maxUnpublishedBytes {
+	f, e := n.feed, &n.effects
+	switch {
+	case n.overdue.Load() || int64(len(e.encoded))+e.memoryBytes >= maxUnpublishedBytes:
+		f.mu.Lock()
+	case len(e.listed) >= shardsPerPass && f.mu.TryLock(): // while those shards are in this core's cache
+	default:
 		n.mu.Unlock()
 		return
 	}
-	f := n.feed
-	n.lockFeed()
+	n.publishLocked()
 	n.mu.Unlock()
 	for len(f.output.encoded) > maxOutputBytes/2 && f.life.Err() == nil {
 		f.output.drained.Wait()

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type node struct {
 	// mu guards these, and the rows of the shards registered here.
 	mu     sync.Mutex
 	conn   *source.Stream // nil until connected
-	shards map[uint64]*shard
+	shards roster
 	// retired holds the registrations that were ended from here and whose last
 	// event is still to come. A successor must not take their name.
 	retired map[registration]struct{}
@@ -49,8 +50,7 @@ type node struct {
 	unverified []*shard
 	// commits counts them all, to pick the load samples.
 	commits uint64
-	// listed is work space, and warmth keeps the reads of warmLocked from being optimized away.
-	listed []*shard
+	// warmth keeps the reads of warmLocked from being optimized away.
 	warmth uint64
 
 	// These change under both mutexes. A doubted node is silent, but keeps its stream.
@@ -80,7 +80,7 @@ func (f *Feed) nodeLocked(id uint64) *node {
 	if n == nil {
 		n = &node{
 			id: id, feed: f, wakeSender: wait.NewSignal(), wakeDialer: wait.NewSignal(),
-			shards: make(map[uint64]*shard), retired: make(map[registration]struct{}),
+			shards: newRoster(), retired: make(map[registration]struct{}),
 			locks: lockTable{open: make(map[lockID]*lock)}, pulse: newPulse(),
 			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
 		}
@@ -181,12 +181,12 @@ func (n *node) markDown(cause error) {
 		return
 	}
 	f := n.feed
-	f.logger.Warn("lost a storage node", "node", n.id, "shards", len(n.shards), "error", cause)
-	f.metrics.retries.WithLabelValues("node_down").Add(float64(len(n.shards)))
+	f.logger.Warn("lost a storage node", "node", n.id, "shards", n.shards.count, "error", cause)
+	f.metrics.retries.WithLabelValues("node_down").Add(float64(n.shards.count))
 	f.store.Disconnect(n.id)
 	n.down, n.doubted, n.failingOver = true, false, n.doubted && n.failingOver
 	why := fmt.Sprintf("node %d went down", n.id)
-	for _, s := range n.shards {
+	for _, s := range slices.Collect(n.shards.all()) {
 		f.interruptLocked(s)
 		s.attempt.cause = why
 		n.parkLocked(s)

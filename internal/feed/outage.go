@@ -41,7 +41,7 @@ func (n *node) judgeSilenceLocked() error {
 
 	n.lockFeed()
 	defer n.feed.mu.Unlock()
-	grace := min(len(n.shards)/registrationsPerTick, maxDoubtTicks)
+	grace := min(n.shards.count/registrationsPerTick, maxDoubtTicks)
 	switch {
 	case !silent:
 		n.doubted = false
@@ -62,10 +62,10 @@ func (n *node) judgeSilenceLocked() error {
 // again: if the node is well and only its registrations are lost, that one's rounds will show
 // the rest to be silent. One always stays, since nothing is expected of a stream that has none.
 func (n *node) doubtLocked() {
-	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", len(n.shards))
+	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", n.shards.count)
 	n.doubted, n.failingOver = true, false
 	var sample []*shard
-	for _, s := range n.shards {
+	for s := range n.shards.all() {
 		if s.initialized {
 			if sample = append(sample, s); len(sample) > parkedProbes {
 				break

@@ -65,7 +65,7 @@ func (n *node) registerLocked(g grant) {
 	if g.attempt.abandoned {
 		return
 	}
-	if n.refuses(g.attempt) || n.shards[s.route.Shard] != nil {
+	if n.refuses(g.attempt) || n.shards.get(s.route.Shard) != nil {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
 		if g.ticket.Release(); n.refuses(g.attempt) {
@@ -78,7 +78,7 @@ func (n *node) registerLocked(g grant) {
 	if served := n.feed.servedElsewhere(s); s.resolved < served && s.attempt.cause != heldByTransaction {
 		// Catching up on those changes would only slow the standby down.
 		n.gapLocked(s, served, "standby_behind")
-		s.resolved, n.effects.advanced = served, append(n.effects.advanced, s)
+		s.resolved = served
 	}
 	if s.group < s.resolved { // the transaction that it was named after is over
 		s.group = sharedGroup
@@ -87,7 +87,7 @@ func (n *node) registerLocked(g grant) {
 		s.group++
 	}
 	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
-	n.shards[s.route.Shard] = s
+	n.shards.add(s.route.Shard, s)
 	n.effects.registered = append(n.effects.registered, s)
 	n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})
 }
@@ -99,8 +99,8 @@ func (n *node) isRetiredLocked(s *shard) bool {
 
 // deregisterLocked tells the store, unless it was the store that ended the registration.
 func (n *node) deregisterLocked(s *shard) {
-	if n.shards[s.route.Shard] == s {
-		delete(n.shards, s.route.Shard)
+	if n.shards.get(s.route.Shard) == s {
+		n.shards.remove(s.route.Shard)
 		n.retired[registration{s.group, s.route.Shard}] = struct{}{}
 		n.outbox = append(n.outbox, source.Request{Group: s.group, Route: s.route, Deregister: true})
 		n.wakeSender.Raise()

@@ -319,8 +319,8 @@ func (r *rig) audit() {
 	}
 	for _, n := range r.nodeList {
 		locks -= len(n.locks.open)
-		if n.registrations != len(n.shards) {
-			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, len(n.shards))
+		if n.registrations != n.shards.count {
+			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, n.shards.count)
 		}
 	}
 	if bytes != r.memoryBytes || locks != 0 {
@@ -347,7 +347,7 @@ func (r *rig) accountedFor(s *shard) bool {
 	case queued:
 		return s.attempt.ticket != nil
 	case catchingUp, live:
-		return r.nodes[s.route.Node].shards[s.route.Shard] == s
+		return r.nodes[s.route.Node].shards.get(s.route.Shard) == s
 	default:
 		return false // only during a look-up
 	}

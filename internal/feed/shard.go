@@ -112,7 +112,12 @@ func (s *shard) setResolved(ts uint64) {
 	s.publishResolved()
 }
 
-func (s *shard) publishResolved() { s.chunk.resolved[s.slot], s.chunk.lowestKnown = s.resolved, false }
+func (s *shard) publishResolved() {
+	c := s.chunk
+	if c.resolved[s.slot] = s.resolved; c.lowestKnown { // a needless write would take the chunk from the other cores' caches
+		c.lowestKnown = false
+	}
+}
 
 func (s *shard) setSince(ts uint64) {
 	c := s.chunk

@@ -39,7 +39,7 @@ func (n *node) awaitVerificationLocked(s *shard) {
 // low. The catch-up was read later still, by a leader, so it has the change or its lock.
 func (n *node) admitVerifiedLocked() {
 	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
-		if n.shards[s.route.Shard] != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
+		if n.shards.get(s.route.Shard) != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
 			return true
 		}
 		if !n.verifyLocked(s) {
@@ -50,6 +50,7 @@ func (n *node) admitVerifiedLocked() {
 		}
 		if !s.shedding() { // or else it has forgotten its locks
 			n.raiseLocked(s, min(s.oddity.pendingTS, s.oldestLock()))
+			n.feed.showResolvedLocked(s)
 		}
 		return true
 	})

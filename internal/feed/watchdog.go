@@ -74,13 +74,13 @@ func (n *node) check(placementSteady, sweep bool) {
 	if err := n.judgeSilenceLocked(); err != nil {
 		n.cancel(err)
 	}
-	if sweep && !n.doubted && n.pulse.suspect(len(n.shards), n.feed.Now()) {
+	if sweep && !n.doubted && n.pulse.suspect(n.shards.count, n.feed.Now()) {
 		n.sweepLocked()
 	}
 }
 
 func (n *node) anyInitializedLocked() bool {
-	for _, s := range n.shards {
+	for s := range n.shards.all() {
 		if s.initialized {
 			return true
 		}
@@ -92,7 +92,7 @@ func (n *node) anyInitializedLocked() bool {
 func (n *node) sweepLocked() {
 	var stalled, silent, held []*shard
 	behind := tso.Add(n.feed.Now(), -regroupAfter)
-	for _, s := range n.shards {
+	for s := range n.shards.all() {
 		switch {
 		case !s.initialized:
 			if s.attempt.quietTicks += ticksPerSweep; s.attempt.quietTicks > catchUpTicks<<min(s.attempt.stalls, 5) {

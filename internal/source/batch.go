@@ -92,13 +92,13 @@ func (b *Batch) decode(data []byte) error {
 	clear(b.rows) // or they would pin the buffers of earlier, larger messages
 	b.Events, b.rows = b.Events[:0], b.rows[:0]
 	b.Resolved = Resolved{Shards: b.Resolved.Shards[:0]}
-	f := fields{rest: data}
+	f := fields{message: data}
 	for f.next() {
 		switch f.number {
 		case 1:
-			f.check(b.decodeEvent(f.bytes))
+			f.check(b.decodeEvent(f.bytes()))
 		case 2:
-			f.check(b.Resolved.decode(f.bytes))
+			f.check(b.Resolved.decode(f.bytes()))
 		}
 	}
 	return f.err
@@ -108,7 +108,7 @@ func (b *Batch) decode(data []byte) error {
 func (b *Batch) decodeEvent(data []byte) error {
 	var event Event
 	first := len(b.rows)
-	f := fields{rest: data}
+	f := fields{message: data}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -116,10 +116,10 @@ func (b *Batch) decodeEvent(data []byte) error {
 		case 7:
 			event.Group = f.varint
 		case 3:
-			f.check(b.decodeRows(f.bytes))
+			f.check(b.decodeRows(f.bytes()))
 		case 5:
 			var failure cdcpb.Error
-			f.check(failure.Unmarshal(f.bytes))
+			f.check(failure.Unmarshal(f.bytes()))
 			event.Err = feedError(&failure)
 		}
 	}
@@ -130,11 +130,11 @@ func (b *Batch) decodeEvent(data []byte) error {
 
 // decodeRows reads a cdcpb.Event_Entries.
 func (b *Batch) decodeRows(data []byte) error {
-	f := fields{rest: data}
+	f := fields{message: data}
 	for f.next() {
 		if f.number == 1 {
 			b.rows = append(b.rows, Row{})
-			f.check(b.rows[len(b.rows)-1].decode(f.bytes))
+			f.check(b.rows[len(b.rows)-1].decode(f.bytes()))
 		}
 	}
 	return f.err
@@ -142,7 +142,7 @@ func (b *Batch) decodeRows(data []byte) error {
 
 // decode reads a cdcpb.Event_Row.
 func (r *Row) decode(data []byte) error {
-	f := fields{rest: data}
+	f := fields{message: data}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -154,11 +154,11 @@ func (r *Row) decode(data []byte) error {
 		case 4:
 			r.Delete = f.varint == uint64(cdcpb.Event_Row_DELETE)
 		case 5:
-			r.Key = f.bytes
+			r.Key = f.bytes()
 		case 6:
-			r.Value = f.bytes
+			r.Value = f.bytes()
 		case 7:
-			r.OldValue = f.bytes
+			r.OldValue = f.bytes()
 		case 10:
 			r.Generation = f.varint
 		}
@@ -168,14 +168,14 @@ func (r *Row) decode(data []byte) error {
 
 // decode reads a cdcpb.ResolvedTs.
 func (r *Resolved) decode(data []byte) error {
-	f := fields{rest: data}
+	f := fields{message: data}
 	for f.next() {
 		switch f.number {
 		case 1:
-			if f.bytes == nil {
+			if f.bytes() == nil {
 				r.Shards = append(r.Shards, f.varint)
 			}
-			for packed := f.bytes; len(packed) > 0; {
+			for packed := f.bytes(); len(packed) > 0; {
 				shard, n := binary.Uvarint(packed)
 				if n <= 0 {
 					return errMalformed

@@ -127,33 +127,33 @@ func (c *pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	data.CopyTo(space.encoded)
 	const pairsField = 2
 	count := 0
-	for f := (fields{rest: space.encoded}); f.next(); count++ {
+	for f := (fields{message: space.encoded}); f.next(); count++ {
 		if f.number != pairsField {
 			return response.Unmarshal(space.encoded) // it has an error
 		}
 	}
 	space.pairs, space.rows = slices.Grow(space.pairs[:0], count)[:count], slices.Grow(space.rows[:0], count)
-	f := fields{rest: space.encoded}
+	f := fields{message: space.encoded}
 	for f.next() {
 		pair := &space.pairs[len(space.rows)]
 		space.rows = append(space.rows, pair)
-		f.check(decodePair(pair, f.bytes))
+		f.check(decodePair(pair, f.bytes()))
 	}
 	response.Pairs = space.rows
 	return f.err
 }
 
 func decodePair(pair *kvrpcpb.KvPair, encoded []byte) error {
-	f := fields{rest: encoded}
+	f := fields{message: encoded}
 	for f.next() {
 		switch f.number {
 		case 1:
 			*pair = kvrpcpb.KvPair{}
 			return pair.Unmarshal(encoded) // it has an error
 		case 2:
-			pair.Key = f.bytes
+			pair.Key = f.bytes()
 		case 3:
-			pair.Value = f.bytes
+			pair.Value = f.bytes()
 		}
 	}
 	return f.err
