@@ -2,14 +2,20 @@ package slots
 
 import (
 	"sync"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sched"
 	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
+// quantum is how long a grant lasts. A registration can take less than the round trip
+// to the home, so within it the next of its lane follows on the same slot without asking.
+const quantum = 40 * time.Millisecond
+
 // borrower holds this puller's own tasks, from Submit to Release.
 type borrower struct {
 	self string
+	now  func() time.Duration
 	// wake is raised when there are tickets to start or news for the own lender.
 	wake wait.Signal
 
@@ -35,8 +41,8 @@ type backlog struct {
 	changed map[sched.Lane]struct{}
 }
 
-func newBorrower(self string) *borrower {
-	b := &borrower{self: self, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog)}
+func newBorrower(self string, now func() time.Duration) *borrower {
+	b := &borrower{self: self, now: now, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog)}
 	b.links = map[string]*link{self: {addr: self, wake: b.wake, reachable: true}}
 	return b
 }
@@ -71,6 +77,9 @@ func (b *borrower) release(t *Ticket) {
 		n.borrowed[t.task.Class]--
 		n.probe.finished()
 		n.touch(t.task.Lane)
+		if t.task.Class.Registers() && b.now() < t.grantEnd {
+			n.use(t.task.Lane, t.grantEnd)
+		}
 	}
 }
 
@@ -96,8 +105,9 @@ func (n *backlog) fillSpare() {
 
 // use spends a slot that the home granted. If the lane has emptied meanwhile,
 // the next report gives the slot back.
-func (n *backlog) use(lane sched.Lane) {
+func (n *backlog) use(lane sched.Lane, grantEnd time.Duration) {
 	if t, _ := n.waiting.First(lane); t != nil {
+		t.Value.grantEnd = grantEnd
 		n.borrowed[lane.Class]++
 		n.start(t)
 	}

@@ -65,11 +65,11 @@ func New(cfg Config) *Broker {
 		probe:          cfg.Probe,
 		logger:         cmp.Or(cfg.Logger, slog.Default()),
 		origin:         time.Now(),
-		borrower:       newBorrower(cfg.Self),
 		lender:         newLender(cfg.Self),
 		membersChanged: wait.NewSignal(),
 	}
 	b.unanswered.Store(new([]uint64))
+	b.borrower = newBorrower(cfg.Self, b.now)
 	b.SetCap(cfg.Cap)
 	b.metrics = newMetrics(b, cfg.Metrics)
 	return b

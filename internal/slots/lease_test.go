@@ -36,7 +36,7 @@ func newStage(t *testing.T, slots int) *stage {
 	s.home.setCap(slots, s.now)
 	s.home.setMembers(members, s.now)
 	join := func(addr string) *actor {
-		a := &actor{borrower: newBorrower(addr), stage: s, session: s.home.openLocked(addr, wait.NewSignal(), s.now)}
+		a := &actor{borrower: newBorrower(addr, func() time.Duration { return s.now }), stage: s, session: s.home.openLocked(addr, wait.NewSignal(), s.now)}
 		a.setMembers(members)
 		a.link = a.links["a"]
 		return a
@@ -218,5 +218,27 @@ func TestABorrowerWhosePagesHangGetsOnlyItsShare(t *testing.T) {
 		s.expect(1, 1, 1)
 		s.a.finishAll()
 		s.c.finishAll()
+	}
+}
+
+func TestRegistrationsKeepASlotForAQuantum(t *testing.T) {
+	s := newStage(t, 1)
+	for range 10 {
+		ticket := new(Ticket)
+		ticket.task = sched.Task[*Ticket]{Lane: sched.Lane{Class: sched.Start}, Value: ticket}
+		s.b.submit(s.node, ticket)
+	}
+	s.b.takeStarting() // the spare
+	s.talk(s.a, s.b, s.c)
+	s.c.wantPages(1)
+	for _, next := range []int{1, 1, 1, 0} {
+		s.now += quantum / 4
+		s.b.finishAll()
+		s.b.running = s.b.takeStarting()
+		s.expect(0, next, 0)
+	}
+	s.talk(s.a, s.b, s.c)
+	if held := len(s.b.running) + len(s.c.running); held != 1 {
+		t.Errorf("after the quantum, %d tasks hold the one slot", held)
 	}
 }

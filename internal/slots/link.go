@@ -116,7 +116,7 @@ func (b *borrower) receive(l *link, resp *peerv1.BorrowResponse, now time.Durati
 		if n := b.nodes[g.NodeId]; n != nil && n.home == l && g.Class < uint32(sched.Classes) {
 			lane := sched.Lane{Class: sched.Class(g.Class), Owner: g.Owner}
 			if n.touch(lane); prompt && !n.probe.unanswered {
-				n.use(lane)
+				n.use(lane, now+quantum)
 			}
 		}
 	}

@@ -31,6 +31,7 @@ type Ticket struct {
 	task     sched.Task[*Ticket]
 	node     *backlog
 	start    func(*Ticket)
+	grantEnd time.Duration
 	released atomic.Bool
 }
 
