@@ -13,8 +13,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/spare"
 )
 
-// historyPagesAtOnce keeps pages small enough for many to be read together: one slot is slow.
-const historyPagesAtOnce = 32
+const (
+	// A page of history grows as it is read, up to maxHistoryBytes of memory, since ending it early
+	// wastes what the store has sent on. It leaves room for historyPagesAtOnce like it: one slot is slow.
+	maxHistoryBytes    = 2 << 20
+	historyPagesAtOnce = 32
+	// firstBufferBytes holds most shards' history.
+	firstBufferBytes = 8 << 10
+)
 
 // oldestNeeded returns the timestamp as of which the store must still have t's span.
 func (j *Job) oldestNeeded(t *task) uint64 {
@@ -42,10 +48,10 @@ func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 	from, to := first.oldest, uint64(0)
 	sieves := make([]*sieve, len(readers))
 	for i, r := range readers {
-		from, to = min(from, r.task.oldest), max(to, r.job.request.TS)
+		from, to = min(from, r.task.oldest), max(to, r.task.newest)
 		sieves[i] = &sieve{
 			reader: r, wanted: r.job.request.Ranges.Clip(r.task.span),
-			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, end: r.task.span.End, ordered: spare.Get(int(r.job.lastHistoryBytes.Load()))},
+			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, end: r.task.span.End, newest: spare.Get(firstBufferBytes)},
 		}
 	}
 	open := slices.Clone(sieves)
@@ -54,12 +60,7 @@ func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 		return len(open) > 0
 	})
 	for _, s := range sieves {
-		t := s.task
-		s.result = s.page.finish(t.span.Start, s.job.request.TS)
-		s.job.lastHistoryBytes.Store(int64(min(len(s.result.page.Changes), minPageBytes/4)))
-		if t.minBytes = 0; s.page.end != t.span.End {
-			t.minBytes = min(s.maxBytes*growth, maxPageBytes, int(p.Memory.Free()/historyPagesAtOnce))
-		}
+		s.result = s.page.finish(s.task.span.Start, s.task.newest)
 	}
 	return err
 }
@@ -75,11 +76,26 @@ type sieve struct {
 func (s *sieve) take(row *source.Row) bool {
 	t, request := s.task, &s.job.request
 	delivered := row.CommitTS <= max(t.oldest, request.History.Ahead.At(row.Key)) || row.CommitTS <= t.partial.TS && string(row.Key) == t.partial.Start
-	if delivered || row.CommitTS > request.TS || !s.wanted.Contains(string(row.Key)) {
+	if delivered || row.CommitTS > t.newest || !s.wanted.Contains(string(row.Key)) {
 		return true
+	}
+	if s.page.full() && s.page.spill == nil {
+		s.grow()
 	}
 	c := row.Change(request.History.PreviousValues)
 	return s.page.add(&c)
+}
+
+// grow doubles the page's memory, if there is plenty.
+func (s *sieve) grow() {
+	j := s.job
+	if int64(2*s.maxBytes) > min(maxHistoryBytes, j.pool.Memory.Free()/historyPagesAtOnce) {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.holdLocked(int64(s.maxBytes))
+	s.maxBytes, s.page.maxBytes = 2*s.maxBytes, s.maxBytes
 }
 
 // historyPage turns each key's changes round, as the store sends them newest first.
@@ -96,10 +112,12 @@ type historyPage struct {
 	end   string
 }
 
+func (p *historyPage) full() bool { return len(p.ordered)+len(p.newest) >= p.maxBytes }
+
 // add reports false if c belongs to the next page.
 func (p *historyPage) add(c *change.Change) bool {
 	if !bytes.Equal(c.Key, p.key) {
-		if p.spill != nil || len(p.ordered)+len(p.newest) >= p.maxBytes {
+		if p.spill != nil || p.full() {
 			p.end = string(c.Key)
 			return false
 		}
@@ -108,22 +126,25 @@ func (p *historyPage) add(c *change.Change) bool {
 	if len(p.newest) >= p.maxBytes {
 		if len(p.ordered) > 0 {
 			// Such a key gets a page to itself.
-			p.end, p.newest, p.starts = string(p.key), nil, nil
+			p.end, p.newest, p.starts = string(p.key), p.newest[:0], nil
 			return false
 		}
 		if p.spill == nil {
 			p.spill = new(spill)
 		}
-		p.spill.push(p.disk, p.turn(nil))
+		later := p.turn(nil)
+		p.spill.push(p.disk, later)
+		spare.Put(later)
 	}
 	p.starts = append(p.starts, len(p.newest))
-	p.newest = change.Append(p.newest, c)
+	p.newest = change.Append(spare.Grow(p.newest, len(c.Key)+len(c.Value)+len(c.PreviousValue)+changeOverheadBytes), c)
 	return true
 }
 
 // turn moves the current key's changes to dst, oldest first.
 func (p *historyPage) turn(dst []byte) []byte {
 	end := len(p.newest)
+	dst = spare.Grow(dst, end)
 	for _, start := range slices.Backward(p.starts) {
 		dst, end = append(dst, p.newest[start:end]...), start
 	}
@@ -132,6 +153,7 @@ func (p *historyPage) turn(dst []byte) []byte {
 }
 
 func (p *historyPage) finish(start string, ts uint64) result {
+	defer spare.Put(p.newest)
 	whole := keys.Step{Range: keys.Range{Start: start, End: p.end}, TS: ts}
 	if p.spill == nil {
 		return result{page: Page{Step: whole, Changes: p.turn(p.ordered)}}

@@ -78,6 +78,9 @@ type History struct {
 	From           uint64
 	Ahead          keys.Timeline
 	PreviousValues bool
+	// Resolved, if set, says how far the store has resolved the ranges by now. Later pages go on to
+	// there: the store sends those changes anyway, and the log may have lost them when the job ends.
+	Resolved func() uint64
 }
 
 // Page is encoded changes that bring the job's keys within Range up to TS. They are the receiver's alone.
@@ -113,9 +116,6 @@ type Job struct {
 	workers sync.WaitGroup
 	err     error
 
-	// lastHistoryBytes is the guess at the next page's size.
-	lastHistoryBytes atomic.Int64
-
 	fresh   keys.Set
 	retries []*task
 	tasks   map[*task]struct{}
@@ -124,6 +124,9 @@ type Job struct {
 	planned, shards int
 	counted         time.Time
 	rerouted        time.Time
+	// newest is what new tasks read up to, as of extended.
+	newest   uint64
+	extended time.Time
 	// rankedDue, unless zero, is when all of its shards are due.
 	rankedDue time.Time
 	// waiting lists the tasks that were given a slot when there was no room.
@@ -147,7 +150,7 @@ type Job struct {
 func (p *Pool) Start(ctx context.Context, request Request) *Job {
 	ctx, cancel := context.WithCancel(ctx)
 	j := &Job{
-		ended: ctx.Done(), pool: p, request: request, class: sched.Page, began: time.Now(),
+		ended: ctx.Done(), pool: p, request: request, class: sched.Page, began: time.Now(), newest: request.TS, extended: time.Now(),
 		pages: make(chan []Page), results: make(chan result, minTasks), fresh: request.Ranges,
 		tasks: make(map[*task]struct{}), nodes: make(map[uint64]struct{}),
 	}
@@ -254,7 +257,7 @@ func (j *Job) sent(ctx context.Context) {
 	}
 	j.unsent = slices.Delete(j.unsent, 0, 1)
 	t := r.task
-	t.advance(r.page.Step, j.request.TS)
+	t.advance(r.page.Step)
 	t.span = j.request.Ranges.Clip(t.span).Span()
 	j.mu.Lock()
 	j.holdLocked(-r.bytes)

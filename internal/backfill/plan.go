@@ -17,6 +17,7 @@ const (
 	maxBackoff   = time.Second
 	// A count visits all of a job's shards, and grows while the feed finds their routes.
 	recountAfter = 200 * time.Millisecond
+	extendAfter  = 2 * time.Second
 )
 
 // task is the unread part of one shard.
@@ -26,6 +27,8 @@ type task struct {
 	route source.Route
 	// oldest is the snapshot's timestamp, or the one above which history is owed.
 	oldest uint64
+	// newest is the timestamp that its pages bring it to.
+	newest uint64
 	// since and due survive retries and splits.
 	since, due time.Time
 	ticket     *slots.Ticket
@@ -42,10 +45,10 @@ type task struct {
 	partial keys.Step
 }
 
-// advance notes that done is delivered. The job's last timestamp is final.
-func (t *task) advance(done keys.Step, final uint64) {
+// advance notes that done is delivered.
+func (t *task) advance(done keys.Step) {
 	t.failures, t.since = 0, time.Now()
-	if done.TS < final || done.Start > t.span.Start {
+	if done.TS < t.newest || done.Start > t.span.Start {
 		t.partial = done
 	} else {
 		t.span.Start = done.End
@@ -84,7 +87,7 @@ func (j *Job) plan(ctx context.Context) {
 		j.setTrouble("the placement server")
 		return
 	}
-	batch := &task{job: j, span: j.fresh.Span(), since: now}
+	batch := &task{job: j, span: j.fresh.Span(), newest: j.extend(), since: now}
 	if j.fresh = rest; len(rest) > 0 {
 		batch.span.End = rest[0].Start
 	}
@@ -92,6 +95,14 @@ func (j *Job) plan(ctx context.Context) {
 	j.mu.Lock()
 	j.mu.status.NextKey = batch.span.End
 	j.mu.Unlock()
+}
+
+// extend returns what the next shards are read up to. It ascends with the keys, so their progress has few steps.
+func (j *Job) extend() uint64 {
+	if h := j.request.History; h != nil && h.Resolved != nil && time.Since(j.extended) > extendAfter {
+		j.newest, j.extended = max(j.newest, h.Resolved()), time.Now()
+	}
+	return j.newest
 }
 
 // divide replaces parent by a task for each shard in its span, and retries the holes.

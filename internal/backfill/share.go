@@ -51,7 +51,7 @@ func (q *queuedHistory) board(first *task) (riders []*reader) {
 		return nil
 	}
 	// A rider may at most double what first has to wait for.
-	floor := first.oldest - min(first.job.request.TS-first.oldest, first.oldest)
+	floor := first.oldest - min(first.newest-first.oldest, first.oldest)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.takeLocked(first.span, func(t *task) bool {

@@ -30,30 +30,29 @@ const (
 // has resolved, so the store's answer is final and the log takes over exactly there.
 func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) error {
 	l.progress.enter(peerv1.LegReport_HISTORY, nil)
-	config := &l.service.config
-	for {
-		// A feed starts at upTo by decree; only the store moves it further.
-		if _, resolved := config.Feed.Coverage(missing, false); resolved > upTo {
-			var window time.Duration
-			if tso.Sub(resolved, l.ts) > laggardAfter {
-				// A leg that the log outran while it waited keeps its place, or it would be outrun again.
-				window = max(laggardWindow-time.Since(l.opened), 0)
-			}
-			return l.fetchHistory(ctx, missing, resolved, window)
-		}
+	resolved := func() uint64 {
+		_, ts := l.service.config.Feed.Coverage(missing, false)
+		return ts
+	}
+	// A feed starts at upTo by decree; only the store moves it further.
+	ts := resolved()
+	for ; ts <= upTo; ts = resolved() {
 		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {
 			return err
 		}
 	}
-}
-
-func (l *leg) fetchHistory(ctx context.Context, ranges keys.Set, ts uint64, window time.Duration) error {
-	history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.PreviousValues}
-	request := backfill.Request{Ranges: ranges, TS: ts, History: history, Window: window}
-	if window > 0 {
-		request.Owner = laggards
+	request := l.historyRequest(missing, ts)
+	request.History.Resolved = resolved
+	// A leg that the log outran while it waited keeps its place, or it would be outrun again.
+	if window := laggardWindow - time.Since(l.opened); window > 0 && tso.Sub(ts, l.ts) > laggardAfter {
+		request.Owner, request.Window = laggards, window
 	}
 	return l.fetch(ctx, request)
+}
+
+func (l *leg) historyRequest(ranges keys.Set, ts uint64) backfill.Request {
+	history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.PreviousValues}
+	return backfill.Request{Ranges: ranges, TS: ts, History: history}
 }
 
 // fetch sends the pages of one backfill.

@@ -82,7 +82,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
 		if resolved > l.ts && (len(unfed) == 0 || time.Since(polled) >= pollInterval) {
 			if len(unfed) > 0 {
-				if err := l.fetchHistory(ctx, unfed, resolved, 0); err != nil {
+				if err := l.fetch(ctx, l.historyRequest(unfed, resolved)); err != nil {
 					return err
 				}
 				l.progress.enter(peerv1.LegReport_LOG, nil)

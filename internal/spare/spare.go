@@ -32,6 +32,15 @@ func Put(buffer []byte) {
 	}
 }
 
+// Grow is slices.Grow by way of Get. Nothing else may refer to buffer.
+func Grow(buffer []byte, more int) []byte {
+	if len(buffer)+more <= cap(buffer) {
+		return buffer
+	}
+	defer Put(buffer)
+	return append(Get(max(len(buffer)+more, 2*len(buffer))), buffer...)
+}
+
 // Concat is slices.Concat into a buffer from Get.
 func Concat(parts [][]byte) []byte {
 	size := 0
