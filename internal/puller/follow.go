@@ -42,11 +42,9 @@ func (p *Puller) followCluster(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-keep.C:
-			view, subs := p.member.View(), p.catalog.All()
+			subs := p.catalog.All()
 			p.log.Keep(p.oldestUseful(subs))
-			// Streams that came to a standby may have gone back to its owner.
-			p.feed.SetStandby(view.Standby(p.config.Advertise))
-			p.feed.SetServed(p.resumePoints(view, subs))
+			p.standBy(p.member.View(), subs) // streams that came to a standby may have gone back to its owner
 		case <-linger.C:
 			p.feed.Retain(wantedLately)
 			wantedLately = wanted
@@ -80,32 +78,35 @@ func (p *Puller) followAssigned() keys.Set {
 		subscribed = append(subscribed, sub.Ranges...)
 		previousValues = previousValues || sub.PreviousValues
 	}
-	standby := view.Standby(p.config.Advertise)
-	wanted := keys.NewSet(subscribed...).Intersect(view.Owned(p.config.Advertise).Union(standby))
+	wanted := keys.NewSet(subscribed...).Intersect(view.Owned(p.config.Advertise).Union(view.Standby(p.config.Advertise)))
 	p.feed.LogPreviousValues(previousValues)
 	spans := make([]keys.Range, len(view.Layout.Slices))
 	for i, slice := range view.Layout.Slices {
 		spans[i] = keys.FromProto(slice.Range)
 	}
 	p.feed.SetSlices(spans)
-	p.feed.SetStandby(standby)
-	points := p.resumePoints(view, subs)
-	p.feed.SetServed(points)
-	for _, point := range points {
+	p.standBy(view, subs)
+	for _, point := range p.resumePoints(view, wanted, subs) {
 		p.feed.Follow(wanted.Clip(point.Range), point.TS)
 	}
 	p.followCost = time.Since(began)
 	return wanted
 }
 
-// resumePoints returns, for each of this puller's slices, where to start a feed so
+// standBy tells the feed which keys another puller serves, and how far it has.
+func (p *Puller) standBy(view *cluster.View, subs []*catalog.Subscription) {
+	standby := view.Standby(p.config.Advertise)
+	p.feed.SetStandby(standby)
+	p.feed.SetServed(p.resumePoints(view, standby, subs))
+}
+
+// resumePoints returns, for each slice that meets set, where to start a feed so
 // that one catch-up serves most consumers. Only the slice's own readers count: when it
 // is lost they all stop, and beside the ones that carry on they would pass for stragglers.
-func (p *Puller) resumePoints(view *cluster.View, subs []*catalog.Subscription) (points keys.Timeline) {
+func (p *Puller) resumePoints(view *cluster.View, set keys.Set, subs []*catalog.Subscription) (points keys.Timeline) {
 	now := p.feed.Now()
 	for _, slice := range view.Layout.Slices {
-		if slices.Contains(slice.Pullers, p.config.Advertise) {
-			span := keys.FromProto(slice.Range)
+		if span := keys.FromProto(slice.Range); set.Overlaps(span) {
 			points = append(points, keys.Step{Range: span, TS: resumePoint(p.acked(subs, span, tso.Add(now, -resumeAge)), now)})
 		}
 	}
