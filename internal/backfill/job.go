@@ -127,8 +127,6 @@ type Job struct {
 	// newest is what new tasks read up to, as of extended.
 	newest   uint64
 	extended time.Time
-	// rankedDue, unless zero, is when all of its shards are due.
-	rankedDue time.Time
 	// waiting lists the tasks that were given a slot when there was no room.
 	waiting []*task
 	unsent  []*result

@@ -2,18 +2,17 @@ package backfill
 
 import (
 	"errors"
-	"math/rand/v2"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/slots"
+	"github.com/fairfeed/fairfeed/internal/sched"
 )
 
 // If the store will not hold history for as long as snapshots take by turns, none of them
 // ever finishes. So for a while after one has been outlived, they go one after another.
 const (
 	oneByOneFor = 10 * time.Minute
-	// Such snapshots share a lane, and fall due within rankWindow after rankWindow.
-	rankWindow = 4 * time.Minute
+	// An overdue page would pass its betters, so none falls due for the first half of the usual window.
+	rankedDelay = 4 * time.Minute
 )
 
 // noteEnd learns from a snapshot that the store collected while it was being read.
@@ -24,11 +23,12 @@ func (j *Job) noteEnd() {
 	}
 }
 
-// rank gives a snapshot its place, if they go one by one. It is the same on every puller
+// rank orders snapshots by owner, if they go one by one. That is the same on every puller
 // and at every try: by age, each would get the slots just before it is outlived.
 func (j *Job) rank() {
-	if until := j.pool.oneByOneUntil.Load(); until != nil && j.began.Before(*until) && j.request.History == nil {
-		place := rand.New(rand.NewPCG(j.request.Owner, 0)).Int64N(int64(rankWindow))
-		j.request.Owner, j.rankedDue = slots.SharedOwner, j.began.Add(rankWindow+time.Duration(place))
+	r := &j.request
+	r.Owner &^= sched.Ranked // an id may have that bit by chance
+	if until := j.pool.oneByOneUntil.Load(); until != nil && j.began.Before(*until) && r.History == nil {
+		r.Owner, r.Delay, r.Window = r.Owner|sched.Ranked, rankedDelay+r.Delay/2, r.Window/2
 	}
 }

@@ -146,9 +146,6 @@ func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
 // due together, so that laggards are served one by one, small and old ones first:
 // by turns they could all take longer than the log lasts, and none would rejoin it.
 func (j *Job) nextDue() time.Time {
-	if !j.rankedDue.IsZero() {
-		return j.rankedDue
-	}
 	if time.Since(j.counted) > recountAfter {
 		j.shards, j.counted = j.request.Shards(), time.Now()
 	}

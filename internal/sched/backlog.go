@@ -21,11 +21,12 @@ type Backlog[T any] struct {
 }
 
 type classBacklog[T any] struct {
-	size  int
-	lanes map[uint64]*lane[T]           // by owner; none is empty
-	turns list.List                     // the same lanes, next in turn first
-	byDue laneHeap[T]                   // the same lanes, earliest first task first
-	since btree.Map[time.Duration, int] // how many began to wait in each interval
+	size   int
+	lanes  map[uint64]*lane[T]           // by owner; none is empty
+	turns  list.List                     // the same lanes, next in turn first
+	ranked btree.Set[uint64]             // those of their owners that are Ranked
+	byDue  laneHeap[T]                   // the same lanes, earliest first task first
+	since  btree.Map[time.Duration, int] // how many began to wait in each interval
 }
 
 type lane[T any] struct {
@@ -48,6 +49,9 @@ func (b *Backlog[T]) Add(t *Task[T]) {
 	if l == nil {
 		l = new(lane[T])
 		c.lanes[t.Owner] = l
+		if t.Owner >= Ranked {
+			c.ranked.Insert(t.Owner)
+		}
 	}
 	b.arrivals++
 	t.arrival = b.arrivals
@@ -75,6 +79,7 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 		c.turns.Remove(l.turn)
 		heap.Remove(&c.byDue, l.index)
 		delete(c.lanes, t.Owner)
+		c.ranked.Delete(t.Owner)
 	} else {
 		heap.Fix(&c.byDue, l.index)
 	}
@@ -83,7 +88,11 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 // Take removes a waiting task in order to start it, which uses its lane's turn.
 func (b *Backlog[T]) Take(t *Task[T]) {
 	c := &b.classes[t.Class]
-	c.turns.MoveToBack(c.lanes[t.Owner].turn)
+	turn := c.lanes[t.Owner].turn
+	if t == b.inTurnOf(t.Class) {
+		turn = c.turns.Front() // which may have been given to it
+	}
+	c.turns.MoveToBack(turn)
 	b.Remove(t)
 }
 
@@ -146,10 +155,16 @@ func (b *Backlog[T]) InTurn() *Task[T] {
 }
 
 func (b *Backlog[T]) inTurnOf(class Class) *Task[T] {
-	if e := b.classes[class].turns.Front(); e != nil {
-		return e.Value.(*lane[T]).tasks.root
+	c := &b.classes[class]
+	if c.size == 0 {
+		return nil
 	}
-	return nil
+	t := c.turns.Front().Value.(*lane[T]).tasks.root
+	if t.Owner >= Ranked {
+		lowest, _ := c.ranked.Min()
+		return c.lanes[lowest].tasks.root
+	}
+	return t
 }
 
 // earliest returns the task that is due first, or nil. Ties go to the more

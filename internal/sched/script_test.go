@@ -18,7 +18,7 @@ import (
 //
 //	cap N                                set the number of slots
 //	at DURATION                          set the clock
-//	add CLASS NAME... [owner=N] [due=D]  queue tasks, by default due now
+//	add CLASS NAME... [owner=N] [due=D]  queue tasks, by default due now; rank=N is a Ranked owner
 //	adopt CLASS NAME...                  count tasks that already run
 //	finish NAME...                       free slots
 //	cancel NAME...                       remove waiting tasks
@@ -98,6 +98,9 @@ func (s *script) define(args []string) (tasks []*sched.Task[string]) {
 	for _, task := range tasks {
 		task.Class = parse(s.t, parseClass, args[0])
 		task.Owner = uint64(parse(s.t, strconv.Atoi, cmp.Or(options["owner"], "0")))
+		if rank, ok := options["rank"]; ok {
+			task.Owner = sched.Ranked | uint64(parse(s.t, strconv.Atoi, rank))
+		}
 		task.Due = parse(s.t, time.ParseDuration, cmp.Or(options["due"], s.now.String()))
 		s.tasks[task.Value] = task
 	}

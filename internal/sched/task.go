@@ -2,6 +2,10 @@ package sched
 
 import "time"
 
+// Ranked marks an owner that would rather finish than share. Such owners give their
+// turns to the lowest of them, and so are served one after another.
+const Ranked uint64 = 1 << 63
+
 // Lane groups the tasks that take one turn together.
 type Lane struct {
 	Owner uint64

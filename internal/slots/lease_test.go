@@ -193,10 +193,10 @@ func TestAHomeThatWakesTakesOnlyItsShare(t *testing.T) {
 
 func TestSnapshotsThatGoOneByOneKeepTheirOrderAcrossPullers(t *testing.T) {
 	s := newStage(t, 3)
-	s.b.wantPagesFor(SharedOwner, 100)
+	s.b.wantPagesFor(sched.Ranked|1, 100)
 	s.talk(s.b)
 	s.now += time.Millisecond
-	s.c.wantPagesFor(SharedOwner, 100)
+	s.c.wantPagesFor(sched.Ranked|2, 100)
 	for range 5 {
 		s.b.finishAll()
 		s.talk(s.a, s.b, s.c)

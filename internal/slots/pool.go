@@ -99,9 +99,9 @@ func (p *pool) dispatch(now time.Duration) {
 // neediest returns who gets the slot that first won for its lane: the borrower in that
 // lane who holds the fewest. One that is cut off from the node never gives a slot back,
 // and by turns would soon have them all. One that is short of CPU would hold them while
-// the others idle. Pages keep their order if they are overdue, or if several snapshots share their lane.
+// the others idle. Overdue pages keep their order.
 func (p *pool) neediest(first *claim, now time.Duration) *claim {
-	if t := &first.task; t.Class == sched.Page && (t.Due <= now || t.Owner == SharedOwner) {
+	if t := &first.task; t.Class == sched.Page && t.Due <= now {
 		return first
 	}
 	best, fewest := first, first.account.held()

@@ -1,15 +1,11 @@
 package slots
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sched"
 )
-
-// SharedOwner is no subscription's id. Its pages go strictly by due time, whichever puller has them.
-const SharedOwner = math.MaxUint64
 
 // Task is work that needs a slot on one storage node.
 type Task struct {
