@@ -17,7 +17,7 @@ import (
 // Count counts the followed shards that overlap set. A range with no route yet counts as one.
 func (f *Feed) Count(set keys.Set) *fairfeedv1.ShardCounts {
 	f.mu.Lock()
-	states := f.table.summarize(set).states
+	states := f.table.countStates(set)
 	f.mu.Unlock()
 	counts := &fairfeedv1.ShardCounts{
 		Live: uint64(states[live]), Queued: uint64(states[queued]), CatchingUp: uint64(states[catchingUp]),

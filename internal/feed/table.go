@@ -46,13 +46,6 @@ func (m *summary) addShard(s *shard) {
 	m.states[s.state]++
 }
 
-func (m *summary) add(other *summary) {
-	m.since = max(m.since, other.since)
-	for state, n := range other.states {
-		m.states[state] += n
-	}
-}
-
 func newTable() table {
 	all := &shard{resolved: never, route: source.Route{Range: keys.Everything}, since: never}
 	c := &chunk{shards: []*shard{all}, resolved: []uint64{never}}
@@ -182,17 +175,36 @@ func (t *table) lowestResolved(set keys.Set) uint64 {
 	return new(minimum).compute(t, set)
 }
 
-func (t *table) summarize(set keys.Set) (total summary) {
+// countStates counts the shards that overlap set.
+func (t *table) countStates(set keys.Set) (states [replaced]int) {
 	for c, ranges := range t.overlapping(set) {
 		if c.inside(ranges[0]) {
-			total.add(c.summarize())
+			for state, n := range c.summarize().states {
+				states[state] += n
+			}
 			continue
 		}
 		for s := range c.within(ranges) {
-			total.addShard(s)
+			states[s.state]++
 		}
 	}
-	return total
+	return states
+}
+
+// highestSince returns the maximum over the shards that overlap set. Every probe asks, so it seldom visits one.
+func (t *table) highestSince(set keys.Set) (since uint64) {
+	for c, ranges := range t.overlapping(set) {
+		switch highest := c.summarize().since; {
+		case highest <= since:
+		case c.inside(ranges[0]):
+			since = highest
+		default:
+			for s := range c.within(ranges) {
+				since = max(since, s.since)
+			}
+		}
+	}
+	return since
 }
 
 // split ends s at key, and returns a new entry for the rest of its range, resolved as far.

@@ -100,7 +100,7 @@ func compareQueries(t *testing.T, table *table, list []*shard, set keys.Set) {
 	if got := table.lowestResolved(set); got != lowest {
 		t.Fatalf("the minimum of %v is %d, want %d", set, got, lowest)
 	}
-	if got := table.summarize(set); got != total {
+	if got := (summary{table.highestSince(set), table.countStates(set)}); got != total {
 		t.Fatalf("the summary of %v is %v, want %v", set, got, total)
 	}
 }

@@ -112,7 +112,7 @@ func (f *Feed) floorLocked(previousValues bool) uint64 {
 func (f *Feed) Coverage(set keys.Set, previousValues bool) (since, resolved uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	since = max(f.table.summarize(set).since, f.floorLocked(previousValues))
+	since = max(f.table.highestSince(set), f.floorLocked(previousValues))
 	if since == never || len(set) == 0 {
 		return 0, 0
 	}
