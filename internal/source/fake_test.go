@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -31,11 +32,13 @@ type fakeStore struct {
 	cdcpb.UnimplementedChangeDataServer
 	meta_storagepb.UnimplementedMetaStorageServer
 
-	address   string
-	regions   []*metapb.Region
-	safepoint *pdpb.GetGCSafePointResponse
-	scan      func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
-	feed      func(cdcpb.ChangeData_EventFeedV2Server) error
+	address string
+	// nodeAddress, if set, is where the node is said to be instead.
+	nodeAddress string
+	regions     []*metapb.Region
+	safepoint   *pdpb.GetGCSafePointResponse
+	scan        func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
+	feed        func(cdcpb.ChangeData_EventFeedV2Server) error
 	// locks belong to dead transactions, except that of aliveTS.
 	locks   []*kvrpcpb.LockInfo
 	aliveTS uint64
@@ -121,7 +124,7 @@ func (f *fakeStore) GetGCSafePoint(context.Context, *pdpb.GetGCSafePointRequest)
 }
 
 func (f *fakeStore) GetStore(_ context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
-	store := &metapb.Store{Id: r.StoreId, Address: f.address, NodeState: metapb.NodeState_Serving}
+	store := &metapb.Store{Id: r.StoreId, Address: cmp.Or(f.nodeAddress, f.address), NodeState: metapb.NodeState_Serving}
 	if r.StoreId > 3 {
 		store.NodeState = metapb.NodeState_Removed
 	}
