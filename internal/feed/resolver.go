@@ -17,9 +17,10 @@ import (
 const (
 	// maxLivenessCheck is the longest until a live transaction is asked after again.
 	maxLivenessCheck = 5 * time.Second
-	// The first try at a shard is brief, since the transaction's primary key may be
-	// on a node that has just frozen. Each that times out gets twice as long.
-	minResolveTimeout, maxResolveTimeout = 400 * time.Millisecond, 30 * time.Second
+	// The first briefTries are brief and follow each other at once, since the transaction's primary key
+	// may be on a frozen node that is just failing over. Each that fails after those gets twice as long.
+	briefTries                           = 4
+	minResolveTimeout, maxResolveTimeout = 250 * time.Millisecond, 30 * time.Second
 	// These bound the transactions that are resolved at once, and the shards of each.
 	maxInquiries, shardsPerInquiry = 64, 16
 )
@@ -30,10 +31,12 @@ type inquiry struct {
 	open    atomic.Bool
 	next    time.Time
 	timeout time.Duration
+	// failures counts its tries that have failed.
+	failures int
 }
 
 // resolveLocks clears the locks of dead transactions from the blocked shards.
-// It does not retry: a shard that is still blocked comes again, with a fresh route.
+// It hardly retries: a shard that is still blocked comes again, with a fresh route.
 func (f *Feed) resolveLocks(ctx context.Context) {
 	var running errgroup.Group
 	running.SetLimit(maxInquiries)
@@ -54,7 +57,9 @@ func (f *Feed) resolveLocks(ctx context.Context) {
 			running.Go(func() error {
 				defer q.open.Store(false)
 				if wait.Sleep(ctx, time.Until(q.next)) {
-					f.inquire(ctx, q, startTS, slices.Collect(maps.Values(routes)))
+					if err := q.inquire(ctx, f.store.ResolveLocks, startTS, slices.Collect(maps.Values(routes))); err != nil {
+						f.logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
+					}
 				}
 				return nil
 			})
@@ -71,26 +76,45 @@ func (f *Feed) takeBlocked() map[uint64]map[uint64]source.Route {
 	return blocked
 }
 
-// inquire resolves a transaction's locks unless it is alive, which one shard tells.
-func (f *Feed) inquire(ctx context.Context, q *inquiry, startTS uint64, routes []source.Route) {
-	resolve := func(route source.Route) (time.Duration, error) {
+// resolveFunc is source.Store.ResolveLocks.
+type resolveFunc func(ctx context.Context, route source.Route, startTS uint64) (alive time.Duration, _ error)
+
+// inquire resolves a transaction's locks unless it is alive, and decides when to ask again.
+func (q *inquiry) inquire(ctx context.Context, resolve resolveFunc, startTS uint64, routes []source.Route) error {
+	for {
+		began := time.Now()
+		alive, err := q.try(ctx, resolve, startTS, routes)
+		if q.next = time.Now().Add(min(alive, maxLivenessCheck)); err == nil {
+			return nil
+		}
+		if q.failures++; q.failures >= briefTries {
+			q.timeout = min(2*q.timeout, maxResolveTimeout)
+			return err
+		}
+		if time.Since(began) < q.timeout { // it was refused, and would be again
+			return err
+		}
+	}
+}
+
+// try asks one shard whether the transaction is alive, and clears the others if not.
+func (q *inquiry) try(ctx context.Context, resolve resolveFunc, startTS uint64, routes []source.Route) (alive time.Duration, _ error) {
+	resolveIn := func(route source.Route) (time.Duration, error) {
 		ctx, cancel := context.WithTimeout(ctx, q.timeout)
 		defer cancel()
-		return f.store.ResolveLocks(ctx, route, startTS)
+		return resolve(ctx, route, startTS)
 	}
-	alive, err := resolve(routes[0])
-	if alive == 0 && err == nil {
-		var group errgroup.Group
-		group.SetLimit(shardsPerInquiry)
-		for _, route := range routes[1:] {
-			group.Go(func() error { _, err := resolve(route); return err })
-		}
-		err = group.Wait()
-	}
+	alive, err := resolveIn(routes[0])
 	if err != nil {
-		f.logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
-		q.next, q.timeout = time.Now(), min(2*q.timeout, maxResolveTimeout)
-		return
+		return 0, err
 	}
-	q.next = time.Now().Add(min(alive, maxLivenessCheck))
+	if alive > 0 {
+		return alive, nil
+	}
+	var group errgroup.Group
+	group.SetLimit(shardsPerInquiry)
+	for _, route := range routes[1:] {
+		group.Go(func() error { _, err := resolveIn(route); return err })
+	}
+	return 0, group.Wait()
 }

@@ -49,3 +49,16 @@ func TestShardFirstRegisteredBehindALockIsNotSetApartAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOldLockInACatchUpGoesToTheResolverAtOnce(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(right)
+		r.resolve(r.Now(), right)
+		r.start(left)
+		old := tso.Add(r.Now(), -resolveAfter)
+		r.send(left, prewrite("b", "1", old), prewrite("c", "1", r.Now()), initialized)
+		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[old]) != 1 {
+			r.t.Fatalf("the lock resolver is given %v", blocked)
+		}
+	})
+}
