@@ -61,8 +61,9 @@ type node struct {
 	registrations int
 	// parked lists shards that wait for it to come back or fail over; some may have moved on.
 	parked []*shard
-	// failingOver says that a look-up found one of its shards led elsewhere.
+	// failingOver says that look-ups have found its shards led elsewhere. While it is in doubt, departures counts this tick's.
 	failingOver bool
+	departures  int
 	retries     *rate.Limiter
 }
 

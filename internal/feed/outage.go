@@ -14,6 +14,9 @@ const (
 	maxDoubtTicks        = 10 * ticksPerSecond
 	// parkedProbes is how many of an absent node's shards are looked up in each tick.
 	parkedProbes = 16
+	// failoverQuorum is how many of those must have new leaders before a silent node's
+	// stream is given up. Fewer may be ordinary moves, off a node that is only cut off from here.
+	failoverQuorum = parkedProbes / 4
 )
 
 var (
@@ -53,6 +56,7 @@ func (n *node) judgeSilenceLocked() error {
 	case !n.doubted:
 		n.doubtLocked()
 	default:
+		n.departures = 0
 		n.unparkLocked(parkedProbes)
 	}
 	return nil
@@ -63,7 +67,7 @@ func (n *node) judgeSilenceLocked() error {
 // the rest to be silent. One always stays, since nothing is expected of a stream that has none.
 func (n *node) doubtLocked() {
 	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", n.shards.count)
-	n.doubted, n.failingOver = true, false
+	n.doubted, n.failingOver, n.departures = true, false, 0
 	var sample []*shard
 	for s := range n.shards.all() {
 		if s.initialized {
@@ -79,12 +83,15 @@ func (n *node) doubtLocked() {
 	}
 }
 
-// failOverLocked follows a look-up that found one of the node's shards led
-// elsewhere. If the node is away, so are the rest. The caller holds the feed's mutex.
-func (n *node) failOverLocked() {
+// noteDepartureLocked follows a look-up that found one of the node's shards led
+// elsewhere. If the node is away, the rest may be too. The caller holds the feed's mutex.
+func (n *node) noteDepartureLocked() {
 	switch {
 	case n.failingOver:
 	case n.doubted:
+		if n.departures++; n.departures < failoverQuorum {
+			return
+		}
 		n.cancel(errFailedOver)
 	case n.down:
 		n.unparkLocked(len(n.parked))
@@ -116,8 +123,12 @@ func (n *node) unparkLocked(count int) {
 	now := time.Now()
 	count = min(count, len(n.parked))
 	for _, s := range n.parked[:count] {
-		if s.state == parked && s.route.Node == n.id {
+		switch {
+		case s.state != parked || s.route.Node != n.id:
+		case n.feed.onStandby(s): // a whole node's routes take several look-ups, and nobody waits for these
 			n.feed.backOffLocked(s, now)
+		default:
+			n.feed.backOffLocked(s, now.Add(-time.Nanosecond))
 		}
 	}
 	clear(n.parked[:count])

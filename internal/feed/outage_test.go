@@ -44,13 +44,16 @@ type silentNode struct {
 
 const silentShards = 40 * registrationsPerTick
 
-func withSilentNode(t *testing.T, test func(*silentNode)) {
+func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		routes := make([]source.Route, silentShards)
+		routes := make([]source.Route, shards)
 		for i := range routes {
 			routes[i] = route(uint64(i+1), 1, 1, fmt.Sprintf("k%04d", i), fmt.Sprintf("k%04d", i+1))
 		}
 		r.start(routes...)
+		for range shards / source.MaxLookup {
+			r.routerTurn(source.MaxLookup)
+		}
 		n := &silentNode{rig: r}
 		n.registered(1)
 		r.nodes[1].markUp(new(source.Stream), func(err error) { n.cause = err })
@@ -84,7 +87,7 @@ func (n *silentNode) registered(node uint64) (count int) {
 }
 
 func TestPausedNodeKeepsItsRegistrations(t *testing.T) {
-	withSilentNode(t, func(n *silentNode) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
 		n.ticks(20)
 		if count := n.registered(1); count != 1 {
 			n.t.Fatalf("%d registrations took slots on a silent node", count)
@@ -99,7 +102,7 @@ func TestPausedNodeKeepsItsRegistrations(t *testing.T) {
 }
 
 func TestSoundNodeWhoseShardsAreAllSilentIsFoundOut(t *testing.T) {
-	withSilentNode(t, func(n *silentNode) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
 		sent := n.requests(1)
 		scout := sent[len(sent)-1].Route
 		n.send(scout, initialized)
@@ -115,7 +118,7 @@ func TestSoundNodeWhoseShardsAreAllSilentIsFoundOut(t *testing.T) {
 }
 
 func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
-	withSilentNode(t, func(n *silentNode) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
 		for i := range n.directory {
 			n.directory[i].Node = 2
 		}
@@ -131,10 +134,44 @@ func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
 	})
 }
 
-func TestSilentNodeIsGivenUpInTheEnd(t *testing.T) {
-	withSilentNode(t, func(n *silentNode) {
-		if n.ticks(maxDoubtTicks); !errors.Is(n.cause, errNodeQuiet) {
-			n.t.Fatalf("the stream ended with %v", n.cause)
+// A node that is only cut off from this puller goes on handing shards over.
+func TestOrdinaryMovesOffASilentNodeAreNoFailover(t *testing.T) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
+		const moves = 2 * failoverQuorum
+		for range moves {
+			polled := n.nodes[1].parked[0].route.Shard
+			n.directory[polled-1].Node = 2
+			n.ticks(1)
+		}
+		if count := n.registered(2); n.cause != nil || count != moves {
+			n.t.Fatalf("the stream ended with %v, and %d shards followed their new leader", n.cause, count)
 		}
 	})
+}
+
+func TestStandbysAreReroutedLast(t *testing.T) {
+	const shards = source.MaxLookup + 100
+	withSilentNode(t, shards, func(n *silentNode) {
+		n.SetStandby(set("k", n.directory[100].Range.Start))
+		n.nodes[1].failingOver = true
+		n.crash(1)
+		if asked := n.routerTurn(source.MaxLookup); asked.Span().Start != n.directory[100].Range.Start {
+			n.t.Fatalf("the first look-up asks for %v", asked.Span())
+		}
+	})
+}
+
+func TestSilentNodeIsGivenUpInTheEnd(t *testing.T) {
+	for shards, grace := range map[int]int{
+		silentShards:                             silentShards / registrationsPerTick,
+		2 * maxDoubtTicks * registrationsPerTick: maxDoubtTicks,
+	} {
+		withSilentNode(t, shards, func(n *silentNode) {
+			n.ticks(3 * maxDoubtTicks)
+			p := &n.nodes[1].pulse
+			if doubted := p.quietTicks - p.patience(); !errors.Is(n.cause, errNodeQuiet) || doubted < grace-1 || doubted > grace+1 {
+				n.t.Fatalf("the stream of %d shards ended with %v after %d ticks of doubt, want %d", shards, n.cause, doubted, grace)
+			}
+		})
+	}
 }

@@ -64,7 +64,7 @@ func (f *Feed) route(ctx context.Context) {
 		}
 		// A look-up answers in key order, so one new range could crowd out every recovery behind it.
 		unanswered := len(f.lookUp(ctx, recoveries)) + len(f.lookUp(ctx, starts))
-		if unanswered == 0 {
+		if unanswered == 0 && idle > 0 {
 			wait.Sleep(ctx, lookupSpacing)
 		}
 	}
@@ -122,7 +122,7 @@ func (f *Feed) useRoutes(routes []source.Route) {
 		if s := f.adoptLocked(route); s != nil {
 			f.enqueueLocked(s)
 			if n := f.nodes[oldNode]; n != nil && oldNode != route.Node {
-				n.failOverLocked()
+				n.noteDepartureLocked()
 			}
 		}
 	}
