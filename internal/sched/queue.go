@@ -55,6 +55,15 @@ func (q *Queue[T]) Next(now time.Duration) *Task[T] {
 	return t
 }
 
+// Divert gives a slot that Next just gave to one class to the task in turn of another, which must have one.
+func (q *Queue[T]) Divert(from, to Class) *Task[T] {
+	t := q.inTurnOf(to)
+	q.Take(t)
+	q.running[from]--
+	q.running[to]++
+	return t
+}
+
 // Adopt counts n tasks that already run, such as those started by the node's
 // previous scheduler.
 func (q *Queue[T]) Adopt(class Class, n int) {

@@ -242,3 +242,21 @@ func TestRegistrationsKeepASlotForAQuantum(t *testing.T) {
 		t.Errorf("after the quantum, %d tasks hold the one slot", held)
 	}
 }
+
+func TestOneBorrowersRegistrationsLeaveHalfToPages(t *testing.T) {
+	s := newStage(t, 4)
+	s.c.wantPages(8)
+	s.talk(s.c)
+	for range 10 {
+		ticket := new(Ticket)
+		ticket.task = sched.Task[*Ticket]{Lane: sched.Lane{Class: sched.Recovery}, Value: ticket}
+		s.b.submit(s.node, ticket)
+	}
+	s.b.takeStarting() // the spare
+	s.talk(s.b)
+	for _, pages := range []int{2, 2, 0} {
+		s.c.finishAll()
+		s.talk(s.a, s.b, s.c)
+		s.expect(0, 4-pages, pages)
+	}
+}

@@ -22,6 +22,8 @@ type pool struct {
 	// forfeited is how many of the queue's slots are those of borrowers that lapsed long ago,
 	// or are cut off from the node. They are lent again, so the queue has that many more.
 	forfeited int
+	// slots is the node's whole cap, of which the queue may have only a share.
+	slots int
 }
 
 // account is one borrower's use of a pool.
@@ -29,7 +31,7 @@ type account struct {
 	pool    *pool
 	session *session
 	running [sched.Classes]uint32
-	unseen  int // the sum over its claims
+	unseen  [sched.Classes]int // the sums over its claims
 	claims  map[sched.Lane]*claim
 	// unanswered is set while the borrower cannot get through to the node.
 	unanswered bool
@@ -51,7 +53,7 @@ func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienc
 // pullers that lose sight of each other split the slots instead of each taking all.
 func (p *pool) tally(sessions map[string]*session, slots int) {
 	var present, dissenting, answered, kept, cutOff int
-	p.forfeited = 0
+	p.forfeited, p.slots = 0, slots
 	for _, s := range sessions {
 		switch a := p.accounts[s]; {
 		case a == nil:
@@ -88,12 +90,24 @@ func (p *pool) dispatch(now time.Duration) {
 	}
 	for t := p.queue.Next(now); t != nil; t = p.queue.Next(now) {
 		c := p.neediest(t.Value, now)
+		if p.yieldsToPages(c) {
+			t.Value.requeue()
+			t = p.queue.Divert(t.Class, sched.Page)
+			c = p.neediest(t.Value, now)
+		}
 		c.unseen++
-		c.account.unseen++
+		c.account.unseen[t.Class]++
 		c.requeue()
 		t.Value.requeue()
 		c.account.session.grant(c)
 	}
+}
+
+// yieldsToPages keeps one borrower's registrations to half of the slots while pages wait. With its
+// spare it could hardly keep more busy, and if it were cut off it would idle them all for the others.
+func (p *pool) yieldsToPages(c *claim) bool {
+	shared := p.slots > 2 && len(p.accounts) > 1
+	return shared && c.task.Class.Registers() && c.account.registering() >= p.slots/2 && p.queue.Len(sched.Page) > 0
 }
 
 // neediest returns who gets the slot that first won for its lane: the borrower in that
@@ -104,10 +118,14 @@ func (p *pool) neediest(first *claim, now time.Duration) *claim {
 	if t := &first.task; t.Class == sched.Page && t.Due <= now {
 		return first
 	}
-	best, fewest := first, first.account.held()
+	count := (*account).held
+	if first.task.Class.Registers() {
+		count = (*account).registering
+	}
+	best, fewest := first, count(first.account)
 	for _, a := range p.accounts {
 		if c := a.claims[first.task.Lane]; c != nil && c.task.Waiting() {
-			if held := a.held(); held < fewest {
+			if held := count(a); held < fewest {
 				best, fewest = c, held
 			}
 		}
@@ -160,10 +178,13 @@ func (a *account) setRunning(running [sched.Classes]uint32) {
 }
 
 // held counts the borrower's running tasks, and the grants on their way to it.
-func (a *account) held() int {
-	held := a.unseen
-	for _, n := range a.running {
-		held += int(n)
+func (a *account) held() int { return a.heldBefore(sched.Classes) }
+
+func (a *account) registering() int { return a.heldBefore(sched.Page) }
+
+func (a *account) heldBefore(end sched.Class) (held int) {
+	for class := range end {
+		held += int(a.running[class]) + a.unseen[class]
 	}
 	return held
 }
@@ -189,7 +210,7 @@ func (a *account) withdraw() {
 func (c *claim) settle() {
 	c.account.pool.queue.Finish(c.task.Class, 1)
 	c.unseen--
-	c.account.unseen--
+	c.account.unseen[c.task.Class]--
 	c.waiting -= min(c.waiting, 1)
 	c.requeue()
 }
