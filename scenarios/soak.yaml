@@ -1,4 +1,4 @@
-# Half an hour of the same churn, to show leaks: the report's charts of memory and goroutines should stay flat.
+# Half an hour of the same churn, to show leaks: memory and goroutines must be as flat in the last ten minutes as in the first.
 # No puller is restarted, since that would hide one.
 name: soak
 seed: 21
@@ -48,4 +48,5 @@ pass:
   - {check: scan_cap, basis: promise}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
+  - {check: flat, under: 1.2, basis: derived}
   - {check: lag, subs: [search], stat: p99, under_s: 5, basis: report}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,6 +93,11 @@ func TestSmallScenario(t *testing.T) {
 	var r report.Report
 	if err := json.Unmarshal(must(os.ReadFile(path)), &r); err != nil || !r.Passed || r.Figures["rows_delivered"] < 300_000 {
 		t.Errorf("%v: %s", err, r.Summary())
+	}
+	if !slices.ContainsFunc(r.Charts, func(c report.Chart) bool {
+		return strings.HasPrefix(c.Title, "Live heap") && len(c.Series[0].Points) > 0
+	}) {
+		t.Error("the puller's live heap was not sampled")
 	}
 	if page := must(os.ReadFile(strings.TrimSuffix(path, "json") + "html")); !strings.Contains(string(page), "analyst") {
 		t.Error("the page does not plot the new subscription")

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"regexp"
 	"runtime"
 	"strings"
 
@@ -41,7 +42,9 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 
 // RegisterMetrics exports the process, its build and, sampled at each scrape, the cluster.
 func (m *Monitor) RegisterMetrics(registry prometheus.Registerer) {
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{m})
+	// Resident memory is mostly the collector's slack, so a leak shows first in the live heap.
+	liveHeap := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/gc/heap/live:bytes$`)})
+	registry.MustRegister(collectors.NewGoCollector(liveHeap), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{m})
 }
 
 type collector struct{ monitor *Monitor }

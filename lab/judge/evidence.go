@@ -71,8 +71,8 @@ type Puller struct {
 	PeakRSSBytes, PeakDiskBytes int64
 	// Exits describes each time that it ended unprompted.
 	Exits []string
-	// CPU, RSS and Goroutines are pairs of a time and a value.
-	CPU, RSS, Goroutines [][2]float64
+	// These are pairs of a time and a value. LiveHeap and Goroutines are the Go runtime's own word.
+	CPU, RSS, LiveHeap, Goroutines [][2]float64
 }
 
 // Trace is the life of one consumer: a subscription, or one part of it.

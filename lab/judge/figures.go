@@ -91,20 +91,27 @@ func (j *judge) charts() []report.Chart {
 		catchups.Points = j.addPoint(catchups.Points, j.at(load.At), float64(load.Catchups))
 	}
 	memory, goroutines := report.Chart{Title: "Resident memory (MiB)"}, report.Chart{Title: "Goroutines"}
+	heap := report.Chart{Title: "Live heap at the last collection (MiB)"}
 	for _, p := range j.Pullers {
-		rss := report.Series{Name: fmt.Sprint("puller ", p.Index)}
-		for _, point := range p.RSS {
-			rss.Points = j.addPoint(rss.Points, point[0], point[1]/(1<<20))
-		}
-		memory.Series = append(memory.Series, rss)
-		goroutines.Series = append(goroutines.Series, report.Series{Name: rss.Name, Points: p.Goroutines})
+		name := fmt.Sprint("puller ", p.Index)
+		memory.Series = append(memory.Series, j.plotMiB(name, p.RSS))
+		heap.Series = append(heap.Series, j.plotMiB(name, p.LiveHeap))
+		goroutines.Series = append(goroutines.Series, report.Series{Name: name, Points: p.Goroutines})
 	}
 	return []report.Chart{
 		lag, scan,
 		{Title: "Tasks queued in the pullers, by class, as they report it", Series: j.Queues},
 		{Title: "Tasks running or waiting in the store", Series: []report.Series{pages, catchups}},
-		memory, goroutines,
+		memory, heap, goroutines,
 	}
+}
+
+func (j *judge) plotMiB(name string, bytes [][2]float64) report.Series {
+	series := report.Series{Name: name}
+	for _, point := range bytes {
+		series.Points = j.addPoint(series.Points, point[0], point[1]/(1<<20))
+	}
+	return series
 }
 
 func (j *judge) plot(t *Trace, samples []Sample, of func(Sample) float64) report.Series {

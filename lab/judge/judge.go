@@ -40,6 +40,7 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"released":           (*judge).released,
 	"drained":            (*judge).drained,
 	"puller_limits":      (*judge).pullerLimits,
+	"flat":               (*judge).flat,
 }
 
 // Selection says which checks decide a run's outcome.

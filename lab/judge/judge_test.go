@@ -50,7 +50,19 @@ func healthy() Evidence {
 		}
 		store.Load = append(store.Load, control.Load{At: clock.Add(zero, at)})
 	}
-	return Evidence{Store: store, Traces: []Trace{old, fresh}, Pullers: []Puller{{PeakRSSBytes: 1 << 29}}}
+	puller := Puller{PeakRSSBytes: 1 << 29}
+	for second := range 35 {
+		at, swing := float64(second), float64(1+second%3)
+		puller.LiveHeap, puller.RSS = append(puller.LiveHeap, [2]float64{at, 30e6 * swing}), append(puller.RSS, [2]float64{at, 100e6 * swing})
+		puller.Goroutines = append(puller.Goroutines, [2]float64{at, 300})
+	}
+	return Evidence{Store: store, Traces: []Trace{old, fresh}, Pullers: []Puller{puller}}
+}
+
+func leak(points [][2]float64, perSecond float64) {
+	for i := range points {
+		points[i][1] += perSecond * points[i][0]
+	}
 }
 
 func change(t *Trace, w Window, edit func(*Sample)) {
@@ -104,6 +116,9 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"released, window_s: [10, 12]":               fillSlots,
 		"drained":                                    func(e *Evidence) { e.Store.LastCommit = 34.9 },
 		"puller_limits":                              func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
+		"flat, under: 1.2":                           func(e *Evidence) { leak(e.Pullers[0].LiveHeap, 0.5e6) },
+		"flat, under: 1.3":                           func(e *Evidence) { leak(e.Pullers[0].RSS, 5e6) },
+		"flat, under: 1.1":                           func(e *Evidence) { leak(e.Pullers[0].Goroutines, 2) },
 	} {
 		s, evidence := parse(t, check), healthy()
 		tested[s.Pass[0].Check] = true
@@ -139,6 +154,11 @@ func TestARunThatProvesNothingIsInvalid(t *testing.T) {
 	slow.Store.LateChanges = 30_000
 	if r := Run(parse(t, "safety"), slow, everything); r.ExitStatus() != 2 || !strings.Contains(r.Summary(), "achieved only") {
 		t.Error(r.Summary())
+	}
+	mute := healthy()
+	mute.Pullers[0].LiveHeap = nil
+	if r := Run(parse(t, "flat, under: 1.2"), mute, everything); r.ExitStatus() != 2 || r.Checks[0].Passed {
+		t.Errorf("a puller that did not give its live heap: %+v", r.Checks[0])
 	}
 	if r := Run(parse(t, "lag, under_s: 1, window_s: [50, 60]"), healthy(), everything); r.ExitStatus() != 2 || r.Checks[0].Passed {
 		t.Errorf("a check with nothing to measure: %+v", r.Checks[0])

@@ -256,8 +256,15 @@ func (j *judge) pullerLimits(scenario.Check) report.Check {
 		}
 	}
 	c.Detail = fmt.Sprintf("GiB resident; disk %.3g of %g GiB", disk, limits.DiskGiB)
-	if missing := j.scenario.MaxPullers() - len(j.Pullers); missing > 0 {
-		c.Passed, c.NotRun = false, fmt.Sprintf("%d pullers sent no measurements", missing)
-	}
+	c.NotRun = j.missingPullers()
+	c.Passed = c.Passed && c.NotRun == ""
 	return c
+}
+
+// missingPullers says why a check of every puller cannot be run, if it cannot.
+func (j *judge) missingPullers() string {
+	if missing := j.scenario.MaxPullers() - len(j.Pullers); missing > 0 {
+		return fmt.Sprintf("%d pullers sent no measurements", missing)
+	}
+	return ""
 }

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	usageGap      = 500 * time.Millisecond
-	goroutinesGap = 2 * time.Second
+	usageGap   = 500 * time.Millisecond
+	runtimeGap = 2 * time.Second
 	// leaveLimit is how long a puller may take to obey SIGTERM.
 	leaveLimit = time.Minute
 )
@@ -270,7 +270,7 @@ func (r *pullerRole) observe(ctx context.Context) {
 	defer sampling.Wait()
 	for _, p := range r.mine() {
 		sampling.Go(func() { clock.Every(ctx, usageGap, func() { p.sampleUsage(r.now()) }) })
-		sampling.Go(func() { clock.Every(ctx, goroutinesGap, func() { p.sampleGoroutines(ctx, r.now()) }) })
+		sampling.Go(func() { clock.Every(ctx, runtimeGap, func() { p.sampleRuntime(ctx, r.now()) }) })
 	}
 }
 
@@ -293,13 +293,15 @@ func diskBytes(dir string) (total int64) {
 	return total
 }
 
-var goroutinesMetric = regexp.MustCompile(`(?m)^go_goroutines (\S+)$`)
+var runtimeMetrics = regexp.MustCompile(`(?m)^(go_goroutines|go_gc_heap_live_bytes) (\S+)$`)
 
-func (p *puller) sampleGoroutines(ctx context.Context, at float64) {
+func (p *puller) sampleRuntime(ctx context.Context, at float64) {
 	page, _ := fetch(ctx, p.direct, "/metrics") // a failure leaves a hole in the plot
-	if match := goroutinesMetric.FindSubmatch(page); match != nil {
-		count, _ := strconv.ParseFloat(string(match[1]), 64)
-		p.measured.Goroutines = append(p.measured.Goroutines, [2]float64{at, count})
+	series := map[string]*[][2]float64{"go_goroutines": &p.measured.Goroutines, "go_gc_heap_live_bytes": &p.measured.LiveHeap}
+	for _, match := range runtimeMetrics.FindAllSubmatch(page, -1) {
+		value, _ := strconv.ParseFloat(string(match[2]), 64)
+		points := series[string(match[1])]
+		*points = append(*points, [2]float64{at, value})
 	}
 }
 

@@ -156,4 +156,5 @@ var checkFields = map[string]fields{
 	"released":           {"", "window_s"},
 	"drained":            {"", "subs"},
 	"puller_limits":      {"", ""},
+	"flat":               {"under", "window_s"},
 }

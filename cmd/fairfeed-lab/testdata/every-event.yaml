@@ -73,4 +73,5 @@ pass:
   - {check: admission, within_s: 1, min_accepted: 3, basis: report}
   - {check: retry_rate, per_shard_per_s: 5, basis: report}
   - {check: rescan_share, subs: [analyst], max_share: 0.5, basis: report}
+  - {check: flat, under: 10, basis: report}
   - {check: released, window_s: [5, 20], basis: report}
