@@ -3,10 +3,13 @@ package breadth
 import (
 	"flag"
 	"hash/maphash"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -24,6 +27,7 @@ const patience = 5 * time.Minute
 var (
 	bin       = flag.String("bin", "../../bin", "the directory that holds fairfeed and fairfeed-lab")
 	readyLine = regexp.MustCompile(`ready: pd (\S+), pullers (\S+)\n`)
+	cpuLine   = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
 )
 
 // rig is a running `fairfeed-lab up` with one puller.
@@ -76,6 +80,13 @@ func (r *rig) describe(b *testing.B, name string) *fairfeedv1.Subscription {
 
 func (r *rig) puller(b *testing.B) *fairfeedv1.PullerStatus {
 	return must(r.api.GetClusterStatus(b.Context(), new(fairfeedv1.GetClusterStatusRequest))).Pullers[0]
+}
+
+func (r *rig) pullerCPU() time.Duration {
+	response := must(http.Get("http://" + r.server + "/metrics"))
+	defer response.Body.Close()
+	seconds := cpuLine.FindSubmatch(must(io.ReadAll(response.Body)))[1]
+	return time.Duration(must(strconv.ParseFloat(string(seconds), 64)) * float64(time.Second))
 }
 
 // keys returns the range between two positions, which are measured in shards.

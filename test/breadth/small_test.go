@@ -12,6 +12,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
@@ -35,7 +36,7 @@ writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 // BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
 // share connections, since one each would pass the limits on files and ports.
 func BenchmarkSmallSubscriptions(b *testing.B) {
-	for _, count := range []int{5000, 20_000, 50_000} {
+	for _, count := range []int{2000, 5000, 12_000, 20_000, 50_000} {
 		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
 			r := start(b, fmt.Sprintf(smallScenario, count, count/5))
 			for b.Loop() {
@@ -81,7 +82,7 @@ func each(count int, do func(i int)) {
 	_ = group.Wait()
 }
 
-// consumeAll reports the worst lag of the consumers in the second half of their reading.
+// consumeAll reports the worst lag of the consumers, and the CPU used, in the second half of their reading.
 func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams []*client.Stream) {
 	settled, until := workload.TS(time.Now().Add(consumeFor/2)), workload.TS(time.Now().Add(consumeFor))
 	lags := make([]time.Duration, len(subs))
@@ -95,7 +96,11 @@ func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams 
 			}
 		})
 	}
+	time.Sleep(time.Until(workload.Time(settled)))
+	began, puller, own := time.Now(), r.pullerCPU(), must(proc.OwnUsage()).CPU
 	consumers.Wait()
+	b.ReportMetric(float64(r.pullerCPU()-puller)/float64(time.Since(began)), "puller-cores")
+	b.ReportMetric(float64(must(proc.OwnUsage()).CPU-own)/float64(time.Since(began)), "consumer-cores")
 	b.ReportMetric(slices.Max(lags).Seconds(), "max-lag-s")
 }
 
