@@ -43,9 +43,13 @@ func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) e
 	}
 	request := l.historyRequest(missing, ts)
 	request.History.Resolved = resolved
-	// A leg that the log outran while it waited keeps its place, or it would be outrun again.
-	if window := laggardWindow - time.Since(l.opened); window > 0 && tso.Sub(ts, l.ts) > laggardAfter {
-		request.Owner, request.Window = laggards, window
+	if tso.Sub(ts, l.ts) > laggardAfter {
+		l.service.laggards.Add(1)
+		defer l.service.laggards.Add(-1)
+		// A leg that the log outran while it waited keeps its place, or it would be outrun again.
+		if window := laggardWindow - time.Since(l.opened); window > 0 {
+			request.Owner, request.Window = laggards, window
+		}
 	}
 	return l.fetch(ctx, request)
 }

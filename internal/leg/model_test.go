@@ -195,3 +195,5 @@ func (s storeOf) History(_ context.Context, _ source.Route, span keys.Range, fro
 	}
 	return nil
 }
+
+func (feedOf) Now() uint64 { return now() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -160,4 +161,21 @@ func TestHistoryWaitsUntilTheStoreHasPassedANewFeedsStart(t *testing.T) {
 		m.locked(func() { m.since.Raise(keys.Everything, m.startTS) })
 		r.readUntil(t, tso.Add(now(), time.Second))
 	})
+}
+
+func TestTheLogIsKeptAWhileForALaggardThatAsks(t *testing.T) {
+	for lag, kept := range map[time.Duration]bool{laggardAfter / 2: false, 2 * laggardAfter: true} {
+		synctest.Test(t, func(t *testing.T) {
+			m, service := startModel(t, 1, 1<<30, time.Second, 0)
+			m.log.Keep(math.MaxUint64)
+			asked := now()
+			service.expect(tso.Add(asked, -lag))
+			if time.Sleep(expectFor - time.Second); kept != (m.log.Floor() <= asked) {
+				t.Errorf("for a stream %v behind, the log starts %v after its probe", lag, tso.Sub(m.log.Floor(), asked))
+			}
+			if time.Sleep(2 * time.Second); m.log.Floor() <= asked {
+				t.Error("the log is still kept")
+			}
+		})
+	}
 }

@@ -7,6 +7,7 @@ package leg
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,7 +23,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/changelog"
 	"github.com/fairfeed/fairfeed/internal/feed"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/tso"
 )
+
+// expectFor outlasts the pause between a stream's probes, and most cut-offs.
+const expectFor = 20 * time.Second
 
 // Feed is the part of feed.Feed that legs use.
 type Feed interface {
@@ -52,6 +57,8 @@ type Service struct {
 	replays                 *replayTurns
 
 	congestion congestion
+	// laggards counts the legs that are far behind, and read from the store.
+	laggards atomic.Int32
 
 	mu   sync.Mutex
 	legs map[string]map[*leg]struct{} // by subscription
@@ -82,11 +89,20 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	if err != nil {
 		return nil, err
 	}
+	s.expect(request.ProgressTs)
 	since, resolved := s.config.Feed.Coverage(legRanges(sub, request), sub.PreviousValues)
 	if resolved <= since {
 		resolved = 0 // it has only been told to start there
 	}
-	return &pullerv1.ProbeResponse{ResolvedTs: resolved, LogStartTs: since, LayoutVersion: s.config.Layout().Version}, nil
+	return &pullerv1.ProbeResponse{ResolvedTs: resolved, LogStartTs: since, LayoutVersion: s.config.Layout().Version, Laggards: uint32(s.laggards.Load())}, nil
+}
+
+// expect keeps the log for a while if a stream at ts is a laggard. Should that come
+// here, or come back, it would otherwise read again every shard that it has caught up on.
+func (s *Service) expect(ts uint64) {
+	if ts != 0 && tso.Sub(s.config.Feed.Now(), ts) > laggardAfter {
+		time.AfterFunc(expectFor, s.config.Log.Pin(ts).Close)
+	}
 }
 
 func legRanges(sub *catalog.Subscription, l *pullerv1.Leg) keys.Set {

@@ -101,7 +101,7 @@ func (p *piece) choose(ctx context.Context, at place) choice {
 	var probes sync.WaitGroup
 	for i, candidate := range candidates {
 		probes.Go(func() {
-			answers[i], _ = p.merger.Cluster.Probe(ctx, candidate, p.leg())
+			answers[i], _ = p.merger.Cluster.Probe(ctx, candidate, p.leg(at.ts))
 			p.merger.layouts.heardOf(answers[i].GetLayoutVersion())
 		})
 	}
@@ -121,6 +121,9 @@ func (p *piece) choose(ctx context.Context, at place) choice {
 		p.coldSince = time.Time{}
 	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
 		best = 0
+	}
+	if compared && stillListed && !at.scanning {
+		best = relieve(answers, best, current, at.ts)
 	}
 	// If both must read from the store, the owner's doing so spreads that work over the pullers.
 	costly := stillListed && answers[best].GetLogStartTs() > at.ts && (!compared || answers[current].LogStartTs <= at.ts)

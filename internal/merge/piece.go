@@ -188,14 +188,14 @@ func (p *piece) read(ctx context.Context) error {
 	return context.Cause(legCtx)
 }
 
-func (p *piece) leg() *pullerv1.Leg {
-	return &pullerv1.Leg{Reader: p.merger.Plan.Reader, Span: p.span.Proto()}
+func (p *piece) leg(progress uint64) *pullerv1.Leg {
+	return &pullerv1.Leg{Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: progress}
 }
 
 func (p *piece) request() *pullerv1.ReadRequest {
 	delay := max(time.Until(p.scanBegin), 0)
 	request := &pullerv1.ReadRequest{
-		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
+		Leg: p.leg(0), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
 		MaxPages: maxPages, ScanLanes: uint32(p.scanLanes),
 		ScanDelayMs: uint64(delay.Milliseconds()), ScanWindowMs: uint64(max(time.Until(p.scanDeadline)-delay, minScanWindow).Milliseconds()),
 	}

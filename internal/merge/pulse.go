@@ -22,7 +22,8 @@ type pulse struct {
 
 // place is where a piece stands.
 type place struct {
-	ts uint64
+	ts       uint64
+	scanning bool
 	// inertia is what a move must gain to be worth its replay.
 	inertia time.Duration
 }
@@ -32,7 +33,7 @@ func (p *piece) place() place {
 	if p.delivered.lostTS > p.progress.ts {
 		inertia = maxInertia
 	}
-	return place{ts: p.progress.ts, inertia: min(inertia, maxInertia)}
+	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, inertia: min(inertia, maxInertia)}
 }
 
 func newPulse(at place) *pulse {

@@ -295,9 +295,11 @@ func (x *Layout) GetSlices() []*v1.Slice {
 }
 
 type Leg struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reader        *Reader                `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
-	Span          *v1.KeyRange           `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reader *Reader                `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
+	Span   *v1.KeyRange           `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// In a probe: the stream's progress in span. If that is far behind, the puller keeps its log for a while.
+	ProgressTs    uint64 `protobuf:"varint,3,opt,name=progress_ts,json=progressTs,proto3" json:"progress_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *Leg) GetSpan() *v1.KeyRange {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *Leg) GetProgressTs() uint64 {
+	if x != nil {
+		return x.ProgressTs
+	}
+	return 0
 }
 
 // Every change in range at or below ts is delivered.
@@ -618,6 +627,8 @@ type ProbeResponse struct {
 	// Its log holds every change above this.
 	LogStartTs    uint64 `protobuf:"varint,2,opt,name=log_start_ts,json=logStartTs,proto3" json:"log_start_ts,omitempty"`
 	LayoutVersion uint64 `protobuf:"varint,3,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// How many of its legs are far behind, and reading from the store.
+	Laggards      uint32 `protobuf:"varint,4,opt,name=laggards,proto3" json:"laggards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +684,13 @@ func (x *ProbeResponse) GetLayoutVersion() uint64 {
 	return 0
 }
 
+func (x *ProbeResponse) GetLaggards() uint32 {
+	if x != nil {
+		return x.Laggards
+	}
+	return 0
+}
+
 var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
@@ -699,10 +717,12 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"d\n" +
+	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"\x85\x01\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
-	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\"G\n" +
+	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
+	"\vprogress_ts\x18\x03 \x01(\x04R\n" +
+	"progressTs\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xc4\x02\n" +
@@ -727,13 +747,14 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"waitingFor\x12\x1d\n" +
 	"\n" +
 	"slots_idle\x18\a \x01(\bR\tslotsIdle\x12!\n" +
-	"\frate_limited\x18\b \x01(\bR\vrateLimited\"y\n" +
+	"\frate_limited\x18\b \x01(\bR\vrateLimited\"\x95\x01\n" +
 	"\rProbeResponse\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x04R\n" +
 	"resolvedTs\x12 \n" +
 	"\flog_start_ts\x18\x02 \x01(\x04R\n" +
 	"logStartTs\x12%\n" +
-	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion2\xaa\x02\n" +
+	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x1a\n" +
+	"\blaggards\x18\x04 \x01(\rR\blaggards2\xaa\x02\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12K\n" +
