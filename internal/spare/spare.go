@@ -28,7 +28,7 @@ func Get(size int) []byte {
 // Put takes a buffer that nothing refers to any more. It is optional.
 func Put(buffer []byte) {
 	if n := bits.Len(uint(cap(buffer))) - 1; n >= 0 && cap(buffer) <= 1<<maxBits {
-		pools[n].Put(&buffer)
+		pools[n].Put(new(buffer)) // &buffer would allocate even for nil
 	}
 }
 
