@@ -72,7 +72,26 @@ Not tried in a run: a shard table with fewer pointers. Marking a model of 330,00
 | Go-live, over the scan floor | 1.2 | 1.18†, 1.10, 1.09 | 1.11, 1.11, 1.11 |
 | Puller CPU | | 1,481†, 1,349, 1,317 s | 1,328, 1,322, 1,328 s |
 
-So one seed of three still misses.
+So one seed of three still missed.
+
+### What a collection really costs
+
+An execution trace of `88de958`, on 26 shared cores, showed that marking was half of the price. While it ran, the nodes' goroutines took about 80 ms
+of every 50 instead of 55, so 2.7 cores of work became more than the three that were left, and goroutines waited up to 113 ms for one.
+The profile gave 1.9 s to marking and **1.8 s to write barriers**: a resolved round stored each of 1.65 million shard pointers a second in two slices,
+and the decoder stored two slices for every field. Neither stores a pointer now.
+
+The same rounds were a fifth of all CPU, nearly all of it cache misses. Shares are of three pullers' profiles in the scan, one run each on different machines.
+
+| Work | Before | After | Change |
+|---|---|---|---|
+| Finding a shard by id, and first reading it | 10.8% | 6.1% | An open-addressed table, whose misses overlap |
+| Publishing how far it is resolved | 3.8% | 2.6% | The node does it, while the shard is in its core's cache |
+| Sweeping for silent shards | 2.2% | 1.2% | It walks that table |
+| Rows that reached a gateway's consumer after 50 ms, beside a collection | 0.9% | 0.4% | |
+
+Not done: reusing the log's blocks, which are half of what is allocated. A gateway's own legs keep pointers into them.
+The lab's process, which holds the consumers, also collects every two seconds; 0.2% of those rows were late beside that.
 
 ## A frozen node
 
@@ -89,7 +108,23 @@ reading: an older live transaction could speak for a dead one. A failover is als
 | A node is killed | 4.5 s | 4.38, 4.16, 4.02 s | 4.03, 3.91, 4.01 s |
 | Rejected requests a second for one shard | 5 | 0.8-1.0 | 0.8-1.0 |
 
+One later run of `a2ce1cd`, with the file's own seed, took 5.3 s. The suspect was the registration that tests a node in doubt (`1e5b1a1`).
+Logging the slowest shard five times a second cleared it: in no run was that the one. Sixty nodes do not fit on four cores at any scale, so this was at full size,
+on 26 shared cores, where `88de958` took 4.5 and 7.0 s.
+
+The node freezes 20 s after a puller has come back empty. The other two still serve everything and scan, and have no CPU to spare. Routes are good after 3.3 s, and then:
+
+| Stage, in the run that took 7.0 s | Time | Now |
+|---|---|---|
+| Routing 5,300 shards, in three look-ups | 0.65 s | Those that someone reads go first, and a full look-up is followed at once |
+| Registering them | 0.4 s more, and 1 s for the last | Unchanged, but for the CPU that rounds have given back |
+| A lock that failed over with its shard | 1.0 s after the catch-up | It goes to the resolver with the catch-up, not at the next sweep |
+| A lock whose primary key was on the frozen node | Its try times out just before the failover | Tried again at once, where it waited for a sweep and then got twice as long |
+
+Those explain 5.1 s of that run. One gateway stream then stayed behind while every feed was fresh; that was not traced, and has not been seen since.
+
 ## Other wrong guesses
 
 - Live rows queue behind pages on a shared connection. Each of the lab's consumers has connections of its own, and rows were late before they were sent.
+- The first run on a fresh virtual machine is slow because of other tenants. It is probably the first touch of its memory: writing the log cost five times as much there.
 - A perfect puller's lag is 0.59 s. That model waits for the next round.

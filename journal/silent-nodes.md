@@ -34,5 +34,8 @@ was the slow one, and so added work exactly when there was no room for it.
 At first a node in doubt got no registration at all. When `silent-shards.yaml` silenced every shard of a sound node, lag was then 6.8 s
 against a bound of 5. One shard is now registered again as a test.
 
+At first any shard that left a node in doubt was taken for a failover. But a node that is only cut off from one puller goes on handing
+shards over. Four of the sixteen polled in one tick must now have moved.
+
 A node that restarts within the failover time still costs all of its registrations, 15 to 20 s at this size. Each takes 2 ms in the
 node and about 10 ms in all on a busy machine, most of it in handing the slot on. The cap forbids asking ahead.
