@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// PublishInterval is how long a change may wait for its block.
+	// PublishInterval is how long a change may wait for its block, unless there are thousands of watches.
 	PublishInterval = 10 * time.Millisecond
+	// Each block costs every watch a look, and its cursor another. So while there are many, a small
+	// block waits one more tick for each watchesPerTick of them, up to maxTicksPerBlock.
+	watchesPerTick, maxTicksPerBlock = 1000, 10
+	smallBlockBytes                  = 256 << 10
 	// keptEditionBytes is the buffer that an edition keeps however little it held: a late tick is followed by a short one.
 	keptEditionBytes = 2 << 20
 	// Every ticksPerStamp, a block says how far each slice is resolved.
@@ -37,8 +41,9 @@ type output struct {
 	// advanced says that some shard was resolved since the last marks.
 	advanced  bool
 	nextMarks time.Time
-	ticks     int
-	drained   sync.Cond
+	// ticks counts those since the last edition, and unstamped those since the last stamp.
+	ticks, unstamped int
+	drained          sync.Cond
 	// previousValues says whether to log them. Changes above previousSince have them.
 	previousValues atomic.Bool
 	previousSince  uint64
@@ -119,14 +124,26 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 		}
 	}
 	o := &f.output
+	o.ticks++
+	o.unstamped++
+	*e = edition{encoded: e.encoded[:0], watches: e.watches[:0]}
+	if o.ticks > min(len(f.watches)/watchesPerTick, maxTicksPerBlock-1) || len(o.encoded) >= smallBlockBytes {
+		f.cutLocked(e)
+	}
+	return f.memoryBytes > f.memoryLimit
+}
+
+// cutLocked fills an empty edition with the output so far.
+func (f *Feed) cutLocked(e *edition) {
+	o := &f.output
+	o.ticks = 0
 	o.encoded, e.encoded, o.changes, e.changes = e.encoded[:0], o.encoded, 0, o.changes
 	o.drained.Broadcast()
 	if e.changes > 0 {
 		o.blocks++
 	}
-	o.ticks++
-	if e.stamp = nil; o.ticks%ticksPerStamp == 0 {
-		o.stampLimit = never
+	if o.unstamped >= ticksPerStamp {
+		o.unstamped, o.stampLimit = 0, never
 		for _, r := range o.slices {
 			e.stamp = append(e.stamp, keys.Step{Range: r, TS: min(f.table.lowestResolved(keys.Set{r}), f.Now())})
 		}
@@ -134,7 +151,6 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 
 	began := time.Now()
 	marking := o.advanced && !began.Before(o.nextMarks)
-	e.watches = e.watches[:0]
 	for w := range f.watches {
 		marked := markedWatch{watch: w}
 		if marking {
@@ -145,7 +161,6 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 	if marking {
 		o.advanced, o.nextMarks = false, began.Add(min(max(markCostMultiple*time.Since(began), minMarkInterval), maxMarkInterval))
 	}
-	return f.memoryBytes > f.memoryLimit
 }
 
 // release logs an edition, and wakes the watches that it brings news.
