@@ -86,6 +86,8 @@ type Puller struct {
 	legs     *leg.Service
 	gateway  *gateway
 	draining atomic.Bool
+
+	hugePages *hugePages
 	// followCost is how long followAssigned last took.
 	followCost time.Duration
 }
@@ -97,7 +99,7 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 		p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
 		now, err := p.connect(ctx)
 		if err == nil {
-			preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
+			p.hugePages = preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
 			debug.SetMemoryLimit(p.memoryShare(heapShare))
 			debug.SetGCPercent(gcPercent)
 			p.assemble(now)
@@ -201,7 +203,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster, collectGarbage} {
+	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster, p.collectGarbage} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package puller
-
-func preferHugePages(int64) {}
