@@ -16,7 +16,7 @@ import (
 
 const (
 	monitorInterval = 150 * time.Millisecond
-	// A leg's pullers are compared when it has made no progress for stallAfter, less often as that goes on, and every compareInterval anyway.
+	// A leg's pullers are compared when it has made no progress for stallAfter or more, less often as that goes on, and every compareInterval anyway.
 	stallAfter      = 500 * time.Millisecond
 	compareInterval = 2 * time.Second
 	probeTimeout    = 400 * time.Millisecond
@@ -47,12 +47,13 @@ func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 	compared := time.Now()
 	for pause := monitorInterval; wait.Sleep(ctx, pause); {
 		at, silent, stalled, delivering := pulse.read()
-		pause = max(monitorInterval, stallAfter-stalled) // it cannot stall sooner
+		patience := pulse.patience()
+		pause = max(monitorInterval, patience-stalled) // it cannot stall sooner
 		switch {
 		case delivering && silent > monitorInterval:
 		case silent > deadAfter+at.inertia:
 			return errSilent
-		case stalled > stallAfter && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
+		case stalled > patience && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
 			compared = time.Now()
 			if best := p.choose(ctx, at); best.puller != p.puller && worthMoving(best, pulse) {
 				return &betterPuller{best.puller}

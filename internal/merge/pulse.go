@@ -12,12 +12,17 @@ const (
 	maxInertia          = 10 * time.Second
 )
 
+// maxUsualGap is TiKV's default resolved interval.
+const maxUsualGap = time.Second
+
 // pulse is what a leg's reader tells its monitor. Time spent waiting for the consumer is not held against the leg.
 type pulse struct {
 	mu                      sync.Mutex
 	delivering              bool
 	place                   place
 	lastHeard, lastProgress time.Time
+	// gaps is the last two times from one progress to the next.
+	gaps [2]time.Duration
 }
 
 // place is where a piece stands.
@@ -51,8 +56,16 @@ func (p *pulse) delivered(progressed bool, at place) {
 	defer p.mu.Unlock()
 	p.delivering, p.place, p.lastHeard = false, at, time.Now()
 	if progressed {
-		p.lastProgress = p.lastHeard
+		p.gaps, p.lastProgress = [2]time.Duration{p.gaps[1], p.lastHeard.Sub(p.lastProgress)}, p.lastHeard
 	}
+}
+
+// patience returns how long without progress is a stall. A leg of a few shards advances
+// once in a resolved interval, and would otherwise probe its pullers for half of each.
+func (p *pulse) patience() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(stallAfter, min(p.gaps[0], p.gaps[1], maxUsualGap)*9/8)
 }
 
 func (p *pulse) read() (at place, silent, stalled time.Duration, delivering bool) {
