@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/budget"
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/source"
 )
 
 func TestHistoryPageGrowsOnlyIntoPlentyOfMemory(t *testing.T) {
@@ -52,6 +53,23 @@ func TestLaterPagesOfHistoryGoFurther(t *testing.T) {
 			if request.TS = claimed.At([]byte(key(k))); !bytes.Equal(got[k], f.want(request, k)) {
 				t.Errorf("%s did not get exactly its changes up to %d", key(k), request.TS)
 			}
+		}
+	})
+}
+
+func TestHistoryGoesOnPastAFrozenNode(t *testing.T) {
+	store := newFakeStore(1, keyCount)
+	store.frozen = 1
+	run(t, store, func(f *fixture) {
+		job, stop := f.start(history(keys.Everything))
+		defer stop()
+		frozen := len(slices.DeleteFunc(slices.Clone(store.routes), func(r source.Route) bool { return r.Node != 1 }))
+		if pages, _ := drain(job, 10*time.Second); pages != keyCount-frozen {
+			t.Errorf("it read %d shards of the %d on other nodes", pages, keyCount-frozen)
+		}
+		store.locked(func() { store.frozen = 0 })
+		if pages, _ := drain(job, forever); pages != frozen || job.Err() != nil {
+			t.Errorf("it ended with %d shards of %d, and %v", pages, frozen, job.Err())
 		}
 	})
 }

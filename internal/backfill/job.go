@@ -28,6 +28,8 @@ const (
 	// every node busy, few enough that a position has few holes.
 	tasksPerSlot       = 8
 	minTasks, maxTasks = 64, 4096
+	// A node's tasks pile up from pileFrom times its share on.
+	pileFrom, maxPiledUp = 2, 4 * maxTasks
 	// maxUnsentBytes is how far a job reads ahead of its consumer.
 	maxUnsentBytes = 32 << 20
 	// Pages that are ready together are handed over together, up to either of these.
@@ -119,7 +121,9 @@ type Job struct {
 	fresh   keys.Set
 	retries []*task
 	tasks   map[*task]struct{}
-	nodes   map[uint64]struct{}
+	// nodes counts the tasks on each node that has had any, and piledUp those far beyond tasksPerNode.
+	nodes                 map[uint64]int
+	tasksPerNode, piledUp int
 	// planned is how many shards have a due time, of about shards when they were counted.
 	planned, shards int
 	counted         time.Time
@@ -150,7 +154,7 @@ func (p *Pool) Start(ctx context.Context, request Request) *Job {
 	j := &Job{
 		ended: ctx.Done(), pool: p, request: request, class: sched.Page, began: time.Now(), newest: request.TS, extended: time.Now(),
 		pages: make(chan []Page), results: make(chan result, minTasks), fresh: request.Ranges,
-		tasks: make(map[*task]struct{}), nodes: make(map[uint64]struct{}),
+		tasks: make(map[*task]struct{}), nodes: make(map[uint64]int), tasksPerNode: tasksPerSlot * p.Slots.Cap(),
 	}
 	if request.History != nil {
 		j.class = sched.History
@@ -267,7 +271,7 @@ func (j *Job) sent(ctx context.Context) {
 	j.mu.Unlock()
 
 	if t.span.Empty() {
-		delete(j.tasks, t)
+		j.delist(t)
 		j.pool.Costs.record(t, j.class)
 	} else {
 		j.submit(ctx, t)

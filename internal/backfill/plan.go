@@ -55,8 +55,31 @@ func (t *task) advance(done keys.Step) {
 	}
 }
 
+// window returns how many tasks the job may have in hand. History leaves no holes in
+// a position, so it goes on past the tasks that pile up for nodes which are slow or away.
 func (j *Job) window() int {
-	return min(max(tasksPerSlot*j.pool.Slots.Cap()*len(j.nodes), minTasks), maxTasks)
+	window := min(max(j.tasksPerNode*len(j.nodes), minTasks), maxTasks)
+	if j.request.History != nil {
+		window += min(j.piledUp, maxPiledUp)
+	}
+	return window
+}
+
+func (j *Job) enlist(t *task) {
+	j.tasks[t] = struct{}{}
+	if j.nodes[t.route.Node]++; j.nodes[t.route.Node] > pileFrom*j.tasksPerNode {
+		j.piledUp++
+	}
+}
+
+func (j *Job) delist(t *task) {
+	if _, listed := j.tasks[t]; !listed {
+		return
+	}
+	delete(j.tasks, t)
+	if j.nodes[t.route.Node]--; j.nodes[t.route.Node] >= pileFrom*j.tasksPerNode {
+		j.piledUp--
+	}
 }
 
 // plan finds routes for the retries that are due, and for new shards up to the window.
@@ -135,7 +158,7 @@ func (j *Job) divide(ctx context.Context, parent *task, routes []source.Route) {
 		covered = route.Range.End
 		if t := child(route.Range); t != nil {
 			t.route = route
-			j.tasks[t], j.nodes[route.Node] = struct{}{}, struct{}{}
+			j.enlist(t)
 			j.submit(ctx, t)
 		}
 	}
@@ -162,7 +185,7 @@ func (j *Job) retry(t *task, waitingFor string) {
 	pause := min(firstBackoff<<min(t.failures, 8), maxBackoff)
 	t.failures++
 	t.retryAt = time.Now().Add(pause + rand.N(pause/4))
-	delete(j.tasks, t)
+	j.delist(t)
 	j.retries = append(j.retries, t)
 	j.setTrouble(waitingFor)
 }

@@ -58,10 +58,11 @@ type report struct {
 type merger struct {
 	Config
 	ranges keys.Set
-	// reports is unbuffered, so what a piece has handed over is ahead of anything that it does later.
-	reports chan report
-	layouts layoutWatcher
-	pieces  []*piece
+	// These are unbuffered, so what a piece has handed over is ahead of anything that it does later.
+	// History goes first: the watermark waits for it, and it costs more the later it is read.
+	reports, history chan report
+	layouts          layoutWatcher
+	pieces           []*piece
 	// scanDeadline is when the last snapshot page falls due.
 	scanDeadline time.Time
 	rateLimited  bool
@@ -80,7 +81,7 @@ type merger struct {
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
-		Config: config, ranges: keys.SetFromProto(plan.Ranges), reports: make(chan report),
+		Config: config, ranges: keys.SetFromProto(plan.Ranges), reports: make(chan report), history: make(chan report),
 		scanDeadline: time.Now().Add(time.Duration(plan.ScanWindowMs) * time.Millisecond),
 		at:           position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned)},
 	}
@@ -111,10 +112,27 @@ func (m *merger) loop(ctx context.Context) (err error) {
 			err = ctx.Err()
 		case layout := <-m.layouts.changed:
 			m.recut(ctx, layout)
-		case r := <-m.reports:
+		case r := <-m.history:
 			err = m.handle(ctx, r)
+		case r := <-m.reports:
+			if err = m.handle(ctx, r); err == nil {
+				err = m.handleHistory(ctx)
+			}
 		case <-ticker.C:
 			err = m.tick()
+		}
+	}
+	return err
+}
+
+// handleHistory takes the history that is waiting, up to one message for each piece.
+func (m *merger) handleHistory(ctx context.Context) (err error) {
+	for i := 0; i < len(m.pieces) && err == nil; i++ {
+		select {
+		case r := <-m.history:
+			err = m.handle(ctx, r)
+		default:
+			return nil
 		}
 	}
 	return err

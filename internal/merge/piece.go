@@ -114,8 +114,12 @@ func (p *piece) stop() {
 
 func (p *piece) hand(ctx context.Context, r report) error {
 	r.piece = p
+	queue := p.merger.reports
+	if len(r.message.GetPages()) > 0 && !r.message.Snapshot {
+		queue = p.merger.history
+	}
 	select {
-	case p.merger.reports <- r:
+	case queue <- r:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
