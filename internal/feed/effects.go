@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/spare"
 )
 
 const (
@@ -45,7 +46,9 @@ type rejection struct {
 func (n *node) publishLocked() {
 	n.admitVerifiedLocked()
 	f, e, o := n.feed, &n.effects, &n.feed.output
-	o.encoded, o.changes, o.highTS = append(o.encoded, e.encoded...), o.changes+e.changes, max(o.highTS, e.highTS)
+	// A late tick has much to gather. Growing by quarters, as append does, would make it later still.
+	o.encoded = append(spare.Grow(o.encoded, len(e.encoded)), e.encoded...)
+	o.changes, o.highTS = o.changes+e.changes, max(o.highTS, e.highTS)
 	o.previousSince = max(o.previousSince, e.bareTS)
 	if e.bareTS != 0 && o.previousValues.Load() { // they were asked for a moment too late
 		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
