@@ -88,10 +88,12 @@ The same rounds were a fifth of all CPU, nearly all of it cache misses. Shares a
 | Finding a shard by id, and first reading it | 10.8% | 6.1% | An open-addressed table, whose misses overlap |
 | Publishing how far it is resolved | 3.8% | 2.6% | The node does it, while the shard is in its core's cache |
 | Sweeping for silent shards | 2.2% | 1.2% | It walks that table |
-| Rows that reached a gateway's consumer after 50 ms, beside a collection | 0.9% | 0.4% | |
+
+In Larkspur cut to 118 s, 1.3% of the rows for gateways' consumers then still took over 50 ms† (p99 57 ms), most of them in one second when all three pullers got less CPU than usual.
+That machine was fresh, and writing the log cost five times as much as elsewhere. On one whose memory had been touched first, it was 0.08% (27 ms), and 0.01% beside a collection.
 
 Not done: reusing the log's blocks, which are half of what is allocated. A gateway's own legs keep pointers into them.
-The lab's process, which holds the consumers, also collects every two seconds; 0.2% of those rows were late beside that.
+With tracing on, and 26 shared cores for a job that needs 23, p99 was 112 ms before and 518 ms after, when one puller ran slowly for two seconds. The goal needs a machine with cores to spare.
 
 ## A frozen node
 
@@ -122,9 +124,10 @@ The node freezes 20 s after a puller has come back empty. The other two still se
 | A lock whose primary key was on the frozen node | Its try times out just before the failover | Tried again at once, where it waited for a sweep and then got twice as long |
 
 Those explain 5.1 s of that run. One gateway stream then stayed behind while every feed was fresh; that was not traced, and has not been seen since.
+With these changes, and the scheduler's of the same day, the same 26 cores took 4.1 s. Five freezes in a row on 32, after a restart but with no clients, took 3.7 to 4.0 s.
 
 ## Other wrong guesses
 
 - Live rows queue behind pages on a shared connection. Each of the lab's consumers has connections of its own, and rows were late before they were sent.
-- The first run on a fresh virtual machine is slow because of other tenants. It is probably the first touch of its memory: writing the log cost five times as much there.
+- The first run on a fresh virtual machine is slow because of other tenants. It is the first touch of its memory: with that done beforehand, its cores waited 10 s instead of 100 to 860.
 - A perfect puller's lag is 0.59 s. That model waits for the next round.
