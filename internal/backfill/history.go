@@ -45,24 +45,40 @@ func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
 	stalled := time.AfterFunc(first.patience(), cancel)
 	defer stalled.Stop()
 
-	from, to := first.oldest, uint64(0)
+	request := historyRequest(readers)
+	request.Heard = func() { stalled.Reset(first.patience()) }
 	sieves := make([]*sieve, len(readers))
 	for i, r := range readers {
-		from, to = min(from, r.task.oldest), max(to, r.task.newest)
 		sieves[i] = &sieve{
 			reader: r, wanted: r.job.request.Ranges.Clip(r.task.span),
-			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, end: r.task.span.End, newest: spare.Get(firstBufferBytes)},
+			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, long: first.long, end: request.Span.End, newest: spare.Get(firstBufferBytes)},
 		}
 	}
 	open := slices.Clone(sieves)
-	err = p.Store.History(ctx, first.route, first.span, from, to, func() { stalled.Reset(first.patience()) }, func(row *source.Row) bool {
+	err = p.Store.History(ctx, request, func(row *source.Row) bool {
 		open = slices.DeleteFunc(open, func(s *sieve) bool { return !s.take(row) })
 		return len(open) > 0
 	})
 	for _, s := range sieves {
 		s.result = s.page.finish(s.task.span.Start, s.task.newest)
+		if err == nil {
+			s.task.long = s.page.beforeLongKey || s.page.spill != nil && s.page.spill.lossy
+		}
 	}
 	return err
+}
+
+// historyRequest covers what the readers are owed. A key that is partly delivered is finished on its own, from there.
+func historyRequest(readers []*reader) source.HistoryRequest {
+	first := readers[0].task
+	request := source.HistoryRequest{Route: first.route, Span: first.span, From: first.oldest, To: first.newest, Long: first.long}
+	for _, r := range readers[1:] {
+		request.From, request.To = min(request.From, r.task.oldest), max(request.To, r.task.newest)
+	}
+	if len(readers) == 1 && first.partial.TS != 0 && first.partial.Start == first.span.Start {
+		request.Span, request.From = first.partial.Range, max(first.oldest, first.partial.TS)
+	}
+	return request
 }
 
 // sieve picks what one reader is owed from a catch-up.
@@ -107,9 +123,11 @@ type historyPage struct {
 	key     []byte
 	newest  []byte
 	starts  []int
-	// spill takes the later changes of a key that has too many for memory.
-	spill *spill
-	end   string
+	// If the page is long, spill takes the later changes of a first key that has
+	// too many for memory. Otherwise the page ends before such a key.
+	long, beforeLongKey bool
+	spill               *spill
+	end                 string
 }
 
 func (p *historyPage) full() bool { return len(p.ordered)+len(p.newest) >= p.maxBytes }
@@ -124,9 +142,8 @@ func (p *historyPage) add(c *change.Change) bool {
 		p.ordered, p.key = p.turn(p.ordered), append(p.key[:0], c.Key...)
 	}
 	if len(p.newest) >= p.maxBytes {
-		if len(p.ordered) > 0 {
-			// Such a key gets a page to itself.
-			p.end, p.newest, p.starts = string(p.key), p.newest[:0], nil
+		if len(p.ordered) > 0 || !p.long {
+			p.end, p.beforeLongKey, p.newest, p.starts = string(p.key), true, p.newest[:0], nil
 			return false
 		}
 		if p.spill == nil {
@@ -170,60 +187,4 @@ func partialPage(changes []byte) Page {
 		page.TS = c.CommitTS
 	}
 	return page
-}
-
-// spill is a stack of pages of one key, with the oldest changes on top. If the
-// disk fails it keeps only what is older than the failure, and the rest is read again.
-type spill struct {
-	file    *scratch.File
-	extents []scratch.Extent
-	lossy   bool
-	// whole is the progress made once every page is out.
-	whole keys.Step
-}
-
-func (s *spill) push(disk *scratch.Disk, changes []byte) {
-	var err error
-	if s.file == nil {
-		s.file, err = disk.Create()
-	}
-	var extent scratch.Extent
-	if err == nil {
-		extent, err = s.file.Append(changes)
-	}
-	if s.extents = append(s.extents, extent); err != nil {
-		s.remove()
-		s.lossy = true
-	}
-}
-
-func (s *spill) remove() {
-	if s == nil {
-		return
-	}
-	if s.file != nil {
-		s.file.Remove()
-	}
-	s.file, s.extents = nil, nil
-}
-
-// nextFromSpill replaces r's page by the next one, if there is one.
-func (r *result) nextFromSpill() bool {
-	s := r.spill
-	if s == nil {
-		return false
-	}
-	if last := len(s.extents) - 1; last >= 0 {
-		changes, err := s.file.Read(nil, s.extents[last])
-		if s.extents = s.extents[:last]; err == nil {
-			r.page = partialPage(changes)
-			return true
-		}
-		s.lossy = true
-	}
-	s.remove()
-	if r.spill = nil; !s.lossy {
-		r.page = Page{Step: s.whole}
-	}
-	return !s.lossy
 }

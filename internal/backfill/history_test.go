@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/budget"
 	"github.com/fairfeed/fairfeed/internal/change"
 	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/scratch"
 	"github.com/fairfeed/fairfeed/internal/source"
 )
 
@@ -70,6 +71,21 @@ func TestHistoryGoesOnPastAFrozenNode(t *testing.T) {
 		store.locked(func() { store.frozen = 0 })
 		if pages, _ := drain(job, forever); pages != frozen || job.Err() != nil {
 			t.Errorf("it ended with %d shards of %d, and %v", pages, frozen, job.Err())
+		}
+	})
+}
+
+func TestKeyThatOutgrowsTheDiskIsReadAgainOnlyInPart(t *testing.T) {
+	const versions, valueBytes = 2000, 16 << 10
+	store := newHotStore()
+	store.versions = func(k int) int { return map[bool]int{true: versions, false: 1}[k == hotKey] }
+	run(t, store, func(f *fixture) {
+		f.Disk = scratch.Open(f.dir, versions*valueBytes*2/3)
+		request := history(keyRange(hotKey, hotKey+2))
+		request.TS = snapshotTS + versions
+		f.read(request)
+		if long, short := store.rowsSent[true], store.rowsSent[false]; long <= versions || long > versions*4/3 || short > versions/10 {
+			t.Errorf("of %d versions, the store sent %d in long reads and %d in others", versions, long, short)
 		}
 	})
 }

@@ -42,7 +42,7 @@ type Store interface {
 	Lookup(ctx context.Context, set keys.Set, limit int) (routes []source.Route, rest keys.Set, err error)
 	ReadPage(ctx context.Context, request source.PageRequest) (source.Page, error)
 	ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.LockInfo, known source.Bypass) (_ source.Bypass, blocked bool, _ error)
-	History(ctx context.Context, route source.Route, span keys.Range, from, to uint64, heard func(), visit func(*source.Row) bool) error
+	History(ctx context.Context, request source.HistoryRequest, visit func(*source.Row) bool) error
 	ResolveLocks(ctx context.Context, route source.Route, ts uint64) (alive time.Duration, _ error)
 	Safepoint(ctx context.Context) (uint64, error)
 	Now(ctx context.Context) (uint64, error)

@@ -43,6 +43,8 @@ type task struct {
 	bypass            source.Bypass
 	// partial is how far the history of one of its keys is delivered, if that takes several pages.
 	partial keys.Step
+	// long says that its last page of history ended before a key that has too much for one.
+	long bool
 }
 
 // advance notes that done is delivered.

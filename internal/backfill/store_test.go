@@ -43,13 +43,15 @@ type fakeStore struct {
 	// deadLockTS, unless 0, is an abandoned transaction that stops every history read.
 	deadLockTS   uint64
 	historyReads int
+	// rowsSent counts those of history, by whether the read was long.
+	rowsSent map[bool]int
 	// frozen, unless 0, is a node that answers nothing.
 	frozen uint64
 }
 
 func newFakeStore(seed uint64, shards int) *fakeStore {
 	s := &fakeStore{
-		valueBytes: func(int) int { return 10 }, versions: func(k int) int { return k % 4 },
+		valueBytes: func(int) int { return 10 }, versions: func(k int) int { return k % 4 }, rowsSent: make(map[bool]int),
 		random: rand.New(rand.NewPCG(seed, 0)), routes: []source.Route{{Range: keys.Everything, Node: 1}},
 	}
 	for i := 1; i < shards; i++ {
@@ -191,8 +193,9 @@ func (s *fakeStore) ResolveLocks(_ context.Context, _ source.Route, ts uint64) (
 	return 0, nil
 }
 
-func (s *fakeStore) History(ctx context.Context, route source.Route, span keys.Range, from, to uint64, heard func(), visit func(*source.Row) bool) error {
-	if err := s.serve(ctx, route, span); err != nil {
+func (s *fakeStore) History(ctx context.Context, request source.HistoryRequest, visit func(*source.Row) bool) error {
+	span, from, to := request.Span, request.From, request.To
+	if err := s.serve(ctx, request.Route, span); err != nil {
 		return err
 	}
 	var lockTS uint64
@@ -209,7 +212,8 @@ func (s *fakeStore) History(ctx context.Context, route source.Route, span keys.R
 				return errInjected
 			}
 			row := s.version(k, ts)
-			if heard(); !visit(row) {
+			s.locked(func() { s.rowsSent[request.Long]++ })
+			if request.Heard(); !visit(row) {
 				return nil
 			}
 			// The real store reuses a row's memory, too.

@@ -183,7 +183,8 @@ func (storeOf) ReadPage(_ context.Context, r source.PageRequest) (source.Page, e
 	return source.Page{Rows: []*kvrpcpb.KvPair{{Key: []byte(r.Span.Start)}}, End: r.Span.End}, nil
 }
 
-func (s storeOf) History(_ context.Context, _ source.Route, span keys.Range, from, to uint64, _ func(), visit func(*source.Row) bool) error {
+func (s storeOf) History(_ context.Context, request source.HistoryRequest, visit func(*source.Row) bool) error {
+	span, from, to := request.Span, request.From, request.To
 	s.m.locked(func() {
 		if s.m.fetches[span.Start]++; to > s.m.mark.TS {
 			panic(fmt.Sprintf("history up to %d is not final yet", to))

@@ -128,7 +128,7 @@ func TestHistoryIsTheScanBetweenItsTimestamps(t *testing.T) {
 		"cut short": {errorMessage(&cdcpb.Error{Congested: new(cdcpb.Congested)}), true},
 	} {
 		var visited []uint64
-		err := connect(t, answerWith(scan, test.last)).History(t.Context(), wholeRoute, span("a", "z"), 100, 200, func() {}, func(row *Row) bool {
+		err := connect(t, answerWith(scan, test.last)).History(t.Context(), someHistory, func(row *Row) bool {
 			visited = append(visited, row.CommitTS)
 			return true
 		})
@@ -142,9 +142,11 @@ func TestHistoryIsTheScanBetweenItsTimestamps(t *testing.T) {
 func TestHistoryOfUnfedKeysWaitsForOpenTransactions(t *testing.T) {
 	for startTS, waits := range map[uint64]bool{200: true, 201: false} {
 		scan := rowsMessage(&cdcpb.Event_Row{Type: Prewrite, Key: []byte("refunds/1"), StartTs: startTS}, &cdcpb.Event_Row{Type: Initialized})
-		err := connect(t, answerWith(scan)).History(t.Context(), wholeRoute, span("a", "z"), 100, 200, func() {}, func(*Row) bool { return true })
+		err := connect(t, answerWith(scan)).History(t.Context(), someHistory, func(*Row) bool { return true })
 		if _, open := errors.AsType[*OpenTransactionError](err); open != waits {
 			t.Errorf("a lock from %d gave error %v", startTS, err)
 		}
 	}
 }
+
+var someHistory = HistoryRequest{Route: wholeRoute, Span: span("a", "z"), From: 100, To: 200, Heard: func() {}}

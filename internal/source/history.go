@@ -15,25 +15,37 @@ const historyGroup = 1
 // historyBatches keeps work space between reads, each of which is only a message or two.
 var historyBatches = sync.Pool{New: func() any { return new(Batch) }}
 
-// History calls visit with each change committed in span above from and at or
-// below to, until visit returns false. Keys ascend, and each key's changes come
-// newest first. The store must already have resolved the span up to to.
-// heard is called for each message, as a sign of life.
-func (s *Store) History(ctx context.Context, route Route, span keys.Range, from, to uint64, heard func(), visit func(*Row) bool) error {
+// HistoryRequest asks for the changes committed in Span above From and at or
+// below To. The store must already have resolved the span up to To.
+type HistoryRequest struct {
+	Route    Route
+	Span     keys.Range
+	From, To uint64
+	// Long gives the read a connection of its own. A key's history is of no use until it is
+	// whole, and in the window that a node's reads share it could outlast every calm spell.
+	Long bool
+	// Heard is called for each message, as a sign of life.
+	Heard func()
+}
+
+// History calls visit with each change, until that returns false. Keys
+// ascend, and each key's changes come newest first.
+func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(*Row) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := s.readConn(ctx, route.Node)
-	if err != nil {
-		return err
+	route, from, to := request.Route, request.From, request.To
+	open := s.openReadStream
+	if request.Long {
+		open = s.OpenStream
 	}
-	stream, err := s.openStream(ctx, conn)
+	stream, err := open(ctx, route.Node)
 	if err != nil {
 		return err
 	}
 	spare := historyBatches.Get().(*Batch)
 	stream.batch = *spare
 	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
-	route.Range = span
+	route.Range = request.Span
 	if err := stream.Send(Request{Group: historyGroup, Route: route, Checkpoint: from}); err != nil {
 		return fmt.Errorf("registering shard %d: %w", route.Shard, err)
 	}
@@ -42,7 +54,7 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 		if err != nil {
 			return err
 		}
-		heard()
+		request.Heard()
 		for _, event := range batch.Events {
 			if event.Err != nil {
 				return event.Err
@@ -64,6 +76,14 @@ func (s *Store) History(ctx context.Context, route Route, span keys.Range, from,
 			}
 		}
 	}
+}
+
+func (s *Store) openReadStream(ctx context.Context, node uint64) (*Stream, error) {
+	conn, err := s.readConn(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	return s.openStream(ctx, conn)
 }
 
 // withdraw ends a history read's registration and waits until the node has, which
