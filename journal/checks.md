@@ -41,7 +41,66 @@ On a busy machine all three still miss, often without finishing, since every han
 Runs side by side on two crowded cores read 6 to 8% fewer pages than with the old leases, and missed either way.
 On one core, seed 125 read 180 pages against 142, and seed 80 only 22 against 150; there the old leases passed the cap.
 
-We guessed that scanning one slice at a time on each puller was a main cause. It may idle healthy nodes while another fails over, but the seeds did not need that changed.
+We then judged that scanning one slice at a time on each puller did not need changing. That was wrong.
+
+### A second look
+
+The whole campaign on `8f075b7` missed seeds 75 and 80 again. This time the pullers also logged, ten times a second, what waited and who held each slot.
+
+| Waste | Size in seed 80 | Fix |
+|---|---|---|
+| A slice that waited for one silent node kept the puller's next from starting | 4 s of a healthy node | The next starts early, and falls due later |
+| Pages queued for a silent node got no slot, so no error told them of its failover | Part of the same | A sample of their routes is polled |
+| A probe whose connection timed out counted as an answer, so a cut-off puller was lent every slot again | 3.4 s of the node | Only a prompt refusal counts |
+| One puller's registrations held two or three slots and used about one. Cut off, it idled them all | 1.4 s of the node, twice | They get half, and pages keep one among any recoveries |
+| The replay after the last page was paced, though small | 1.2 s | Its first 4 MiB are not |
+
+Seconds until fresh, bound 30. The three seeds ran at once on four cores, which is more crowded than the campaign, with the logging on. Each row includes those above it.
+
+| Build | Seed 75 | Seed 80 | Seed 125 |
+|---|---|---|---|
+| `88de958`, two runs | **Over 38**, both | **36.2**, **over 38** | **31.3**, **35.5** |
+| The probe, the polled routes, and standbys leaving the odd slot. By mistake only gateways had the early start | **37.2** | **36.7** | **31.7** |
+| The early start, and a slot for pages among recoveries | 28.0 | **33.0** | 28.4 |
+| The unpaced replay | 21.7 | 29.6; alone, 27.3 | 26.6 |
+| A grant that lasts for several registrations (`710115b`) | 20.3 | **30.9** | 25.7 |
+| Half of the slots for one puller's registrations | 20.3 | 28.9 | 25.5 |
+| `2996211`, with no further change to slots | 19.1 | 26.0; beside seeds 13 and 14, 29.8 | 22.8 |
+
+Seeds 1 to 12 took 7.7 s on average on `88de958` and 4.0 s on `2996211`, and none took longer. Every run held the scan cap.
+
+**Seed 80 still has little to spare.** In its best run the one node worked for 77 of its 84 slot-seconds during the faults and for 99% of them afterwards,
+so that node's idle time cost under 3 s. Runs differ by whether the paused puller is a node's home, or holds one slot there or two. What is left:
+
+| Option | Would save, by estimate | Why not |
+|---|---|---|
+| Lend a paused puller's share, or a cut-off one's slots, sooner | 1 to 3 s | A puller that is merely slow would break the cap |
+| Keep a slot for the next page without asking the home | Under 1 s | Handovers cost only 1 to 2.5% |
+| Make a later snapshot's page from an earlier one's and the changes between | Up to a third of the pages | The two would have to reach each shard together |
+
+## The history check's slow seeds
+
+All have two slots a node, and a page takes 21 ms. Faults leave the shards on one or two nodes, and splits make up to twice as many.
+The floor is the time that the busiest node's two slots need for what was read after the faults, less any snapshot that was outlived. Runs had four cores.
+
+| Seed and shards | Fresh after, before | Now | Floor | Slots in use, of 2 | Where the rest went |
+|---|---|---|---|---|---|
+| 70024, 240 | 51 s; 93 s with two runs at once | 58 s; 73 s with two at once, on an earlier build | 34 s | 1.7 | Snapshots that were outlived |
+| 80034, 600 | Not in 111 s | 63 s | 45 s | 1.6 | The same |
+| 80104, 600 | 87 s | 102 s, with two at once | 34 s | 1.5 | The same, over half of all pages |
+| 80076, 600 | 45 s | 60 s, with two at once | 37 s | 1.2 | Handovers that waited for a core |
+| 60018, 3,000 | Broke `delivered` | Passes, with its last page after 180 s. **With two at once it broke `delivered` again** | 154 s | 1.7; with two at once, 1.2 | The same |
+| 100, 240 | Not in 111 s | Not in 107 s | Not found | 0.7 to 1.2 | See below |
+
+The first figures of the second column come from a different load, ten runs on 32 cores. So only seed 70024 shows a gain like for like.
+
+**No order of tasks makes the first five fresh in 30 s.** Seed 60018 reads 21,900 pages, and its floor alone is most of the check's four minutes.
+With 12 s of history it is worse than the floor says. In seed 70024 a snapshot needs 4.9 s, and those that wait are outlived and sought again together.
+So at most two finish in every 12 s, and whatever the third reads is lost, though nothing else could have used those slots.
+
+**Seed 100 is not explained by its slots.** They are always lent, but the store works for only half of that time. Its 24 writers and 24 subscriptions
+kept the four cores 80 to 90% busy, and probes went unanswered with no fault in force. We take it for a lack of processors, and did not show that.
+Letting history reads keep a grant, as registrations do, changed nothing: not fresh in 112 s.
 
 ## The scan cap under starvation
 
@@ -76,6 +135,7 @@ Six snapshots took turns on a store that keeps 12 s of history. All were outlive
 
 Served one at a time they fit, so the product was at fault. Now a puller that sees a snapshot outlived serves them one by one for a while.
 The order is fixed: oldest first would give each the slots just before it is outlived. Side by side, the seed failed without that and was fresh in 21 s with it.
+At first they shared one lane and were ordered by made-up due times, which needed an exception at each node's home. Now they keep their lanes, and the scheduler gives their turns to the lowest.
 
 ## Checks that had been changed
 
