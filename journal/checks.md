@@ -66,10 +66,14 @@ Seconds until fresh, bound 30. The three seeds ran at once on four cores, which 
 | A grant that lasts for several registrations (`710115b`) | 20.3 | **30.9** | 25.7 |
 | Half of the slots for one puller's registrations | 20.3 | 28.9 | 25.5 |
 | `2996211`, with no further change to slots | 19.1 | 26.0; beside seeds 13 and 14, 29.8 | 22.8 |
+| `7098004`, on a slower machine | 29.4 | **32.8**; beside two other seeds, **35.2** and **33.6** | 28.4 |
+
+The last row looked like a regression, but the unchanged store needed 20 to 22 s of CPU where it had needed 13. So seed 80 was played on both builds at once,
+three times, while the store needed 24 s: 28.0, **30.8** and **31.7** on `2996211`, and **30.4**, **31.2** and 29.9 on `7098004`.
 
 Seeds 1 to 12 took 7.7 s on average on `88de958` and 4.0 s on `2996211`, and none took longer. Every run held the scan cap.
 
-**Seed 80 still has little to spare.** In its best run the one node worked for 77 of its 84 slot-seconds during the faults and for 99% of them afterwards,
+**Seed 80 has little to spare, and still misses on a slow or crowded machine.** In its best run the one node worked for 77 of its 84 slot-seconds during the faults and for 99% of them afterwards,
 so that node's idle time cost under 3 s. Runs differ by whether the paused puller is a node's home, or holds one slot there or two. What is left:
 
 | Option | Would save, by estimate | Why not |
@@ -93,6 +97,8 @@ The floor is the time that the busiest node's two slots need for what was read a
 | 100, 240 | Not in 111 s | Not in 107 s | Not found | 0.7 to 1.2 | See below |
 
 The first figures of the second column come from a different load, ten runs on 32 cores. So only seed 70024 shows a gain like for like.
+
+`--seed 20214 --fault-gap 500ms` was fresh after 21 s.
 
 **No order of tasks makes the first five fresh in 30 s.** Seed 60018 reads 21,900 pages, and its floor alone is most of the check's four minutes.
 With 12 s of history it is worse than the floor says. In seed 70024 a snapshot needs 4.9 s, and those that wait are outlived and sought again together.
