@@ -20,12 +20,29 @@ const (
 // to mark. Here that is the publisher, so every live row would wait.
 func (p *Puller) collectGarbage(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	var last collection
 	for wait.Sleep(ctx, collectPoll) {
 		metrics.Read(heap)
 		live, used, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		p.hugePages.follow(goal)
-		if goal > live && used > goal-(goal-live)/collectEarly {
+		log, _ := p.log.Size()
+		if live != last.live {
+			last = collection{live: live, log: uint64(log)}
+		}
+		if last.nextIsDue(used, goal, uint64(log)) {
 			runtime.GC()
 		}
 	}
+}
+
+// collection is the bytes that one left in the heap, and those that the log then held.
+type collection struct{ live, log uint64 }
+
+// nextIsDue takes the heap's present size and goal, and the log's size.
+func (c collection) nextIsDue(used, goal, log uint64) bool {
+	// A backlog that is gone must not keep five times its size until the heap has filled that.
+	if log < c.log/2 && c.log < c.live {
+		goal = min(goal, c.live+(c.live-(c.log-log))*gcPercent/100)
+	}
+	return goal > c.live && used > goal-(goal-c.live)/collectEarly
 }
