@@ -83,7 +83,10 @@ func (r *rig) puller(b *testing.B) *fairfeedv1.PullerStatus {
 }
 
 func (r *rig) pullerCPU() time.Duration {
-	response := must(http.Get("http://" + r.server + "/metrics"))
+	response, err := http.Get("http://" + r.server + "/metrics")
+	if err != nil {
+		panic(err)
+	}
 	defer response.Body.Close()
 	seconds := cpuLine.FindSubmatch(must(io.ReadAll(response.Body)))[1]
 	return time.Duration(must(strconv.ParseFloat(string(seconds), 64)) * float64(time.Second))
