@@ -39,6 +39,10 @@ type Options struct {
 	// Dir is an empty directory for the disks and the logs.
 	Dir                            string
 	Shards, Writers, Subscriptions int
+	// HeavyBytes, unless 0, is the longest value of a hot key whose values are all long.
+	HeavyBytes int
+	// ChangeRates has operators impose and lift scan rates, which no consumer may notice.
+	ChangeRates bool
 }
 
 // Report is the outcome of a run.
@@ -125,14 +129,14 @@ func (r *run) load(ctx context.Context) error {
 	defer endFaults()
 	fleet, err := consumers.Start(ctx, faults, consumers.Config{
 		Seed: r.Seed, Subscriptions: r.Subscriptions, Spread: r.Duration * 3 / 4, Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
-		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse,
+		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
 		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
 	})
 	if err != nil {
 		return err
 	}
 	defer fleet.Stop(&r.history)
-	stopWriting := background(ctx, func(ctx context.Context) { r.store.Write(ctx, r.Seed, r.Writers) })
+	stopWriting := background(ctx, func(ctx context.Context) { r.store.Write(ctx, r.Seed, r.Writers, r.HeavyBytes) })
 
 	recovery, cancel := context.WithTimeout(ctx, r.Duration+max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
 	defer cancel()

@@ -31,9 +31,11 @@ func main() {
 	flag.IntVar(&o.Shards, "shards", 48, "shards that the store starts with")
 	flag.IntVar(&o.Writers, "writers", 6, "concurrent writers, besides the one of long transactions")
 	flag.IntVar(&o.Subscriptions, "subscriptions", 12, "subscriptions to create")
+	flag.IntVar(&o.HeavyBytes, "heavy-bytes", 0, "give one hot key values of up to this many `bytes`")
+	flag.BoolVar(&o.ChangeRates, "change-rates", false, "impose and lift scan rates while snapshots are read")
 	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")
 	flag.Parse()
-	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.LongestFault <= rig.ShortestFault || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 {
+	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.LongestFault <= rig.ShortestFault || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 || o.HeavyBytes < 0 {
 		fmt.Fprintln(os.Stderr, "error: every number must be positive, --shards at least 4, --longest-fault over 100ms, and there are no arguments")
 		os.Exit(2)
 	}

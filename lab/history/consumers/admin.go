@@ -3,6 +3,7 @@ package consumers
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
@@ -53,7 +54,7 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 		spec.Ranges = []*fairfeedv1.KeyRange{{}}
 	}
 	if s.random.IntN(2) == 0 {
-		spec.ScanRowsPerSecond = uint64(len(keys) / (1 + s.random.IntN(6))) // so that faults strike in mid-scan
+		spec.ScanRowsPerSecond = s.fleet.drawRate(s.random)
 	}
 	ranges := rangesOf(spec.Ranges)
 	for _, prefix := range spec.Prefixes {
@@ -62,7 +63,28 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 	return spec, ranges
 }
 
-func (s *subscription) create(ctx context.Context) error {
+// drawRate returns a scan rate that is low enough for faults to strike in mid-scan.
+func (f *Fleet) drawRate(random *rand.Rand) uint64 {
+	return uint64(len(f.Keys) / (1 + random.IntN(6)))
+}
+
+// changeRates imposes and lifts a scan rate until faults ends, and leaves none.
+func (s *subscription) changeRates(ctx, faults context.Context) {
+	random := chance.New(s.fleet.Seed, s.name+" rates")
+	for faults.Err() == nil {
+		for _, rate := range []uint64{s.fleet.drawRate(random), 0} {
+			chance.Sleep(faults, chance.Between(random, 0, 3*time.Second))
+			if err := s.update(ctx, random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, ScanRowsPerSecond: &rate}); err != nil {
+				if ctx.Err() == nil {
+					s.fleet.mishap(s.name, fmt.Errorf("change the scan rate: %w", err))
+				}
+				return
+			}
+		}
+	}
+}
+
+func (s *subscription) create(ctx, faults context.Context) error {
 	spec, keys := s.drawSpec()
 	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
 	err := s.establish(ctx, g, s.drawStart(s.index+int(s.fleet.Seed%4)), func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
@@ -81,6 +103,9 @@ func (s *subscription) create(ctx context.Context) error {
 	}
 	g.Retried = false // repeating a create changes nothing
 	s.begin(ctx, g)
+	if s.fleet.ChangeRates && spec.ScanRowsPerSecond == 0 {
+		s.fleet.running.Go(func() { s.changeRates(ctx, faults) })
+	}
 	return nil
 }
 
@@ -112,7 +137,7 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 		ts = max(g.EarliestTS-oracle.ComposeTS(from.ago.Milliseconds(), 0), s.fleet.FirstTS)
 	}
 	var answer *fairfeedv1.Subscription
-	retried, err := s.call(ctx, func(api fairfeedv1.FairfeedClient) (err error) {
+	retried, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {
 		answer, err = send(api, ts)
 		return err
 	})
@@ -139,8 +164,12 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 }
 
 func (s *subscription) setPaused(ctx context.Context, paused bool) error {
-	_, err := s.call(ctx, func(api fairfeedv1.FairfeedClient) error {
-		_, err := api.UpdateSubscription(ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Paused: &paused})
+	return s.update(ctx, s.random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Paused: &paused})
+}
+
+func (s *subscription) update(ctx context.Context, random *rand.Rand, request *fairfeedv1.UpdateSubscriptionRequest) error {
+	_, err := s.call(ctx, random, func(api fairfeedv1.FairfeedClient) error {
+		_, err := api.UpdateSubscription(ctx, request)
 		return err
 	})
 	return err
@@ -152,7 +181,7 @@ func (s *subscription) noteLastNumber(ctx context.Context) {
 		return
 	}
 	// A puller's answer may come from its cache, but the run has long been calm.
-	_, _ = s.call(ctx, func(api fairfeedv1.FairfeedClient) error {
+	_, _ = s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) error {
 		answer, err := api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: s.name})
 		s.current().LastNumber = answer.GetGeneration()
 		return err
@@ -161,8 +190,8 @@ func (s *subscription) noteLastNumber(ctx context.Context) {
 
 // call tries puller after puller while they are unavailable. It sets no
 // deadline, so that a paused puller does not act on a request long given up.
-func (s *subscription) call(ctx context.Context, send func(fairfeedv1.FairfeedClient) error) (retried bool, _ error) {
-	for turn := s.random.IntN(len(s.fleet.admin)); ; turn, retried = turn+1, true {
+func (s *subscription) call(ctx context.Context, random *rand.Rand, send func(fairfeedv1.FairfeedClient) error) (retried bool, _ error) {
+	for turn := random.IntN(len(s.fleet.admin)); ; turn, retried = turn+1, true {
 		err := send(s.fleet.admin[turn%len(s.fleet.admin)])
 		if status.Code(err) != codes.Unavailable || !chance.Sleep(ctx, 100*time.Millisecond) {
 			return retried, err

@@ -36,6 +36,8 @@ type Config struct {
 	FirstTS    uint64
 	Retention  time.Duration
 	HoldsLapse bool
+	// ChangeRates has the subscriptions without a scan rate get one now and then.
+	ChangeRates bool
 	// Now and SafePoint ask the store.
 	Now, SafePoint func(context.Context) (uint64, error)
 	// Note logs a fault.
@@ -81,13 +83,17 @@ func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
 		f.running.Go(func() {
 			// Stop may cut short a seek after lost history, which leaves the old generation the last.
 			if err := s.operate(ctx, faults, delay); err != nil && (ctx.Err() == nil || !s.calm.Load()) {
-				f.mu.Lock()
-				defer f.mu.Unlock()
-				f.mishaps = append(f.mishaps, fmt.Sprintf("%s: %v", name, err))
+				f.mishap(name, err)
 			}
 		})
 	}
 	return f, nil
+}
+
+func (f *Fleet) mishap(name string, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.mishaps = append(f.mishaps, fmt.Sprintf("%s: %v", name, err))
 }
 
 func (f *Fleet) dial(addresses []string) (apis []fairfeedv1.FairfeedClient, _ error) {

@@ -38,7 +38,7 @@ type subscription struct {
 
 func (s *subscription) operate(ctx, faults context.Context, delay time.Duration) error {
 	chance.Sleep(faults, delay)
-	if err := s.create(ctx); err != nil {
+	if err := s.create(ctx, faults); err != nil {
 		return err
 	}
 	for due := record.Now(); chance.Sleep(ctx, 100*time.Millisecond); {

@@ -29,11 +29,12 @@ const (
 )
 
 // Write runs count quick writers and a slow one until ctx ends.
-func (s *Store) Write(ctx context.Context, seed uint64, count int) {
+// Unless heavyBytes is 0, the first hot key gets values of up to that size.
+func (s *Store) Write(ctx context.Context, seed uint64, count, heavyBytes int) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	loop := func(name string, gap time.Duration, endings ...string) {
-		w := &writer{s, chance.New(seed, name)}
+		w := &writer{s, chance.New(seed, name), heavyBytes}
 		for chance.Sleep(ctx, chance.Between(w.random, 0, gap)) {
 			w.transact(ctx, chance.Pick(w.random, endings...))
 		}
@@ -48,7 +49,8 @@ func (s *Store) Write(ctx context.Context, seed uint64, count int) {
 
 type writer struct {
 	*Store
-	random *rand.Rand
+	random     *rand.Rand
+	heavyBytes int
 }
 
 // transact gives up without a record if it fails before anything is sent.
@@ -94,7 +96,11 @@ func (w *writer) compose(ctx context.Context, txn *transaction.KVTxn) (map[strin
 	}
 	writes := map[string][]byte{}
 	for range count {
-		writes[chance.Pick(w.random, keys...)] = w.value()
+		if key := chance.Pick(w.random, keys...); key == w.hot[0] && w.heavyBytes > 0 {
+			writes[key] = w.text(1 + w.random.IntN(w.heavyBytes))
+		} else {
+			writes[key] = w.value()
+		}
 	}
 	return writes, nil
 }
@@ -114,6 +120,10 @@ func (w *writer) value() []byte {
 	case n < 3521:
 		size = 5 << 20
 	}
+	return w.text(size)
+}
+
+func (w *writer) text(size int) []byte {
 	raw := make([]byte, (size+1)/2)
 	for i := range raw {
 		raw[i] = byte(w.random.Uint32())
