@@ -24,6 +24,26 @@ second; it is now an outline. A history page sent a message for each range in it
 Overload also found a bug. With 50,000 consumers the placement client once returned timestamp 0 and no error, so a
 good acknowledgement was refused as being in the future, which ended its stream. Zero is now an error.
 
+## Thousands of idle streams
+
+We profiled `BenchmarkSmallSubscriptions` with the puller, the store and the consumers on two cores of a busy machine. A lone figure is one run.
+At 2,000 streams the puller used 0.6 cores and the consumers 0.5. Most of that is gRPC and wake-ups: each second a stream has a checkpoint, a heartbeat and an acknowledgement.
+Those are linear, and two cores are full at about 5,000.
+
+| Case | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| Opening 12,000 streams | A new cursor visits every block since its subscription began, 100 for each second. The longer the opening took, the more each cost: quadratic | A small block waits a tick more for each thousand watches, up to 100 ms | Half were open after 140 s, when we stopped it | All in 26 s |
+| The same: the puller's CPU in reading the log | The same, and `spare.Put(nil)` allocated for each block | The same, and it no longer does | 33% | 5% |
+| The same: in waking watches | Each is tested against each block | The same | 9 to 15% | 7% |
+| 600 one-shard streams, two pullers, resolved once a second: the consumers' CPU | Half a second without progress was a stall, so each stream probed both pullers for half of every second | A stall must outlast the leg's usual gap | 15.7, 17.6 s | 9.3, 9.8 s |
+| The same: the pullers' | | | 18.5, 20.9 s | 16.1, 16.5 s |
+
+- **Fewer blocks did little below saturation.** The puller's cores went from 0.63 to 0.62 at 2,000 streams, and from 0.76 to 0.70 at 5,000, where the worst lag was 1.9 s before and 2.2 s after.
+  The price is up to 90 ms of row latency, from 1,000 legs on one puller. An index from blocks to cursors would cost none, but needs an interval tree under the feed's mutex, and was not built.
+- **12,000 streams still overload two cores:** the worst lag was 43 s. We did not run 50,000 again.
+- **The probe figures are for a margin of a quarter over the usual gap.** With two-shard streams, whose gaps are uneven, it saved nothing, and the worst lag rose from 1.04-1.10 to 1.24-1.25 s.
+  With the eighth that we kept, that was 1.07-1.09 s.
+
 ## Suspected, and innocent
 
 - Listing is linear: 34 ms for 5,000 subscriptions and 339 ms for 50,000. So is creating them, whatever `followAssigned` costs.
