@@ -66,23 +66,31 @@ func (w *clusterWatch) sampleQueues(ctx context.Context, m *machine, api *client
 	}
 }
 
-// watchOutages returns the periods, from one answer to the next, in which a puller failed to answer.
-func (m *machine) watchOutages(ctx context.Context, address string) (outages []judge.Window) {
-	lastAnswer, down := 0.0, false
+func (m *machine) watchOutages(ctx context.Context, address string) []judge.Window {
+	log := outageLog{end: float64(m.scenario.Duration)}
 	clock.Every(ctx, usageGap, func() {
-		_, err := fetch(ctx, address, "/healthz")
-		if ctx.Err() != nil {
-			return
+		if _, err := fetch(ctx, address, "/healthz"); ctx.Err() == nil {
+			log.note(m.now(), err == nil)
 		}
-		if err != nil && !down {
-			outages = append(outages, judge.Window{lastAnswer})
-		}
-		if err != nil || down {
-			outages[len(outages)-1][1] = m.now()
-		}
-		lastAnswer, down = m.now(), err != nil
 	})
-	return outages
+	return log.outages
+}
+
+// outageLog holds the periods, from one answer to the next, in which a puller failed to answer.
+type outageLog struct {
+	outages []judge.Window
+	// None begins after end, since a machine stops its puller once the consumers have drained.
+	end, lastProbe float64
+	down           bool
+}
+
+func (l *outageLog) note(at float64, answered bool) {
+	if l.down {
+		l.outages[len(l.outages)-1][1], l.down = at, !answered
+	} else if !answered && at < l.end {
+		l.outages, l.down = append(l.outages, judge.Window{l.lastProbe, at}), true
+	}
+	l.lastProbe = at
 }
 
 const probeTimeout = 2 * time.Second
