@@ -155,6 +155,14 @@ At first they shared one lane and were ordered by made-up due times, which neede
 | Short scenarios got four cores each, after they passed the scan cap (`42b801f`) | Softened. The cap is a promise at any speed | Restored. Four at once on four busy cores passed all ten |
 | `history-gone` is played alone (`ea667f8`) | Right. Its consumer must be back within ten seconds, and the error that it got was true | Unchanged |
 
+## A stop taken for a fault
+
+On separate machines the lab counts any time in which a puller does not answer as a fault, since it cannot see a power loss. In one run of `larkspur-chaos.yaml` a puller's machine
+finished half a second before the last probe. That became the last fault, at 600.5 s, after which there was no sample: all 31 subscriptions failed `fresh_after_faults` with a lag of 0.2 s.
+None had been over 5 s since 541 s, and the true last fault ended at 553 s.
+
+No outage now begins after the timeline (`1a65ff2`). That is stricter, as one fewer thing can restart the 30 s.
+
 ## Clauses that nothing checked
 
 | Clause | Check | Found |
