@@ -79,7 +79,7 @@ So one seed of three still missed.
 An execution trace of `88de958`, on 26 shared cores, showed that marking was half of the price. While it ran, the nodes' goroutines took about 80 ms
 of every 50 instead of 55, so 2.7 cores of work became more than the three that were left, and goroutines waited up to 113 ms for one.
 The profile gave 1.9 s to marking and **1.8 s to write barriers**: a resolved round stored each of 1.65 million shard pointers a second in two slices,
-and the decoder stored two slices for every field. Neither stores a pointer now.
+and the decoder stored two slices for every field. Now a round stores none, and the decoder only a row's own.
 
 The same rounds were a fifth of all CPU, nearly all of it cache misses. Shares are of three pullers' profiles in the scan, one run each on different machines.
 
@@ -94,6 +94,9 @@ That machine was fresh, and writing the log cost five times as much as elsewhere
 
 Not done: reusing the log's blocks, which are half of what is allocated. A gateway's own legs keep pointers into them.
 With tracing on, and 26 shared cores for a job that needs 23, p99 was 112 ms before and 518 ms after, when one puller ran slowly for two seconds. The goal needs a machine with cores to spare.
+Cut to 70 s on a fresh 32-core one, it was 1,049 ms† before and 133 ms† after.
+
+`steady.yaml --bare-reader`, once each on the 26 shared cores, shows no change in cost: 1.07 and 1.05 times the bare reader, and 1.6 GiB. Its rows took 137 and 42 ms.
 
 ## A frozen node
 
@@ -111,8 +114,8 @@ reading: an older live transaction could speak for a dead one. A failover is als
 | Rejected requests a second for one shard | 5 | 0.8-1.0 | 0.8-1.0 |
 
 One later run of `a2ce1cd`, with the file's own seed, took 5.3 s. The suspect was the registration that tests a node in doubt (`1e5b1a1`).
-Logging the slowest shard five times a second cleared it: in no run was that the one. Sixty nodes do not fit on four cores at any scale, so this was at full size,
-on 26 shared cores, where `88de958` took 4.5 and 7.0 s.
+Logging the slowest shard five times a second found nothing waiting for it. Sixty nodes did not fit on four cores even at a fifth of the size, so this was at full size.
+`88de958` took 4.504 and 7.0 s on 26 shared cores, and 8.2 s† on a fresh machine. That 5.3 s run left no logs, so its cause is inferred from these.
 
 The node freezes 20 s after a puller has come back empty. The other two still serve everything and scan, and have no CPU to spare. Routes are good after 3.3 s, and then:
 
@@ -123,11 +126,45 @@ The node freezes 20 s after a puller has come back empty. The other two still se
 | A lock that failed over with its shard | 1.0 s after the catch-up | It goes to the resolver with the catch-up, not at the next sweep |
 | A lock whose primary key was on the frozen node | Its try times out just before the failover | Tried again at once, where it waited for a sweep and then got twice as long |
 
-Those explain 5.1 s of that run. One gateway stream then stayed behind while every feed was fresh; that was not traced, and has not been seen since.
+Those explain 5.1 s of that run. One gateway stream then stayed behind while every feed was fresh, with a compiler on the same cores. That was not traced,
+nor why one puller saw the failover 1.4 s late in the run of 8.2 s. Neither has been seen since.
 With these changes, and the scheduler's of the same day, the same 26 cores took 4.1 s. Five freezes in a row on 32, after a restart but with no clients, took 3.7 to 4.0 s.
+With clients, whose locks outlast one freeze into the next, `88de958` had taken 4.4 to 6.0 s†; that was not run again.
+
+## Whole runs of `eddb5b8`
+
+Nine tenths of the machine's free memory were touched first, which the earlier figures lacked. These are all of the runs, and each exits 0.
+
+| `larkspur.yaml --set seed=N` | Goal | 611† | 612 | 613 |
+|---|---|---|---|---|
+| Row latency p99 | 50 ms | 32 ms | 30 ms | 27 ms |
+| Lag p99 | 0.75 s | 0.51 s | 0.52 s | 0.50 s |
+| Longest lag | 1.5 s | 0.66 s | 0.59 s | 0.55 s |
+| Excess lag p99 | 0.4 s | 0.29 s | 0.30 s | 0.29 s |
+| Go-live, over the scan floor | 1.2 | 1.115 | 1.103 | 1.101 |
+| Puller CPU | | 1,319 s | 1,262 s | 1,245 s |
+
+| `larkspur-faults.yaml`, longest lag | Goal | Its own seed | 621 | 622 |
+|---|---|---|---|---|
+| A node is killed | 4.5 s | 3.95 s | 4.00 s | 4.11 s |
+| A puller is killed | 2 s | 0.58 s | 0.51 s | 0.79 s |
+| A node freezes | 4.5 s | 4.09 s | 3.75 s | 3.86 s |
+| A puller freezes, or is cut off | 3 s | 1.54 s | 1.24 s | 1.64 s |
+
+The comparison with `baseline` is of `7098004`, on a machine prepared likewise: one puller of eight cores and 8 GiB, every consumer through the gateway,
+and `--set duration_s=155`. The two ran in turn, with seeds 201 to 203.
+
+| | `baseline` | `7098004` |
+|---|---|---|
+| Lag p99 | 0.70, 0.71, 0.71 s | 0.55†, 0.54, 0.55 s |
+| Excess lag p99 | 0.47, 0.49, 0.48 s | 0.32†, 0.32, 0.32 s |
+| Row latency p99 | 74, 90, 88 ms | **116**†, 36, 46 ms |
+| Go-live, over the scan floor | 1.26, 1.27, 1.26 | 1.14†, 1.12, 1.12 |
+| Puller CPU | 755, 774, 786 s | 713†, 722, 747 s |
+| Peak memory | 3.3, 3.5, 3.7 GiB | 4.9†, 5.7, 5.8 GiB |
 
 ## Other wrong guesses
 
 - Live rows queue behind pages on a shared connection. Each of the lab's consumers has connections of its own, and rows were late before they were sent.
-- The first run on a fresh virtual machine is slow because of other tenants. It is the first touch of its memory: with that done beforehand, its cores waited 10 s instead of 100 to 860.
+- The first run on a fresh virtual machine is slow only because of other tenants. Much is probably the first touch of its memory: with that done beforehand, its cores waited 10, 13 and 180 s, against 100, 272 and 861.
 - A perfect puller's lag is 0.59 s. That model waits for the next round.
