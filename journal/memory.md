@@ -1,0 +1,65 @@
+# Memory over half an hour
+
+In an earlier run of `soak.yaml` resident memory rose by half on two pullers of three, and nothing said whether that was a leak.
+We found none, and fixed two other causes. **The soak still fails its new check, `flat`,** because the log holds more in its later minutes.
+
+Every run had the whole scenario on two cores of a machine whose load average went between 19 and 81. Sizes are MiB, for pullers 0, 1 and 2.
+Resident memory and goroutines are medians. The live heap is what the last collection left, and its floor is the tenth percentile.
+
+## The released build
+
+We took a heap profile every two minutes, and estimated the live heap as a fifth of the heap's goal. Compilers and a benchmark shared the cores at times.
+
+| `88de958` | First ten minutes | Last ten |
+|---|---|---|
+| Live heap's floor | 30, 36, 31 | 27, 40, 35 |
+| Heap that the runtime kept | 221, 240, 210 | 189, 216, 191 |
+| Resident | 282, 298, 253 | 339, 351, 301 |
+| Resident, less what the runtime kept | 58, 43, 43 | 144, 137, 101 |
+
+What differed most between profiles was the log and gRPC's buffer pools, and both came and went. The growth was outside the runtime's own count.
+
+## The kernel refilled what the runtime gave back
+
+A puller asks for huge pages. When its heap shrinks the runtime releases small pages, and the kernel later fills them in again to make huge ones.
+The runtime still takes them for released, so resident memory creeps towards the heap's largest size ever.
+
+The advice is now withdrawn above the heap's goal, and given again as that rises. In the next run the last row above went from 45, 44, 45 to 50, 51, 54.
+Dropping huge pages altogether would do as well here; we did not measure what that would cost a large puller.
+
+## A backlog was multiplied by five
+
+The heap may grow to five times what is live. A collection that met 70 MiB of log, kept for a snapshot, let it grow by 350 MiB, long after that log was dropped.
+Now the next collection comes sooner once the log is under half of what it was.
+
+With the log's median at 17 to 47 MiB, median resident memory was 452 to 591 MiB over ten minutes before, and 276 to 324 over the first fifteen of another run after.
+In the last run, below, it was 301 to 341. Leaving the log out of the multiple altogether would also lower the peaks. It would make collections more frequent at full load, and was not tried.
+
+## The check
+
+`flat` fails if the live heap's floor, resident memory or goroutines are 1.2 times as high in the last ten minutes as in the first.
+A puller built to leak 200 KiB a second failed it at 3.6 in six minutes. With only the huge pages fixed, the real one failed it at 3.2.
+
+| `fcde02a`: **failed**, at 1.43 | First ten minutes | Last ten |
+|---|---|---|
+| Live heap's floor | 32, 27, 31 | 41, 39, 35 |
+| Live heap's median | 39, 43, 34 | 65, 86, 62 |
+| Resident | 238, 252, 217 | 312, 341, 301 |
+| Resident, less what the runtime kept | 44, 45, 44 | 49, 46, 47 |
+| Goroutines | 364, 343, 344 | 355, 340, 337 |
+| The log: medians of two minutes, while snapshots ran | 6 to 12 | 16 to 35 |
+
+The lowest live heap was 34, 35, 31 in minutes 2 to 4 and 33, 39, 30 in the last two, so little or nothing stays behind.
+What rose is the log. It is kept while a snapshot is read, and for 20 s after a laggard's probe, and snapshots took 12 to 18 s at first and 18 to 30 s at the end.
+
+**We do not know why they slowed.** The machine was busier late in both failed runs, and a run that began on a busy machine was slow from its start.
+But snapshots did not slow in the released build's run, so a cause in the product is not ruled out. A run on a quiet machine would tell.
+The check also has two weaknesses, which we left: its first third includes the warm-up, and a collection comes only every 20 to 40 s, so its floor rests on few values.
+
+## A wait of 629 s that never happened
+
+On separate machines `task_wait_max_s` read 629 s, the analyst's whole life, though its snapshot was whole at 310 s.
+Placement was killed at 264.0 s, and a puller still could not reach it when a node was killed, at 273.7 s. That node would have taken its unreported first pages with it, and a shard with none on record waits until the end.
+
+[lost-page-record.yaml](scenarios/lost-page-record.yaml) does the same in 40 s. It read 39.1 s for a subscription that was live in 15.7, and now reads 15.3.
+A node keeps those records in a file until placement has them. One that never restarts can still lose some, which can only fail the check.
