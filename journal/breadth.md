@@ -40,7 +40,7 @@ Those are linear, and two cores are full at about 5,000.
 
 - **Fewer blocks did little below saturation.** The puller's cores went from 0.63 to 0.62 at 2,000 streams, and from 0.76 to 0.70 at 5,000, where the worst lag was 1.9 s before and 2.2 s after.
   The price is up to 90 ms of row latency, from 1,000 legs on one puller. An index from blocks to cursors would cost none, but needs an interval tree under the feed's mutex, and was not built.
-- **12,000 streams still overload two cores:** the worst lag was 43 s. We did not run 50,000 again.
+- **12,000 streams still overload two cores:** the worst lag was 43 s. On eight, 50,000 had a worst lag of 50 and 144 s in two runs, and `88de958` had not finished after five minutes.
 - **The probe figures are for a margin of a quarter over the usual gap.** With two-shard streams, whose gaps are uneven, it saved nothing, and the worst lag rose from 1.04-1.10 to 1.24-1.25 s.
   With the eighth that we kept, that was 1.07-1.09 s.
 

@@ -62,5 +62,5 @@ After two pullers restarted at once, nothing was left to catch up with. No polic
 
 - We blamed the store's machines, which had cores to spare. And we went on looking for wasted reads after the first three changes, when counters showed under a tenth. The limit was the link.
 - We took the bulk for the whole problem. It was done by 345 s in the third run, and the tail lost that run.
-- A real partition closes a node's stream after 5 s, where the lab's keeps it for 10: gRPC gives its keepalive's time-out to TCP. After 15 s, ten nodes took another 15 to 25 s to register again.
+- A real partition closes a node's stream after 5 s, where the lab's keeps it for 10: gRPC gives its keepalive's time-out to TCP. After 15 s, ten nodes took another 20 to 30 s to register again.
   We left that, since TCP's own back-off would resume a kept stream little sooner.

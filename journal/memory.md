@@ -3,7 +3,7 @@
 In an earlier run of `soak.yaml` resident memory rose by half on two pullers of three, and nothing said whether that was a leak.
 We found none, and fixed two other causes. **The soak still fails its new check, `flat`,** because the log holds more in its later minutes.
 
-Every run had the whole scenario on two cores of a machine whose load average went between 19 and 81. Sizes are MiB, for pullers 0, 1 and 2.
+Every run had the whole scenario on two cores of a machine whose load average went between 19 and 83. Sizes are MiB, for pullers 0, 1 and 2.
 Resident memory and goroutines are medians. The live heap is what the last collection left, and its floor is the tenth percentile.
 
 ## The released build

@@ -88,6 +88,7 @@ The analyst fails by arithmetic. After its snapshot it is owed over five minutes
 taking in three bytes for each that they send. Its consumer is killed at 404 s, and a position has one timestamp for all slices, so that replay starts again.
 About 140 million rows came twice in each run. A position that kept the progress of a replay would be the next thing to try.
 The store's machines were 85 to 95% busy at one reading during the replay, so they may be a limit too.
+They were not. [long-catch-up.md](long-catch-up.md) has what was, and the runs that followed.
 
 ## Ten times Larkspur
 

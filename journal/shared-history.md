@@ -21,6 +21,8 @@ Each then registered every shard for itself: at Larkspur's fan-out, 5.5 times th
 | Puller's CPU | 114 s | **87 s** |
 | Store's CPU | 201 s | **137 s** |
 
+On 8-core machines the last was live after 23, 24 and 37 s on `88de958`, and 27, 24 and 37 s on `eddb5b8`. The bound is 30 s, so on the third machine both fail, as did one more run of `eddb5b8` there (32 s).
+
 ## The choice
 
 Share at the slot. It needs no state beyond an index of waiting tasks. The gain is well short of eight times, probably because the jobs do not
