@@ -1,9 +1,9 @@
 # Memory over half an hour
 
 In an earlier run of `soak.yaml` resident memory rose by half on two pullers of three, and nothing said whether that was a leak.
-We found none, and fixed two other causes. **The soak still fails its new check, `flat`,** because the log holds more in its later minutes.
+We found none, and fixed two other causes. On quiet machines memory is level from the fifth minute on. **The new check, `flat`, passed one such run and failed the other,** since it compares with the warm-up.
 
-Every run had the whole scenario on two cores of a machine whose load average went between 19 and 83. Sizes are MiB, for pullers 0, 1 and 2.
+Every run but the last two had the whole scenario on two cores of a machine whose load average went between 19 and 83. Sizes are MiB, for pullers 0, 1 and 2.
 Resident memory and goroutines are medians. The live heap is what the last collection left, and its floor is the tenth percentile.
 
 ## The released build
@@ -52,9 +52,21 @@ A puller built to leak 200 KiB a second failed it at 3.6 in six minutes. With on
 The lowest live heap was 34, 35, 31 in minutes 2 to 4 and 33, 39, 30 in the last two, so little or nothing stays behind.
 What rose is the log. It is kept while a snapshot is read, and for 20 s after a laggard's probe, and snapshots took 12 to 18 s at first and 18 to 30 s at the end.
 
-**We do not know why they slowed.** The machine was busier late in both failed runs, and a run that began on a busy machine was slow from its start.
-But snapshots did not slow in the released build's run, so a cause in the product is not ruled out. A run on a quiet machine would tell.
+The machine was busier late in both failed runs, but snapshots had not slowed in the released build's.
 The check also has two weaknesses, which we left: its first third includes the warm-up, and a collection comes only every 20 to 40 s, so its floor rests on few values.
+
+## On quiet machines
+
+To tell the machine from the product, `eddb5b8` ran on two idle 8-core machines at once. Snapshots were as quick at the end as at the start.
+`flat` read 1.185 on one and **1.265** on the other, both for a live heap's floor. Goroutines moved by under 2%. These are the worst puller's figures from the run that failed:
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 |
+|---|---|---|---|---|---|---|
+| Live heap, lowest | 16 | 34 | 33 | 34 | 39 | 31 |
+| Live heap, median | 35 | 46 | 42 | 40 | 44 | 40 |
+| Resident, median | 237 | 266 | 278 | 267 | 283 | 287 |
+
+In all six pullers the lowest live heap was no higher in the last five minutes than in the second five, and resident memory at most 10% higher. We left the check as it is.
 
 ## A wait of 629 s that never happened
 

@@ -143,15 +143,16 @@ Ten minutes of such faults broke more. [overload.md](overload.md), [silent-nodes
 | Snapshots took turns until history outlived them all | The history check, seeds 20214 and 70024 | They go one by one, across pullers too |
 | Keeping a silent stream made a sound node with silent shards lag 6.8 s | `silent-shards.yaml` | One shard is registered as a test |
 | A live transaction spoke for a dead one on the same shard | Reading | Each is judged by its own locks |
+| A snapshot whose consumer was killed twice never went live | Separate machines | [Nine changes to how history is read](long-catch-up.md) |
+| One silent node stopped a puller's whole scan | The campaign, seeds 75 and 80 | [The next slice starts early](checks.md#a-second-look) |
+| Resident memory crept up, with no leak | The soak | [Released pages stay released](memory.md) |
+| A frozen node cost 5.3 s, against a goal of 4.5 | `larkspur-faults.yaml` | [Routes and locks no longer wait for each other](latency.md) |
+| An ordinary move off a node in doubt was taken for a failover | Reading | Four of sixteen must move |
 
 ## Still open
 
-- **`larkspur-chaos.yaml` fails on separate machines,** with three power losses and four partitions on top of its 70 faults. Nothing is lost, and the thirty standing subscriptions are fresh in time.
-  The analyst is not. Its snapshot ends at about 320 s, and its consumer is killed at 404 s, before a first watermark, so it must have every change since 10 s again.
-  That needs about 210 MB/s from then on, and the pullers gave it 110 to 190. On one machine it is live by 200 s and the kill costs nothing.
-  A scan that is quicker among faults would cure it. So might leaving the replay until the scan has ended, once the log has been lost.
-- **The campaign's seeds 75 and 80** were fresh after 30.9 and 35.3 s on `8f075b7`. The check is right ([checks.md](checks.md)): the one node that ends up with the shards idles while faults are noticed.
-- **Memory was not flat in the third soak.** Two pullers of three grew by half. The live heap was not sampled, so that run cannot tell a leak from the collector's slack.
-- **A frozen node cost 5.3 s** in `larkspur-faults.yaml` on `a2ce1cd`, against 3.9 s for three other seeds on `10beffd`. The test registration of `1e5b1a1` came between them, and has not been ruled out.
-- **Any moved shard of a node in doubt is taken for a failover,** which costs that node's registrations.
-- **`task_wait` among faults.** On separate machines it read 629 s, for a snapshot that was whole by 345 s. We take it for a page whose node died before reporting it, but did not trace it.
+- **Pullers whose links are nearly full do not recover** from two restarts at once ([long-catch-up.md](long-catch-up.md)). Nothing sheds the snapshot or the standbys to make room.
+- **The campaign's seed 80 has little to spare.** It passed in the whole campaign on `eddb5b8`, and missed in seven runs of nine on a slow, crowded machine.
+- **With two slots a node, catching up can take minutes.** The history check's seed 100 is [not explained](checks.md#the-history-checks-slow-seeds) by its slots.
+- **The soak's `flat` check counts the warm-up,** and failed one of two quiet runs whose memory was level after it ([memory.md](memory.md#on-quiet-machines)).
+- **A node had 10 tasks where 9 are allowed,** once, as a partition from every puller healed. We take it for a request that TCP delivered late, and did not trace it.
