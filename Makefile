@@ -1,7 +1,7 @@
 DIST ?= dist
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null)
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
-STAMP = -X github.com/fairfeed/fairfeed/internal/version.release=$(VERSION)
+STAMP = -X github.com/fairfeed/fairfeed/internal/base/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 
 .PHONY: build demo test test-release test-faults lint generate dist bench clean

@@ -7,7 +7,7 @@ plugins:
     out: api
     opt: paths=source_relative
   - local: protoc-gen-grpc-gateway
-    out: internal/jsonapi/routes
+    out: internal/front/jsonapi/routes
     strategy: all
     opt:
       - standalone=true

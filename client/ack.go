@@ -7,8 +7,8 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
-	"github.com/fairfeed/fairfeed/internal/wait"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/peers"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 )
 
 // anyPuller sends calls to one puller until it fails, and then to the next.

@@ -23,7 +23,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/peers"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 )
 
 // Config says how to reach a cluster.

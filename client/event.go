@@ -4,7 +4,7 @@ import (
 	"iter"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/change"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
 // Kind says which fields of an Event are set.

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func TestSnapshotThenChangesWithPreviousValues(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/fairfeed/fairfeed/internal/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func TestReplicaIsExactAfterEveryKill(t *testing.T) {

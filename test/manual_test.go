@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
-	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // maxListed bounds the ranges that a page names. JSON has them all.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fairfeed/fairfeed/internal/version"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 // flagsTemplate lists a command's own flags before those that every client command has.

@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/fairfeed/fairfeed/internal/logging"
+	"github.com/fairfeed/fairfeed/internal/base/logging"
+	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/front/security"
+	"github.com/fairfeed/fairfeed/internal/front/server"
 	"github.com/fairfeed/fairfeed/internal/puller"
-	"github.com/fairfeed/fairfeed/internal/security"
-	"github.com/fairfeed/fairfeed/internal/server"
-	"github.com/fairfeed/fairfeed/internal/version"
 )
 
 const minMemoryLimit = 64 << 20

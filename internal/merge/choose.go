@@ -10,8 +10,8 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/tso"
-	"github.com/fairfeed/fairfeed/internal/wait"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (

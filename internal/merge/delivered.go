@@ -4,9 +4,9 @@ import (
 	"errors"
 	"math"
 
-	"github.com/fairfeed/fairfeed/internal/budget"
-	"github.com/fairfeed/fairfeed/internal/change"
-	"github.com/fairfeed/fairfeed/internal/seen"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/seen"
 )
 
 // A change is charged for the index that a replay would build, too.

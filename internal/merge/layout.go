@@ -6,7 +6,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/wait"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const (

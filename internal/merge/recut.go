@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // minScanWindow keeps a late piece's pages from all being overdue at once.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // A piece that is further behind than this is bound by a puller's network. Nearer, it

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 func TestRelieve(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/peers"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 )
 
 // Remote is the part of a Cluster that reads legs over gRPC.

@@ -6,7 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/wait"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const (

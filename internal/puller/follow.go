@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/catalog"
-	"github.com/fairfeed/fairfeed/internal/cluster"
-	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (

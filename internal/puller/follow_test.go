@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 func TestResumePointLeavesOutOnlyStragglers(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/admin"
-	"github.com/fairfeed/fairfeed/internal/catalog"
-	"github.com/fairfeed/fairfeed/internal/keys"
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/control/admin"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // inspector answers other pullers' questions about this one.

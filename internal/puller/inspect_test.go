@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
-	"github.com/fairfeed/fairfeed/internal/catalog"
-	"github.com/fairfeed/fairfeed/internal/keys"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func TestASampleCountsTheSubscriptionsThatWantItsFirstKey(t *testing.T) {

@@ -22,18 +22,18 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/admin"
-	"github.com/fairfeed/fairfeed/internal/backfill"
-	"github.com/fairfeed/fairfeed/internal/budget"
-	"github.com/fairfeed/fairfeed/internal/catalog"
-	"github.com/fairfeed/fairfeed/internal/changelog"
-	"github.com/fairfeed/fairfeed/internal/cluster"
-	"github.com/fairfeed/fairfeed/internal/feed"
-	"github.com/fairfeed/fairfeed/internal/leg"
-	"github.com/fairfeed/fairfeed/internal/peers"
-	"github.com/fairfeed/fairfeed/internal/scratch"
-	"github.com/fairfeed/fairfeed/internal/slots"
-	"github.com/fairfeed/fairfeed/internal/source"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/admin"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // The memory limit is shared out in sixteenths. What is left is for the shard
@@ -57,7 +57,7 @@ const connectRetryDelay = 200 * time.Millisecond
 type Config struct {
 	// Etcd, if empty, is the one inside the placement server.
 	PD, Etcd                    []string
-	StoreTLS                    source.TLSFiles
+	StoreTLS                    tikv.TLSFiles
 	Advertise, DataDir, Version string
 	// ScanCap applies until the cluster's is set.
 	ScanCap                int
@@ -74,7 +74,7 @@ type Config struct {
 // Puller is one member of a cluster.
 type Puller struct {
 	config   Config
-	store    *source.Store
+	store    *tikv.Store
 	etcd     *clientv3.Client
 	peers    *peers.Pool
 	catalog  *catalog.Catalog
@@ -129,11 +129,11 @@ func (p *Puller) memoryShare(sixteenths int64) int64 {
 
 func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 	config := &p.config
-	if p.store, err = source.Connect(ctx, source.Config{PD: config.PD, TLS: config.StoreTLS}); err != nil {
+	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS}); err != nil {
 		return 0, err
 	}
 	etcd := clientv3.Config{
-		Endpoints: config.Etcd, Logger: zap.L(), DialOptions: []grpc.DialOption{source.Reconnect},
+		Endpoints: config.Etcd, Logger: zap.L(), DialOptions: []grpc.DialOption{tikv.Reconnect},
 		DialKeepAliveTime: peers.KeepaliveInterval, DialKeepAliveTimeout: peers.KeepaliveInterval / 2,
 	}
 	if len(etcd.Endpoints) == 0 {

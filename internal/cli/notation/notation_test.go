@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 func TestKeysPrintSafely(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // TimeLayout is RFC 3339 at the precision of a timestamp.

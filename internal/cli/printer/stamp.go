@@ -4,7 +4,7 @@ import (
 	"strconv"
 
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
-	"github.com/fairfeed/fairfeed/internal/tso"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // stamp is the text of the latest timestamp. Formatting a date costs as much as

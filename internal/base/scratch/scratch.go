@@ -1,0 +1,111 @@
+// Package scratch is the puller's disk: checksummed files under one byte limit.
+// Nothing in them outlives the process, so a stale disk, or another store's,
+// cannot be served, and no write needs an fsync.
+package scratch
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+)
+
+const (
+	pattern = "fairfeed-*.scratch"
+	// header names the format and its version for whoever finds a file.
+	header = "fairfeed scratch 1\n"
+)
+
+// Errors that callers answer by reading from the store instead.
+var (
+	ErrFull    = errors.New("the disk limit is reached")
+	ErrCorrupt = errors.New("data read back from disk fails its checksum")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Disk hands out files in one directory.
+type Disk struct {
+	dir   string
+	space *budget.Bytes
+}
+
+// Open removes the files of an earlier run. A directory that cannot be used shows up in Create.
+func Open(dir string, limitBytes int64) *Disk {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if ours, _ := filepath.Match(pattern, entry.Name()); ours {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+	return &Disk{dir: dir, space: budget.New(limitBytes)}
+}
+
+// File has one writer and any number of readers.
+type File struct {
+	disk *Disk
+	file *os.File
+	size int64
+}
+
+// Extent locates one write, and holds its checksum.
+type Extent struct {
+	offset   int64
+	size     uint32
+	checksum uint32
+}
+
+// Create makes an empty file.
+func (d *Disk) Create() (*File, error) {
+	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(d.dir, pattern)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{disk: d, file: file}
+	if _, err := f.Append([]byte(header)); err != nil {
+		f.Remove()
+		return nil, err
+	}
+	return f, nil
+}
+
+// Size returns the bytes that the file counts against the limit.
+func (f *File) Size() int64 { return f.size }
+
+// Append writes data at the end of the file.
+func (f *File) Append(data []byte) (Extent, error) {
+	if !f.disk.space.TryTake(int64(len(data))) {
+		return Extent{}, ErrFull
+	}
+	extent := Extent{offset: f.size, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
+	f.size += int64(len(data))
+	_, err := f.file.WriteAt(data, extent.offset)
+	return extent, err
+}
+
+// Read appends what was written to dst.
+func (f *File) Read(dst []byte, extent Extent) ([]byte, error) {
+	whole := slices.Grow(dst, int(extent.size))[:len(dst)+int(extent.size)]
+	data := whole[len(dst):]
+	if _, err := f.file.ReadAt(data, extent.offset); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(data, castagnoli) != extent.checksum {
+		return nil, fmt.Errorf("%w: %s at %d", ErrCorrupt, f.file.Name(), extent.offset)
+	}
+	return whole, nil
+}
+
+// Remove deletes the file. Reads still under way fail.
+func (f *File) Remove() {
+	_ = f.file.Close()
+	_ = os.Remove(f.file.Name())
+	f.disk.space.Add(-f.size)
+}

@@ -1,0 +1,105 @@
+package changelog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// block is guarded by Log.mu; what its fields point to never changes.
+type block struct {
+	// lowTS is its lowest commit timestamp; highTS is the highest of it and every block before it.
+	lowTS, highTS uint64
+	// stamp holds no higher than stampLimit.
+	stamp       keys.Timeline
+	stampLimit  uint64
+	hasPrevious bool
+
+	rows   rows // empty once on disk
+	file   *scratch.File
+	chunks []chunk
+}
+
+// rows is encoded changes in key order.
+type rows struct {
+	data []byte
+	// starts holds the offset of each change, and then len(data).
+	starts []uint32
+	// Every key begins with prefix. abbreviations holds the eight bytes that
+	// follow it, so that sorting and searching seldom touch data.
+	prefix        string
+	abbreviations []uint64
+}
+
+func (r rows) count() int   { return max(len(r.starts)-1, 0) }
+func (r rows) bytes() int64 { return int64(len(r.data) + 4*len(r.starts) + 8*len(r.abbreviations)) }
+
+func (r rows) key(i int) []byte { return change.Key(r.data[r.starts[i]:]) }
+
+func abbreviate[T string | []byte](suffix T) uint64 {
+	var first [8]byte
+	copy(first[:], suffix)
+	return binary.BigEndian.Uint64(first[:])
+}
+
+// search returns the first row from i on whose key is not before key.
+func (r rows) search(i int, key string) int {
+	suffix, shares := strings.CutPrefix(key, r.prefix)
+	switch {
+	case !shares && key < r.prefix:
+		return i
+	case !shares:
+		return r.count()
+	}
+	short := abbreviate(suffix)
+	return i + sort.Search(r.count()-i, func(j int) bool {
+		if own := r.abbreviations[i+j]; own != short {
+			return own > short
+		}
+		return string(r.key(i+j)) >= key
+	})
+}
+
+func (r rows) touches(span keys.Range) bool {
+	from := r.search(0, span.Start)
+	return r.search(from, span.End) > from
+}
+
+// pick calls emit with each run of rows in set. It leaps through rows and
+// ranges in turn, so the cost follows whichever are fewer.
+func (r rows) pick(set keys.Set, emit func(run []byte)) {
+	for i := 0; i < r.count() && len(set) > 0; {
+		from := r.search(i, set[0].Start)
+		i, set = r.search(from, set[0].End), set[1:]
+		if i > from {
+			emit(r.data[r.starts[from]:r.starts[i]:r.starts[i]])
+		} else if i < r.count() && len(set) > 1 {
+			key := r.key(i)
+			set = set[sort.Search(len(set), func(j int) bool { return set[j].End > string(key) }):]
+		}
+	}
+}
+
+// index fills in the other fields for data, which need not be sorted. It calls visit with each change.
+func (r *rows) index(visit func(*change.Change)) {
+	r.starts, r.abbreviations = append(r.starts[:0], 0), r.abbreviations[:0]
+	prefix := change.Key(r.data)
+	var c change.Change
+	for at, n := 0, change.Next(r.data, &c); n > 0; n = change.Next(r.data[at:], &c) {
+		for !bytes.HasPrefix(c.Key, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+		visit(&c)
+		at += n
+		r.starts = append(r.starts, uint32(at))
+	}
+	r.prefix = string(prefix)
+	for i := range r.count() {
+		r.abbreviations = append(r.abbreviations, abbreviate(r.key(i)[len(prefix):]))
+	}
+}

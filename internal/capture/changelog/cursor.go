@@ -1,0 +1,215 @@
+package changelog
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"sync/atomic"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// A cursor that is behind gathers blocks up to either of these.
+const (
+	batchBytes  = 256 << 10
+	batchBlocks = 256
+)
+
+// blocksPerLock keeps thousands of cursors from spending their time on the log's mutex.
+const blocksPerLock = 8
+
+// Cursor reads some key ranges of the log. The log keeps what it has yet to read, as far as its limits allow.
+type Cursor struct {
+	log    *Log
+	ranges keys.Set
+	next   atomic.Uint64
+	// These are work space.
+	chunk    rows
+	runs     [][]byte
+	runBytes int
+	// fromDisk is the changes that follow runs. Chunks are read onto its end, and sifted in place.
+	fromDisk []byte
+	// buffers were made for the batch that is being read.
+	buffers [][]byte
+}
+
+// Batch is a cursor's changes from one or more blocks.
+type Batch struct {
+	// Changes is encoded, and may be the log's own memory: do not write to it.
+	Changes []byte
+	// LowTS is at or below every change's commit timestamp.
+	LowTS uint64
+	// HasPrevious says that some changes may carry previous values.
+	HasPrevious bool
+	// Resolved is the highest stamp of these blocks.
+	Resolved uint64
+	// More says that the cursor has not reached the end.
+	More bool
+
+	buffers [][]byte
+}
+
+// Recycle says, at most once, that nothing refers to Changes any more.
+func (b *Batch) Recycle() {
+	for _, buffer := range b.buffers {
+		bufpool.Put(buffer)
+	}
+}
+
+// Seek returns a cursor that will see every change of ranges above ts, and
+// some below. It fails with ErrTruncated if ts is below the floor.
+func (l *Log) Seek(ranges keys.Set, ts uint64) (*Cursor, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ts < l.mu.floor {
+		return nil, ErrTruncated
+	}
+	return l.seekLocked(ranges, ts), nil
+}
+
+// Pin keeps the changes above ts, or as many of them as are left, until the cursor is closed.
+func (l *Log) Pin(ts uint64) *Cursor {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.seekLocked(nil, ts)
+}
+
+func (l *Log) seekLocked(ranges keys.Set, ts uint64) *Cursor {
+	c := &Cursor{log: l, ranges: ranges}
+	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
+	l.mu.cursors[c] = struct{}{}
+	return c
+}
+
+// Close lets the log drop what the cursor has not read.
+func (c *Cursor) Close() {
+	c.log.mu.Lock()
+	defer c.log.mu.Unlock()
+	delete(c.log.mu.cursors, c)
+}
+
+// Passed returns how many blocks, since the log began, are behind the cursor.
+func (c *Cursor) Passed() uint64 { return c.next.Load() }
+
+// Read returns the next changes without waiting for any. After an error the cursor is of no use.
+func (c *Cursor) Read() (batch Batch, _ error) {
+	defer func() {
+		batch.Changes = c.join()
+		batch.buffers, c.buffers = c.buffers, nil
+	}()
+	batch.LowTS = math.MaxUint64
+	var space [blocksPerLock]block
+	var ahead []block
+	for blocks := 0; c.runBytes+len(c.fromDisk) < batchBytes && blocks < batchBlocks; blocks++ {
+		if len(ahead) == 0 {
+			var err error
+			if ahead, err = c.peek(space[:0]); len(ahead) == 0 {
+				return batch, err
+			}
+		}
+		b := &ahead[0]
+		ahead = ahead[1:]
+		if b.file == nil {
+			c.takeFromDisk()
+			b.rows.pick(c.ranges, c.take)
+		} else if err := c.readChunks(b); err != nil {
+			if !errors.Is(err, os.ErrClosed) {
+				c.log.config.Logger.Warn("cannot read the change log from disk; reading from the store instead", "error", err)
+			}
+			c.log.dropBefore(c.next.Load() + 1)
+			return batch, ErrTruncated
+		}
+		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
+		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
+		c.next.Add(1)
+	}
+	batch.More = true
+	return batch, nil
+}
+
+func (c *Cursor) stampOf(b *block) uint64 {
+	ts := b.stampLimit
+	for _, step := range b.stamp {
+		if step.TS < ts && c.ranges.Overlaps(step.Range) {
+			ts = step.TS
+		}
+	}
+	return ts
+}
+
+// peek fills space with copies of the next blocks.
+func (c *Cursor) peek(space []block) ([]block, error) {
+	c.log.mu.RLock()
+	defer c.log.mu.RUnlock()
+	next := c.next.Load()
+	if next < c.log.mu.first {
+		return nil, ErrTruncated
+	}
+	for i := next - c.log.mu.first; i < uint64(len(c.log.mu.blocks)) && len(space) < cap(space); i++ {
+		space = append(space, *c.log.mu.blocks[i])
+	}
+	return space, nil
+}
+
+func (c *Cursor) readChunks(b *block) error {
+	for i, chunk := range b.chunks {
+		// The next chunk's first key may have earlier changes in this one.
+		span := keys.Range{Start: chunk.firstKey, End: keys.Infinity}
+		if i+1 < len(b.chunks) {
+			span.End = keys.Next(b.chunks[i+1].firstKey)
+		}
+		wanted := c.ranges.Meeting(span)
+		if len(wanted) == 0 {
+			continue
+		}
+		if c.fromDisk == nil {
+			c.fromDisk = bufpool.Get(batchBytes + 2*chunkBytes)
+		}
+		read, err := b.file.Read(c.fromDisk, chunk.extent)
+		if err != nil {
+			return err
+		}
+		if wanted[0].Intersect(span) == span {
+			c.fromDisk = read
+			continue
+		}
+		c.fromDisk, c.chunk.data = read[:len(c.fromDisk)], read[len(c.fromDisk):]
+		c.chunk.index(func(*change.Change) {})
+		c.chunk.pick(wanted, func(run []byte) { c.fromDisk = append(c.fromDisk, run...) })
+		c.chunk.data = nil
+	}
+	return nil
+}
+
+func (c *Cursor) takeFromDisk() {
+	switch n := len(c.fromDisk); {
+	case n > cap(c.fromDisk)/4:
+		c.take(c.fromDisk[:n:n])
+		c.buffers = append(c.buffers, c.fromDisk)
+	case n > 0: // so that a few rows do not keep the whole buffer
+		c.take(bytes.Clone(c.fromDisk))
+		fallthrough
+	default:
+		bufpool.Put(c.fromDisk)
+	}
+	c.fromDisk = nil
+}
+
+func (c *Cursor) take(run []byte) { c.runs, c.runBytes = append(c.runs, run), c.runBytes+len(run) }
+
+// join returns the runs taken. A lone run, the usual case, is not copied.
+func (c *Cursor) join() (changes []byte) {
+	c.takeFromDisk()
+	if len(c.runs) == 1 {
+		changes = c.runs[0]
+	} else if len(c.runs) > 1 {
+		changes = bufpool.Concat(c.runs)
+		c.buffers = append(c.buffers, changes)
+	}
+	clear(c.runs)
+	c.runs, c.runBytes = c.runs[:0], 0
+	return changes
+}

@@ -1,0 +1,286 @@
+package changelog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	keyCount    = 40
+	memoryBytes = 1 << 20
+	plenty      = 1 << 30
+)
+
+var everything = keys.Set{keys.Everything}
+
+// key makes groups of keys that differ only after the eight bytes that a block sorts by first.
+func key(i int) string { return fmt.Sprintf("k%d/........%d", i/10, i%10) }
+
+// fixture is a running log, and the list of all that was appended to it. It needs a synctest bubble.
+type fixture struct {
+	*Log
+	t      *testing.T
+	dir    string
+	random *rand.Rand
+	all    []change.Change
+}
+
+func newFixture(t *testing.T, dir string, logDiskBytes, scratchBytes int64) *fixture {
+	config := Config{Disk: scratch.Open(dir, scratchBytes), MemoryBytes: memoryBytes, DiskBytes: logDiskBytes, Logger: slog.New(slog.DiscardHandler)}
+	f := &fixture{Log: New(config), t: t, dir: dir, random: rand.New(rand.NewPCG(1, uint64(logDiskBytes)))}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { f.Run(ctx) })
+	t.Cleanup(func() {
+		cancel()
+		if running.Wait(); len(f.files()) > 0 {
+			t.Errorf("%v outlived the log", f.files())
+		}
+	})
+	return f
+}
+
+func (f *fixture) files() []string {
+	names, _ := filepath.Glob(filepath.Join(f.dir, "*"))
+	return names
+}
+
+// grow appends blocks of up to a few chunks. Timestamps ascend for each key, but not across keys.
+func (f *fixture) grow(blocks int) {
+	for range blocks {
+		var encoded []byte
+		for range 1 + f.random.IntN(100) {
+			k := f.random.IntN(keyCount)
+			c := change.Change{Key: []byte(key(k)), CommitTS: uint64(len(f.all) + 1 + 7*k), Value: bytes.Repeat([]byte{byte(len(f.all))}, f.random.IntN(2000))}
+			f.all, encoded = append(f.all, c), change.Append(encoded, &c)
+		}
+		f.Append(encoded)
+		clear(encoded)
+		synctest.Wait()
+	}
+}
+
+type reader struct {
+	*Cursor
+	from uint64
+	got  []change.Change
+}
+
+func (f *fixture) seek(ranges keys.Set, ts uint64) *reader {
+	f.t.Helper()
+	cursor, err := f.Seek(ranges, ts)
+	if err != nil {
+		f.t.Fatalf("seeking to %d with the floor at %d: %v", ts, f.Floor(), err)
+	}
+	return &reader{Cursor: cursor, from: ts}
+}
+
+func (f *fixture) seekAnywhere() *reader {
+	ranges := make([]keys.Range, 1+f.random.IntN(6))
+	for i := range ranges {
+		start := f.random.IntN(keyCount)
+		ranges[i] = keys.Range{Start: key(start), End: key(start + 1 + f.random.IntN(5))}
+	}
+	return f.seek(keys.NewSet(ranges...), f.Floor()+f.random.Uint64N(500))
+}
+
+// step reads one batch, and keeps its memory to show that nothing reuses it.
+func (f *fixture) step(r *reader) (more bool, err error) {
+	batch, err := r.Read()
+	if err != nil {
+		return false, err
+	}
+	for c := range change.All(batch.Changes) {
+		if r.got = append(r.got, c); c.CommitTS < batch.LowTS {
+			f.t.Fatalf("a batch from %d holds a change at %d", batch.LowTS, c.CommitTS)
+		}
+	}
+	return batch.More, nil
+}
+
+// finish reads to the end. Unless the log says that it was truncated, the answer must be whole.
+func (f *fixture) finish(r *reader) (err error) {
+	f.t.Helper()
+	defer r.Close()
+	for more := true; more; {
+		more, err = f.step(r)
+	}
+	if errors.Is(err, ErrTruncated) {
+		return err
+	}
+	got := slices.DeleteFunc(r.got, func(c change.Change) bool { return c.CommitTS <= r.from })
+	want := slices.DeleteFunc(slices.Clone(f.all), func(c change.Change) bool {
+		return c.CommitTS <= r.from || !r.ranges.Contains(string(c.Key))
+	})
+	if err != nil || !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
+		f.t.Fatalf("%v above %d: read %d changes and %v, want %d in each key's order", r.ranges, r.from, len(got), err, len(want))
+	}
+	return nil
+}
+
+func encodeByKey(changes []change.Change) (encoded []byte) {
+	slices.SortStableFunc(changes, func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
+	for _, c := range changes {
+		encoded = change.Append(encoded, &c)
+	}
+	return encoded
+}
+
+func TestCursorsMatchModel(t *testing.T) {
+	for name, c := range map[string]struct {
+		dir                        string
+		logDiskBytes, scratchBytes int64
+		loses                      bool
+	}{
+		"large disk":   {logDiskBytes: plenty, scratchBytes: plenty},
+		"small disk":   {logDiskBytes: 1 << 20, scratchBytes: plenty, loses: true},
+		"full disk":    {logDiskBytes: plenty, scratchBytes: 300 << 10, loses: true},
+		"no disk":      {loses: true},
+		"missing disk": {dir: filepath.Join(os.DevNull, "data"), logDiskBytes: plenty, scratchBytes: plenty, loses: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, cmp.Or(c.dir, t.TempDir()), c.logDiskBytes, c.scratchBytes)
+				outcomes := f.churn()
+				if outcomes[nil] == 0 || c.loses != (outcomes[ErrTruncated] > 0) {
+					t.Errorf("the cursors ended with %v", outcomes)
+				}
+			})
+		})
+	}
+}
+
+// churn opens, advances and finishes cursors at random while the log grows and is trimmed.
+func (f *fixture) churn() map[error]int {
+	outcomes := make(map[error]int)
+	readers := make([]*reader, 12)
+	for range 120 {
+		f.grow(f.random.IntN(4))
+		f.Keep(uint64(max(len(f.all)-3000, 0)))
+		time.Sleep(trimInterval / 2)
+		synctest.Wait()
+		if memory, disk := f.Size(); memory > memoryBytes || disk > f.config.DiskBytes {
+			f.t.Fatalf("the log holds %d bytes in memory and %d on disk", memory, disk)
+		}
+		switch r := &readers[f.random.IntN(len(readers))]; {
+		case *r == nil:
+			*r = f.seekAnywhere()
+		case f.random.IntN(2) == 0:
+			_, _ = f.step(*r) // an error comes again at the next read
+		default:
+			outcomes[f.finish(*r)]++
+			*r = nil
+		}
+	}
+	return outcomes
+}
+
+func TestDamagedDiskRaisesTheFloor(t *testing.T) {
+	for name, damage := range map[string]func(data []byte) []byte{
+		"torn":    func(data []byte) []byte { return data[:len(data)/2] },
+		"corrupt": func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, t.TempDir(), plenty, plenty)
+				f.grow(40)
+				data, err := os.ReadFile(f.files()[0])
+				if err := cmp.Or(err, os.WriteFile(f.files()[0], damage(data), 0o600)); err != nil {
+					t.Fatal(err)
+				}
+				if f.finish(f.seek(everything, 0)) == nil {
+					t.Fatal("the damage went unnoticed")
+				}
+				if _, err := f.Seek(everything, 0); !errors.Is(err, ErrTruncated) {
+					t.Errorf("seeking below the damage: %v", err)
+				}
+				for floor := f.Floor(); f.finish(f.seek(everything, floor)) != nil; floor = f.Floor() {
+					if f.Floor() == floor {
+						t.Fatalf("the floor stays at %d, which cannot be read from", floor)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestCursorPinsTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, t.TempDir(), plenty, plenty)
+		r := f.seek(everything, 0)
+		f.Keep(math.MaxUint64)
+		f.grow(40)
+		time.Sleep(2 * trimInterval)
+		if err := f.finish(r); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * trimInterval)
+		if memory, disk := f.Size(); memory+disk != 0 || len(f.files()) > 0 {
+			t.Errorf("nobody wants the log, yet it holds %d bytes, and %d in %v", memory, disk, f.files())
+		}
+	})
+}
+
+func TestSparseCursorReadsInSteps(t *testing.T) {
+	log := New(Config{MemoryBytes: memoryBytes})
+	for ts := range uint64(2 * batchBlocks) {
+		log.Append(change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: ts + 1}))
+	}
+	cursor, _ := log.Seek(keys.Set{{Start: "x", End: "y"}}, 0)
+	if batch, err := cursor.Read(); err != nil || !batch.More || cursor.Passed() != batchBlocks {
+		t.Errorf("read %+v and %v from %d blocks", batch, err, cursor.Passed())
+	}
+}
+
+func TestStampsCanBeRetracted(t *testing.T) {
+	log := New(Config{MemoryBytes: memoryBytes})
+	log.Append(change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: 50}))
+	log.Stamp(keys.Timeline{{Range: keys.Everything, TS: 40}})
+	for _, c := range []struct{ retract, want uint64 }{{45, 40}, {30, 30}} {
+		log.Retract(c.retract)
+		cursor, _ := log.Seek(keys.Set{{Start: "x", End: "y"}}, 0)
+		if batch, err := cursor.Read(); err != nil || batch.Resolved != c.want || len(batch.Changes) > 0 || cursor.Passed() != 1 {
+			t.Errorf("retracted to %d: read %+v, %v", c.retract, batch, err)
+		}
+	}
+}
+
+// FuzzBlock sorts whatever decodes, indexes it again as a read from disk does, and picks a range.
+func FuzzBlock(f *testing.F) {
+	var seed []byte
+	for i, k := range []string{key(2), "", key(1), "k", key(2), "k\x00"} {
+		seed = change.Append(seed, &change.Change{Key: []byte(k), CommitTS: uint64(i)})
+	}
+	f.Add(seed, "k", "l")
+	f.Fuzz(func(t *testing.T, data []byte, start, end string) {
+		set := keys.NewSet(keys.Range{Start: start, End: end})
+		r := rows{data: new(sorter).newBlock(data).rows.data}
+		r.index(func(*change.Change) {})
+		var got []change.Change
+		r.pick(set, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
+		want := slices.DeleteFunc(slices.Collect(change.All(data)), func(c change.Change) bool { return !set.Contains(string(c.Key)) })
+		if !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
+			t.Fatalf("picked %v, want %v", got, want)
+		}
+		if touches := new(sorter).newBlock(data).rows.touches(set.Span()); touches != (len(want) > 0) {
+			t.Fatalf("touches is %t, with %d changes in range", touches, len(want))
+		}
+	})
+}

@@ -1,0 +1,208 @@
+package feed
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// Two neighbouring shards on one node.
+var left, right = route(1, 1, 1, "a", "m"), route(2, 1, 1, "m", "z")
+
+// interleavings yields every merge of a and b that keeps the order within each.
+func interleavings(a, b []tikv.Row) iter.Seq[[]tikv.Row] {
+	return func(yield func([]tikv.Row) bool) {
+		if len(a) == 0 || len(b) == 0 {
+			yield(slices.Concat(a, b))
+			return
+		}
+		for _, pair := range [][2][]tikv.Row{{a, b}, {b, a}} {
+			for rest := range interleavings(pair[0][1:], pair[1]) {
+				if !yield(slices.Concat(pair[0][:1], rest)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func TestCatchUpInEveryInterleaving(t *testing.T) {
+	scan := []tikv.Row{prewrite("b", "3", 130), committed("b", "2", 120), committed("b", "1", 110), prewrite("c", "no", 131), initialized}
+	// The first is a heartbeat: only the scan has the value.
+	live := []tikv.Row{prewrite("b", "", 130), commit("b", 130, 135), rollback("c", 131), prewrite("b", "4", 140), commit("b", 140, 145)}
+	for rows := range interleavings(scan, live) {
+		withRig(t, plentyOfMemory, func(r *rig) {
+			r.start(left)
+			for _, row := range rows {
+				r.send(left, row)
+			}
+			r.wantLogged("PUT b=1@110", "PUT b=2@120", "PUT b=3@135", "PUT b=4@145")
+			r.readSafepoint(0)
+			r.resolve(150, left)
+			if r.wantCoverage(left.Range, 100, 150); r.memoryBytes != 0 {
+				r.t.Fatalf("%d bytes are still held after %v", r.memoryBytes, rows)
+			}
+		})
+	}
+}
+
+func TestChangesAreLoggedAtCommit(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		deletion := prewrite("d", "", 103)
+		deletion.Delete = true
+		r.send(left, prewrite("b", "long", 101), prewrite("c", "1", 102), deletion, prewrite("e", "no", 104))
+		r.wantLogged()
+		// TiKV leaves an empty row where a lock-only record was committed.
+		r.send(left, commit("d", 103, 112), tikv.Row{}, commit("c", 102, 111), rollback("e", 104), rollback("f", 105))
+		r.wantLogged("PUT c=1@111", "DELETE d=@112")
+	})
+}
+
+func TestReregistrationIsStrippedOfWhatIsLogged(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.resolve(110, left)
+		r.send(left, committed("b", "1", 120), committed("c", "1", 140), prewrite("d", "no", 125))
+		r.wantLogged("PUT b=1@120", "PUT c=1@140")
+
+		r.reject(left, tikv.ShardError{Reason: tikv.ShardNotFound})
+		r.reroute()
+		r.wantRegistrations(1, "1 from 110")
+		r.send(left, committed("b", "2", 130), committed("b", "1", 120), committed("c", "1", 140), initialized)
+		r.wantLogged("PUT b=2@130")
+		if len(r.nodes[1].locks.open) != 0 {
+			r.t.Fatal("a prewrite outlived its registration")
+		}
+	})
+}
+
+func TestOnlyALiveRegistrationIsResolved(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.start(left)
+		r.requests(1)
+		r.resolve(110, left)
+		r.send(left, initialized)
+		r.readSafepoint(0)
+		r.receive(1, tikv.Batch{Resolved: tikv.Resolved{Group: r.groups[left.Shard] + 1, TS: 120, Shards: []uint64{left.Shard}}})
+		r.wantCoverage(left.Range, 100, 100)
+
+		r.resolve(130, left)
+		r.resolve(125, left) // a group's minimum can fall
+		r.reject(left, tikv.ShardError{Reason: tikv.NotLeader})
+		r.resolve(140, left)
+		r.wantCoverage(left.Range, 100, 130)
+	})
+}
+
+func TestMarkFollowsItsChanges(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		watch := r.Watch(set("b", "c"), 100, false)
+		event := tikv.Event{Group: r.groups[left.Shard], Shard: left.Shard, Rows: []tikv.Row{committed("b", "1", 110)}}
+		r.receive(1, tikv.Batch{Events: []tikv.Event{event}, Resolved: tikv.Resolved{Group: event.Group, TS: 120, Shards: []uint64{left.Shard}}})
+		if mark := watch.Mark(); mark.Blocks != 1 || mark.TS != 120 {
+			r.t.Fatalf("the mark is %+v, want 120 after the first block", mark)
+		}
+	})
+}
+
+func TestRepeatedCommitIsDropped(t *testing.T) {
+	for _, resolved := range []uint64{105, 150} {
+		t.Run(fmt.Sprint("resolved to ", resolved), func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.startLive(left)
+				first := []tikv.Row{prewrite("b", "1", 106), commit("b", 106, 110)}
+				r.send(left, append(first, committed("b", "2", 120))...)
+				r.resolve(resolved, left)
+				r.send(left, first...)
+				r.wantLogged("PUT b=1@110", "PUT b=2@120")
+				r.wantCoverage(left.Range, 100, resolved)
+			})
+		})
+	}
+}
+
+func TestCommitThatCannotBeLoggedLeavesAGap(t *testing.T) {
+	for reason, test := range map[string]struct {
+		row   tikv.Row
+		gapTS uint64
+	}{
+		"inverted_commits":        {committed("b", "earlier", 110), 120},
+		"commit_without_prewrite": {commit("c", 125, 130), 130},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.startLive(left, right)
+				affected, other := r.Watch(set("b", "n"), 100, false), r.Watch(set("m", "z"), 100, false)
+				r.send(left, committed("b", "later", 120), test.row, committed("b", "next", 140))
+				r.wantLogged("PUT b=later@120", "PUT b=next@140")
+				if affected.GapTS() != test.gapTS || other.GapTS() != 0 || r.gaps(reason) != 1 {
+					r.t.Fatalf("the watches have gaps at %d and %d, want %d and none", affected.GapTS(), other.GapTS(), test.gapTS)
+				}
+				if missing, upTo := affected.Missing(100, nil); !slices.Equal(missing, set("b", "m")) || upTo != test.gapTS {
+					r.t.Fatalf("%v is missing up to %d", missing, upTo)
+				}
+			})
+		})
+	}
+}
+
+func TestHistoryCollectedUnderACatchUp(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		watch := r.Watch(set("a", "m"), 100, false)
+		r.start(left)
+		r.readSafepoint(90)
+		r.send(left, committed("b", "survivor", 120), initialized)
+		r.resolve(200, left)
+		r.wantCoverage(left.Range, 100, 100) // the safepoint was read too early to prove anything
+
+		r.readSafepoint(150)
+		r.resolve(210, left)
+		if r.wantCoverage(left.Range, 150, 210); watch.GapTS() != 150 {
+			r.t.Fatalf("the watch has a gap at %d, want 150", watch.GapTS())
+		}
+	})
+}
+
+// The store keeps a key's last version below the safepoint, but not the one that it replaced.
+func TestCollectedPreviousValueIsNotLoggedAsNone(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		watch := r.Watch(set("a", "m"), 100, true)
+		r.start(left)
+		r.send(left, committed("b", "survivor", 120), committed("c", "insert", 160), initialized, committed("d", "live", 170))
+		r.resolve(200, left)
+		if logged := r.published(); len(logged) > 0 {
+			r.t.Fatalf("logged %+v before the safepoint was read", logged)
+		}
+
+		r.readSafepoint(150)
+		r.resolve(210, left)
+		if logged := r.published(); len(logged) != 2 || logged[0].CommitTS != 160 || logged[1].CommitTS != 170 {
+			r.t.Fatalf("logged %+v, want the two changes above the safepoint", logged)
+		}
+		if r.wantCoverage(left.Range, 150, 210); watch.GapTS() != 150 {
+			r.t.Fatalf("the watch has a gap at %d, want 150", watch.GapTS())
+		}
+	})
+}
+
+func TestPreviousValuesAreCoveredOnlyOnceWanted(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		update := prewrite("b", "new", 105)
+		update.OldValue = []byte("old")
+		r.send(left, update, committed("c", "1", 110))
+		watch := r.Watch(set("a", "m"), 100, true)
+		r.send(left, commit("b", 105, 120))
+		if logged := r.published(); string(logged[1].PreviousValue) != "old" {
+			r.t.Fatalf("logged %+v", logged[1])
+		}
+		if missing, upTo := watch.Missing(100, nil); len(missing) == 0 || upTo != 110 {
+			r.t.Fatalf("%v is missing up to %d, want everything up to 110", missing, upTo)
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// changesPerSample is how many commits one load sample stands for.
+	changesPerSample = 16
+	// A node that has gathered this much does not wait for the publisher.
+	maxUnpublishedBytes = 512 << 10
+	maxOutputBytes      = 32 << 20
+)
+
+// effects is what a node's messages have changed that the rest of the feed has yet to see.
+type effects struct {
+	encoded []byte
+	changes int
+	// bareTS is the highest timestamp that was encoded without previous values.
+	highTS, bareTS uint64
+	memoryBytes    int64
+
+	gaps                             []gap
+	registered, initialized, sampled []*shard
+	rejections                       []rejection
+	// listed holds the ids of the shards that may have been resolved further.
+	listed []uint64
+}
+
+type gap struct {
+	shard *shard
+	ts    uint64
+}
+
+type rejection struct {
+	shard *shard
+	err   *tikv.ShardError
+}
+
+// publishLocked makes the node's effects visible, all at once: so no reader sees
+// a resolved timestamp before its changes, or a change before the gap below it.
+// Whoever holds both mutexes does this first.
+func (n *node) publishLocked() {
+	n.admitVerifiedLocked()
+	f, e, o := n.feed, &n.effects, &n.feed.output
+	// A late tick has much to gather. Growing by quarters, as append does, would make it later still.
+	o.encoded = append(bufpool.Grow(o.encoded, len(e.encoded)), e.encoded...)
+	o.changes, o.highTS = o.changes+e.changes, max(o.highTS, e.highTS)
+	o.previousSince = max(o.previousSince, e.bareTS)
+	if e.bareTS != 0 && o.previousValues.Load() { // they were asked for a moment too late
+		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
+	}
+	f.memoryBytes += e.memoryBytes
+	for _, g := range e.gaps {
+		g.shard.setSince(max(g.shard.since, g.ts))
+		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.span()) })
+	}
+	for _, s := range e.sampled {
+		s.chunk.changes += changesPerSample
+	}
+	for _, s := range e.registered {
+		s.setState(catchingUp)
+		f.showResolvedLocked(s)
+		n.registrations++
+	}
+	for _, s := range e.initialized {
+		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0, nil
+		s.setState(live)
+		if s.locks != nil { // a failover brings the locks that the old leader stranded
+			n.reportLocksLocked(s, s.oldestLock())
+		}
+	}
+	for ids := range slices.Chunk(e.listed, shardsPerPass) {
+		shards := n.warmLocked(ids)
+		for _, s := range shards[:len(ids)] {
+			if s != nil {
+				f.showResolvedLocked(s)
+			}
+		}
+	}
+	for _, r := range e.rejections {
+		f.showResolvedLocked(r.shard) // it has left the roster
+		f.rejectedLocked(r.shard, r.err)
+	}
+
+	if cap(e.encoded) > 2*maxUnpublishedBytes {
+		e.encoded = nil
+	}
+	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], sampled: e.sampled[:0], listed: e.listed[:0]}
+	n.overdue.Store(false)
+}
+
+// showResolvedLocked shows readers how far s is resolved.
+func (f *Feed) showResolvedLocked(s *shard) {
+	if s.resolved != s.published() {
+		s.publishResolved()
+		f.output.advanced = true
+	}
+}
+
+// warnLocked tells the affected watches that the log lacks some of their changes at or below ts.
+func (f *Feed) warnLocked(ts uint64, affected func(*Watch) bool) {
+	for w := range f.watches {
+		if ts > w.gapTS.Load() && affected(w) {
+			w.gapTS.Store(ts)
+		}
+	}
+}

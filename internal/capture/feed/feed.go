@@ -1,0 +1,122 @@
+// Package feed follows shards: one registration each, however many subscriptions
+// want it. It joins prewrites to commits, appends each change to the log once and
+// in its key's order, and knows for every key range how far the log is complete.
+//
+// A shard goes round these states:
+//
+//	lookingUp → queued → catchingUp → live
+//	    ↑                    │          │ error, silence
+//	backingOff, parked ←─────┴──────────┘
+//
+// Whatever the feed cannot do in bounded memory or in order, it does not do. It
+// declares a gap instead, and the readers of that range fetch it from the store.
+//
+// Each storage node has a mutex for the rows of the shards registered there, so
+// nodes work in parallel. The feed's own mutex guards everything else, and is
+// taken second. A node's goroutines leave it alone: the publisher collects their
+// effects, so nothing queues for it in the steady state.
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// Config connects a feed to its surroundings.
+type Config struct {
+	Store *tikv.Store
+	Slots *slots.Broker
+	Log   *changelog.Log
+	// MemoryBytes bounds open transactions, held catch-ups and remembered commits together.
+	MemoryBytes int64
+	// Now is a recent timestamp from the store.
+	Now     uint64
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Feed is safe for concurrent use.
+type Feed struct {
+	store       *tikv.Store
+	slots       *slots.Broker
+	log         *changelog.Log
+	memoryLimit int64
+	logger      *slog.Logger
+	metrics     *metrics
+
+	// now is the store's time, at most a watchdog interval ago.
+	now     atomic.Uint64
+	history historyChecks
+	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
+	standby atomic.Pointer[keys.Set]
+	served  atomic.Pointer[keys.Timeline]
+
+	// life ends the goroutines that are started on demand.
+	life    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	wakeRouter, wakeVerifier, wakeResolver wait.Signal
+
+	mu      sync.Mutex
+	table   table
+	nodes   map[uint64]*node
+	retries retryQueue
+	random  *rand.Rand
+	// nodeList only grows.
+	nodeList    []*node
+	watches     map[*Watch]struct{}
+	memoryBytes int64
+	output      output
+	// forgottenTS is the highest timestamp that may be in the log for keys that are no longer followed.
+	forgottenTS uint64
+	// blocked holds the shards whose locks the resolver is to look at next, by transaction.
+	blocked map[uint64]map[uint64]tikv.Route
+}
+
+// New returns a feed that follows nothing yet.
+func New(config Config) *Feed {
+	f := &Feed{
+		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
+		logger: config.Logger, metrics: newMetrics(config.Metrics),
+		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(), wakeResolver: wait.NewSignal(),
+		table:   newTable(),
+		nodes:   make(map[uint64]*node),
+		random:  rand.New(rand.NewPCG(config.Now, 0)),
+		watches: make(map[*Watch]struct{}),
+	}
+	f.life, f.stop = context.WithCancel(context.Background())
+	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}
+	f.now.Store(config.Now)
+	f.standby.Store(new(keys.Set))
+	f.served.Store(new(keys.Timeline))
+	f.history.finished.Store(new(historyCheck))
+	return f
+}
+
+// Run works until ctx ends.
+func (f *Feed) Run(ctx context.Context) {
+	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolveLocks, f.publish} {
+		f.workers.Go(func() { loop(f.life) })
+	}
+	<-ctx.Done()
+	f.mu.Lock()
+	f.stop()
+	f.output.drained.Broadcast()
+	f.mu.Unlock()
+	f.workers.Wait()
+}
+
+// Now returns the store's time, a moment ago.
+func (f *Feed) Now() uint64 { return f.now.Load() }

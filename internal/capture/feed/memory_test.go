@@ -1,0 +1,80 @@
+package feed
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const scarceMemory = 64 << 10
+
+// flood sends rows that take sixteen times the feed's memory.
+func (r *rig) flood(row func(key, value string) tikv.Row) {
+	r.t.Helper()
+	for n := range 16 * scarceMemory >> 10 {
+		r.send(left, row(fmt.Sprint("b", n), strings.Repeat("v", 1<<10)))
+		if r.memoryBytes > scarceMemory {
+			r.t.Fatalf("%d bytes are held after %d rows", r.memoryBytes, n)
+		}
+	}
+}
+
+func TestHugeTransactionIsLeftToTheStore(t *testing.T) {
+	for outcome, test := range map[string]struct {
+		finish func(key, value string) tikv.Row
+		since  uint64
+	}{
+		"committed":   {func(key, _ string) tikv.Row { return commit(key, 110, 130) }, 130},
+		"rolled back": {func(key, _ string) tikv.Row { return rollback(key, 110) }, 100},
+	} {
+		t.Run(outcome, func(t *testing.T) {
+			withRig(t, scarceMemory, func(r *rig) {
+				r.startLive(left, right)
+				r.send(right, prewrite("n", "bystander", 105))
+				r.flood(func(key, value string) tikv.Row { return prewrite(key, value, 110) })
+				r.send(right, commit("n", 105, 120))
+				r.resolve(125, right)
+				r.wantLogged("PUT n=bystander@120")
+				r.wantCoverage(right.Range, 100, 125)
+
+				r.flood(test.finish)
+				r.resolve(140, left)
+				r.send(left, committed("c", "after", 150))
+				r.wantLogged("PUT c=after@150")
+				r.wantCoverage(left.Range, test.since, 140)
+			})
+		})
+	}
+}
+
+func TestHugeCatchUpFinishesWithAGap(t *testing.T) {
+	withRig(t, scarceMemory, func(r *rig) {
+		r.start(left)
+		r.flood(func(key, value string) tikv.Row { return committed(key, value, 130) })
+		r.send(left, prewrite("c", "open", 135), initialized)
+		r.readSafepoint(0)
+		r.resolve(135, left)
+		r.send(left, commit("c", 135, 140))
+		r.wantLogged("PUT c=open@140")
+		r.wantCoverage(left.Range, 130, 135)
+		r.wantRegistrations(1)
+	})
+}
+
+func TestResolvedTimestampsTakeNoMemory(t *testing.T) {
+	withRig(t, scarceMemory, func(r *rig) {
+		r.startLive(left, right)
+		batch := tikv.Batch{Resolved: tikv.Resolved{Group: r.groups[left.Shard], TS: 100, Shards: []uint64{left.Shard, right.Shard}}}
+		allocations := testing.AllocsPerRun(1000, func() {
+			batch.Resolved.TS++
+			_ = r.nodes[1].apply(&batch)
+			r.nodes[1].lock() // which publishes
+			r.nodes[1].unlock()
+		})
+		if r.wantCoverage(span("a", "z"), 100, batch.Resolved.TS); allocations != 0 {
+			r.t.Fatalf("a round allocates %v times", allocations)
+		}
+	})
+}

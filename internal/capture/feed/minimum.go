@@ -1,0 +1,76 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// minimum finds the lowest resolved timestamp of a fixed set of keys, many times
+// a second. It remembers where in the table they are, so that it compares no keys.
+type minimum struct {
+	// shape is the table's when parts was made.
+	shape uint64
+	parts []chunkPart
+}
+
+// chunkPart is the slots of one chunk that the set overlaps.
+type chunkPart struct {
+	chunk *chunk
+	// partial is nil if that is all of them.
+	partial *partialChunk
+}
+
+type partialChunk struct {
+	ranges keys.Set
+	// runs holds for this shape of the chunk.
+	shape uint32
+	runs  []slotRun
+}
+
+type slotRun struct{ from, to uint16 }
+
+func (m *minimum) compute(t *table, set keys.Set) uint64 {
+	if m.shape != t.shape {
+		m.locate(t, set)
+	}
+	lowest := uint64(never)
+	for _, p := range m.parts {
+		switch c := p.chunk; {
+		case c.lowestResolved() >= lowest:
+		case p.partial == nil:
+			lowest = c.lowest
+		default:
+			for _, run := range p.partial.runsIn(c) {
+				lowest = min(lowest, slices.Min(c.resolved[run.from:run.to]))
+			}
+		}
+	}
+	return lowest
+}
+
+func (p *partialChunk) runsIn(c *chunk) []slotRun {
+	if p.shape == c.shape {
+		return p.runs
+	}
+	p.shape, p.runs = c.shape, p.runs[:0]
+	for from, to := range c.runs(p.ranges) {
+		if last := len(p.runs) - 1; last >= 0 && int(p.runs[last].to) == from {
+			p.runs[last].to = uint16(to)
+		} else {
+			p.runs = append(p.runs, slotRun{uint16(from), uint16(to)})
+		}
+	}
+	return p.runs
+}
+
+func (m *minimum) locate(t *table, set keys.Set) {
+	m.shape, m.parts = t.shape, m.parts[:0]
+	for c, ranges := range t.overlapping(set) {
+		part := chunkPart{chunk: c}
+		if !c.inside(ranges[0]) {
+			part.partial = &partialChunk{ranges: ranges}
+		}
+		m.parts = append(m.parts, part)
+	}
+}

@@ -1,0 +1,200 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	redialDelay = 200 * time.Millisecond
+	// Repeated failures on one node share this budget.
+	retriesPerSecond = 5000
+)
+
+// node is a storage node on which shards are followed, over one stream.
+type node struct {
+	id   uint64
+	feed *Feed
+
+	// granted is how the scheduler hands over slots without waiting for either mutex.
+	granted struct {
+		sync.Mutex
+		grants []grant
+	}
+	wakeSender, wakeDialer wait.Signal
+	// overdue says that the publisher found it busy.
+	overdue atomic.Bool
+
+	// mu guards these, and the rows of the shards registered here.
+	mu     sync.Mutex
+	conn   *tikv.Stream // nil until connected
+	shards roster
+	// retired holds the registrations that were ended from here and whose last
+	// event is still to come. A successor must not take their name.
+	retired map[registration]struct{}
+	outbox  []tikv.Request
+	locks   lockTable
+	pulse   pulse
+	effects effects
+	// unverified lists the shards whose catch-ups await a history check; some may have moved on.
+	unverified []*shard
+	// commits counts them all, to pick the load samples.
+	commits uint64
+	// warmth keeps the reads of warmLocked from being optimized away.
+	warmth uint64
+
+	// These change under both mutexes. A doubted node is silent, but keeps its stream.
+	down, doubted bool
+	cancel        context.CancelCauseFunc
+
+	// Feed.mu guards these.
+	registrations int
+	// parked lists shards that wait for it to come back or fail over; some may have moved on.
+	parked []*shard
+	// failingOver says that look-ups have found its shards led elsewhere. While it is in doubt, departures counts this tick's.
+	failingOver bool
+	departures  int
+	retries     *rate.Limiter
+}
+
+type grant struct {
+	shard   *shard
+	attempt *attempt
+	ticket  *slots.Ticket
+}
+
+type registration struct{ group, shard uint64 }
+
+// nodeLocked returns a node, connecting to it if it is new.
+func (f *Feed) nodeLocked(id uint64) *node {
+	n := f.nodes[id]
+	if n == nil {
+		n = &node{
+			id: id, feed: f, wakeSender: wait.NewSignal(), wakeDialer: wait.NewSignal(),
+			shards: newRoster(), retired: make(map[registration]struct{}),
+			locks: lockTable{open: make(map[lockID]*lock)}, pulse: newPulse(),
+			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
+		}
+		f.nodes[id], f.nodeList = n, append(f.nodeList, n)
+		if f.life.Err() == nil {
+			f.workers.Go(func() { n.receive(f.life) })
+			f.workers.Go(func() { n.send(f.life) })
+		}
+	}
+	return n
+}
+
+// receive keeps a stream open. While the node is down this is all that dials it, whatever its number of shards.
+func (n *node) receive(ctx context.Context) {
+	for {
+		err := n.serveStream(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		n.markDown(err)
+		if !wait.Sleep(ctx, redialDelay) || !n.wakeDialer.Wait(ctx) {
+			return
+		}
+	}
+}
+
+func (n *node) serveStream(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	conn, err := n.feed.store.OpenStream(ctx, n.id)
+	if err != nil {
+		return err
+	}
+	n.markUp(conn, cancel)
+	for {
+		batch, err := conn.Recv()
+		if err != nil {
+			cancel(err)
+			return context.Cause(ctx)
+		}
+		if err := n.apply(batch); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *node) grant(g grant) {
+	n.granted.Lock()
+	n.granted.grants = append(n.granted.grants, g)
+	n.granted.Unlock()
+	n.wakeSender.Raise()
+}
+
+// send turns slots into registrations, and sends those and any other requests.
+func (n *node) send(ctx context.Context) {
+	for n.wakeSender.Wait(ctx) {
+		conn, requests := n.takeRequests()
+		for _, r := range requests {
+			if conn.Send(r) != nil {
+				break // Recv has the reason
+			}
+		}
+	}
+}
+
+func (n *node) takeRequests() (conn *tikv.Stream, requests []tikv.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.granted.Lock()
+	grants := n.granted.grants
+	n.granted.grants = nil
+	n.granted.Unlock()
+	for _, g := range grants {
+		n.registerLocked(g)
+	}
+	if n.conn != nil {
+		requests, n.outbox = n.outbox, nil
+	}
+	return n.conn, requests
+}
+
+func (n *node) markUp(conn *tikv.Stream, cancel context.CancelCauseFunc) {
+	n.lock()
+	defer n.unlock()
+	if n.down {
+		n.feed.logger.Info("storage node is back", "node", n.id)
+	}
+	n.conn, n.cancel, n.down = conn, cancel, false
+	n.unparkLocked(len(n.parked))
+	n.wakeSender.Raise()
+}
+
+// markDown parks all of the node's shards at once. The watchdog finds out when they have new leaders.
+func (n *node) markDown(cause error) {
+	n.lock()
+	defer n.unlock()
+	if n.down {
+		return
+	}
+	f := n.feed
+	f.logger.Warn("lost a storage node", "node", n.id, "shards", n.shards.count, "error", cause)
+	f.metrics.retries.WithLabelValues("node_down").Add(float64(n.shards.count))
+	f.store.Disconnect(n.id)
+	n.down, n.doubted, n.failingOver = true, false, n.doubted && n.failingOver
+	why := fmt.Sprintf("node %d went down", n.id)
+	for _, s := range slices.Collect(n.shards.all()) {
+		f.interruptLocked(s)
+		s.attempt.cause = why
+		n.parkLocked(s)
+	}
+	if n.failingOver {
+		n.unparkLocked(len(n.parked))
+	}
+	clear(n.retired)
+	n.conn, n.cancel, n.outbox, n.pulse = nil, nil, nil, newPulse()
+}

@@ -1,0 +1,177 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+func TestQuietStreamIsGivenUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		placementSteady, rows bool
+		want                  error
+	}{
+		"no message":          {true, false, errNodeQuiet},
+		"only rows":           {true, true, errNodeUnresolved},
+		"no placement server": {false, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.startLive(left)
+				var cause error
+				r.nodes[1].markUp(new(tikv.Stream), func(err error) { cause = err })
+				for tick := 0; tick < 60*ticksPerSecond && cause == nil; tick++ {
+					if test.rows {
+						r.send(left, rollback("b", 105))
+					}
+					r.nodes[1].check(test.placementSteady, false)
+				}
+				if !errors.Is(cause, test.want) {
+					r.t.Fatalf("the stream ended with %v, want %v", cause, test.want)
+				}
+			})
+		})
+	}
+}
+
+// silentNode has many shards on node 1, which has just fallen under doubt.
+type silentNode struct {
+	*rig
+	cause error
+}
+
+const silentShards = 40 * registrationsPerTick
+
+func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		routes := make([]tikv.Route, shards)
+		for i := range routes {
+			routes[i] = route(uint64(i+1), 1, 1, fmt.Sprintf("k%04d", i), fmt.Sprintf("k%04d", i+1))
+		}
+		r.start(routes...)
+		for range shards / tikv.MaxLookup {
+			r.routerTurn(tikv.MaxLookup)
+		}
+		n := &silentNode{rig: r}
+		n.registered(1)
+		r.nodes[1].markUp(new(tikv.Stream), func(err error) { n.cause = err })
+		n.ticks(r.nodes[1].pulse.patience() + 5)
+		if nodes := r.Nodes("self"); n.cause != nil || len(nodes[0].UnreachableFrom) == 0 {
+			t.Fatalf("the stream ended with %v, and the nodes are %v", n.cause, nodes)
+		}
+		test(n)
+	})
+}
+
+func (n *silentNode) ticks(count int) {
+	for ; count > 0 && n.cause == nil; count-- {
+		n.nodes[1].check(true, true)
+		n.pass(tickInterval)
+		n.routerTurn(tikv.MaxLookup)
+	}
+}
+
+// registered answers every registration on a node, and counts them.
+func (n *silentNode) registered(node uint64) (count int) {
+	for sent := n.requests(node); len(sent) > 0; sent = n.requests(node) {
+		for _, request := range sent {
+			if !request.Deregister {
+				count++
+				n.receive(node, tikv.Batch{Events: []tikv.Event{{Group: request.Group, Shard: request.Route.Shard, Rows: []tikv.Row{initialized}}}})
+			}
+		}
+	}
+	return count
+}
+
+func TestPausedNodeKeepsItsRegistrations(t *testing.T) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
+		n.ticks(20)
+		if count := n.registered(1); count != 1 {
+			n.t.Fatalf("%d registrations took slots on a silent node", count)
+		}
+		n.resolve(n.Now(), n.directory[0])
+		n.ticks(1)
+		count := n.registered(1)
+		if shards := n.Count(set("a", "z")); n.cause != nil || count != parkedProbes-1 || shards.Live != silentShards {
+			n.t.Fatalf("the stream ended with %v; after %d registrations the shards are {%v}", n.cause, count, shards)
+		}
+	})
+}
+
+func TestSoundNodeWhoseShardsAreAllSilentIsFoundOut(t *testing.T) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
+		sent := n.requests(1)
+		scout := sent[len(sent)-1].Route
+		n.send(scout, initialized)
+		n.readSafepoint(0)
+		for range silentRounds + 3 {
+			n.resolve(n.Now(), scout)
+			n.ticks(2)
+		}
+		if shards := n.Count(set("a", "z")); n.cause != nil || shards.Live != 1 {
+			n.t.Fatalf("the stream ended with %v, and the shards are {%v}", n.cause, shards)
+		}
+	})
+}
+
+func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
+		for i := range n.directory {
+			n.directory[i].Node = 2
+		}
+		if n.ticks(2); !errors.Is(n.cause, errFailedOver) {
+			n.t.Fatalf("the stream ended with %v", n.cause)
+		}
+		n.crash(1)
+		n.cause = nil
+		n.ticks(1)
+		if count := n.registered(2); count != silentShards {
+			n.t.Fatalf("%d shards followed their new leader at once", count)
+		}
+	})
+}
+
+// A node that is only cut off from this puller goes on handing shards over.
+func TestOrdinaryMovesOffASilentNodeAreNoFailover(t *testing.T) {
+	withSilentNode(t, silentShards, func(n *silentNode) {
+		const moves = 2 * failoverQuorum
+		for range moves {
+			polled := n.nodes[1].parked[0].route.Shard
+			n.directory[polled-1].Node = 2
+			n.ticks(1)
+		}
+		if count := n.registered(2); n.cause != nil || count != moves {
+			n.t.Fatalf("the stream ended with %v, and %d shards followed their new leader", n.cause, count)
+		}
+	})
+}
+
+func TestStandbysAreReroutedLast(t *testing.T) {
+	const shards = tikv.MaxLookup + 100
+	withSilentNode(t, shards, func(n *silentNode) {
+		n.SetStandby(set("k", n.directory[100].Range.Start))
+		n.nodes[1].failingOver = true
+		n.crash(1)
+		if asked := n.routerTurn(tikv.MaxLookup); asked.Span().Start != n.directory[100].Range.Start {
+			n.t.Fatalf("the first look-up asks for %v", asked.Span())
+		}
+	})
+}
+
+func TestSilentNodeIsGivenUpInTheEnd(t *testing.T) {
+	for shards, grace := range map[int]int{
+		silentShards:                             silentShards / registrationsPerTick,
+		2 * maxDoubtTicks * registrationsPerTick: maxDoubtTicks,
+	} {
+		withSilentNode(t, shards, func(n *silentNode) {
+			n.ticks(3 * maxDoubtTicks)
+			p := &n.nodes[1].pulse
+			if doubted := p.quietTicks - p.patience(); !errors.Is(n.cause, errNodeQuiet) || doubted < grace-1 || doubted > grace+1 {
+				n.t.Fatalf("the stream of %d shards ended with %v after %d ticks of doubt, want %d", shards, n.cause, doubted, grace)
+			}
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package feed
+
+import "github.com/fairfeed/fairfeed/internal/model/tso"
+
+// pulse is a stream's signs of life.
+type pulse struct {
+	// round counts resolved intervals without a clock: one has passed when a shard is listed again.
+	round uint16
+	// highRound is the round in which highTS last rose.
+	highRound uint16
+	// roundTicks is the longest recent round; ticksInRound is the current one so far.
+	roundTicks, ticksInRound int
+	// The ticks since any message, and since a resolved timestamp.
+	quietTicks, unresolvedTicks int
+	highTS                      uint64
+	current, last               roundSummary
+}
+
+type roundSummary struct {
+	listed int
+	// began is the store's time at its first listing.
+	lowTS, began uint64
+}
+
+// lagging reports whether it listed a shard that was already well behind.
+func (r roundSummary) lagging() bool { return tso.Sub(r.began, r.lowTS) >= regroupAfter/2 }
+
+func newPulse() pulse { return pulse{roundTicks: defaultRoundTicks} }
+
+func (p *pulse) heard(ts uint64) {
+	if p.unresolvedTicks = 0; ts > p.highTS {
+		p.highTS, p.highRound = ts, p.round
+	}
+}
+
+// stopped tells a stream whose every group is held back from one that is merely behind.
+func (p *pulse) stopped() bool { return p.round-p.highRound > 2 }
+
+func (p *pulse) list(s *shard, ts, now uint64) {
+	if s.round == p.round {
+		p.round++
+		p.roundTicks, p.ticksInRound = max(min(p.ticksInRound, 2*p.roundTicks+1), p.roundTicks-1, 1), 0
+		p.last, p.current = p.current, roundSummary{lowTS: ts, began: now}
+	}
+	s.round = p.round
+	p.current.listed++
+	p.current.lowTS = min(p.current.lowTS, ts)
+}
+
+// suspect reports whether a sweep could find anything: a shard went unlisted, or is far behind.
+// Age alone says nothing, since at TiKV's default interval the last round is always a second old.
+func (p *pulse) suspect(shards int, now uint64) bool {
+	return p.last.listed != shards || tso.Sub(now, p.last.lowTS) >= regroupAfter && (p.last.lagging() || p.current.lagging())
+}
+
+// tick counts the stream's silence, if resolved timestamps are expected of it.
+func (p *pulse) tick(expected bool) {
+	if !expected {
+		p.quietTicks, p.unresolvedTicks, p.ticksInRound = 0, 0, 0
+		return
+	}
+	p.quietTicks++
+	p.unresolvedTicks++
+	p.ticksInRound++
+}
+
+// patience is how many ticks a sound stream may be silent for.
+func (p *pulse) patience() int { return max(silentRounds*p.roundTicks, ticksPerSecond) }

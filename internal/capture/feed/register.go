@@ -1,0 +1,131 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// A recovery is due at once, and the other registrations after these.
+	startDelay   = time.Second
+	standbyDelay = 30 * time.Second
+	// standbyHistory is the least that a standby catches up on.
+	standbyHistory = 5 * time.Second
+
+	// Shards that fail again within flapWindow take their turns at the scheduler
+	// as one owner, so that they cannot crowd out another shard's rare error.
+	flapWindow     = 10 * time.Second
+	flappingShards = 1
+	// So do those of long transactions, whose catch-ups bring every lock again.
+	heldShards = 2
+
+	// sharedGroup is the group of every shard that no long transaction holds.
+	sharedGroup = 1
+)
+
+// enqueueLocked asks the scheduler for a slot in which to register s.
+func (f *Feed) enqueueLocked(s *shard) {
+	a, n := s.attempt, f.nodeLocked(s.route.Node)
+	a.hinted = false
+	if n.refuses(a) {
+		n.parkLocked(s)
+		return
+	}
+	task := slots.Task{Node: s.route.Node, Since: a.began}
+	task.Class, task.Due = f.urgency(s)
+	switch {
+	case a.cause == heldByTransaction:
+		task.Owner = heldShards
+	case s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow:
+		task.Owner = flappingShards
+	}
+	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }
+	s.setState(queued)
+	a.ticket = f.slots.Submit(task)
+}
+
+func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
+	switch now := time.Now(); {
+	case f.onStandby(s):
+		return queue.Standby, now.Add(standbyDelay)
+	case s.attempt.cause == "":
+		return queue.Start, now.Add(startDelay)
+	default:
+		return queue.Recovery, now
+	}
+}
+
+// registerLocked uses a slot that s was given, and keeps it until s is initialized or interrupted.
+func (n *node) registerLocked(g grant) {
+	s := g.shard
+	if g.attempt.abandoned {
+		return
+	}
+	if n.refuses(g.attempt) || n.shards.get(s.route.Shard) != nil {
+		n.lockFeed()
+		defer n.feed.mu.Unlock()
+		if g.ticket.Release(); n.refuses(g.attempt) {
+			n.parkLocked(s)
+		} else { // one of the two has a stale route, and the store will say which
+			n.feed.failLocked(s, "another range is registered under its shard id")
+		}
+		return
+	}
+	if served := n.feed.servedElsewhere(s); s.resolved < served && s.attempt.cause != heldByTransaction {
+		// Catching up on those changes would only slow the standby down.
+		n.gapLocked(s, served, "standby_behind")
+		s.resolved = served
+	}
+	if s.group < s.resolved { // the transaction that it was named after is over
+		s.group = sharedGroup
+	}
+	for n.isRetiredLocked(s) {
+		s.group++
+	}
+	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
+	n.shards.add(s.route.Shard, s)
+	n.effects.registered = append(n.effects.registered, s)
+	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})
+}
+
+func (n *node) isRetiredLocked(s *shard) bool {
+	_, retired := n.retired[registration{s.group, s.route.Shard}]
+	return retired
+}
+
+// deregisterLocked tells the store, unless it was the store that ended the registration.
+func (n *node) deregisterLocked(s *shard) {
+	if n.shards.get(s.route.Shard) == s {
+		n.shards.remove(s.route.Shard)
+		n.retired[registration{s.group, s.route.Shard}] = struct{}{}
+		n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Deregister: true})
+		n.wakeSender.Raise()
+	}
+	n.registrations--
+	n.locks.dropAll(s)
+	s.initialized = false
+}
+
+// interruptLocked takes s off its node and out of the scheduler, and drops what
+// the next registration will bring again. The caller holds the node's mutex too
+// if s is queued or registered, and gives s a new state.
+func (f *Feed) interruptLocked(s *shard) {
+	if s.registered() {
+		f.nodes[s.route.Node].deregisterLocked(s)
+	}
+	if s.state != unfollowed && s.attempt == nil {
+		s.attempt = &attempt{began: time.Now()}
+	}
+	if a := s.attempt; a != nil {
+		if a.ticket != nil {
+			a.ticket.Release()
+		}
+		a.ticket, a.held, a.hinted = nil, nil, false
+		s.setState(lookingUp)
+	}
+	f.recountLocked(s)
+}

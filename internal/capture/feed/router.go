@@ -1,0 +1,148 @@
+package feed
+
+import (
+	"container/heap"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// lookupSpacing gathers retries into one look-up.
+	lookupSpacing = 10 * time.Millisecond
+	// routePoll is how often a shard asks whether a stale route has changed.
+	routePoll = 8 * time.Millisecond
+	// routesPerLock keeps a large look-up from holding up the rows.
+	routesPerLock = 128
+)
+
+// retry is stale, and skipped, if its shard has since moved on.
+type retry struct {
+	due   time.Time
+	shard *shard
+}
+
+// retryQueue is a heap by due time: one timer serves every shard.
+type retryQueue []retry
+
+func (q retryQueue) Len() int           { return len(q) }
+func (q retryQueue) Less(i, j int) bool { return q[i].due.Before(q[j].due) }
+func (q retryQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *retryQueue) Push(x any)        { *q = append(*q, x.(retry)) }
+
+func (q *retryQueue) Pop() any {
+	last := len(*q) - 1
+	r := (*q)[last]
+	(*q)[last], *q = retry{}, (*q)[:last]
+	return r
+}
+
+func (f *Feed) backOffLocked(s *shard, due time.Time) {
+	s.setState(backingOff)
+	s.attempt.due = due
+	heap.Push(&f.retries, retry{due, s})
+	if f.retries[0].shard == s {
+		f.wakeRouter.Raise()
+	}
+}
+
+// route finds routes for the shards whose back-off is over, many to a look-up.
+func (f *Feed) route(ctx context.Context) {
+	for ctx.Err() == nil {
+		recoveries, starts, idle := f.takeDue(time.Now())
+		if len(recoveries)+len(starts) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-f.wakeRouter:
+			case <-time.After(idle):
+			}
+			continue
+		}
+		// A look-up answers in key order, so one new range could crowd out every recovery behind it.
+		unanswered := len(f.lookUp(ctx, recoveries)) + len(f.lookUp(ctx, starts))
+		if unanswered == 0 && idle > 0 {
+			wait.Sleep(ctx, lookupSpacing)
+		}
+	}
+}
+
+func (f *Feed) lookUp(ctx context.Context, asked keys.Set) (unanswered keys.Set) {
+	routes, unanswered, err := f.store.Lookup(ctx, asked, tikv.MaxLookup)
+	if err != nil && ctx.Err() == nil {
+		f.logger.Warn("cannot look up shards", "error", err)
+		unanswered = nil
+	}
+	for some := range slices.Chunk(routes, routesPerLock) {
+		f.useRoutes(some)
+	}
+	f.retryUnrouted(asked, unanswered)
+	return unanswered
+}
+
+// takeDue returns the ranges to look up now, recoveries and then new ones, and how long it is until there are more.
+func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var recoveries, starts []keys.Range
+	for len(f.retries) > 0 && len(recoveries)+len(starts) < tikv.MaxLookup && !f.retries[0].due.After(now) {
+		r := heap.Pop(&f.retries).(retry)
+		switch s := r.shard; {
+		case s.state != backingOff || !s.attempt.due.Equal(r.due):
+		case s.attempt.hinted:
+			f.enqueueLocked(s)
+		case s.attempt.cause != "":
+			s.setState(lookingUp)
+			recoveries = append(recoveries, s.span())
+		default:
+			s.setState(lookingUp)
+			starts = append(starts, s.span())
+		}
+	}
+	idle = time.Hour
+	if len(f.retries) > 0 {
+		idle = f.retries[0].due.Sub(now)
+	}
+	return keys.NewSet(recoveries...), keys.NewSet(starts...), idle
+}
+
+// useRoutes queues the shards for which routes bring news.
+func (f *Feed) useRoutes(routes []tikv.Route) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, route := range routes {
+		old := f.table.at(route.Range.Start)
+		if route.Node == 0 || old.route == route {
+			continue
+		}
+		oldNode := old.route.Node
+		if s := f.adoptLocked(route); s != nil {
+			f.enqueueLocked(s)
+			if n := f.nodes[oldNode]; n != nil && oldNode != route.Node {
+				n.noteDepartureLocked()
+			}
+		}
+	}
+}
+
+// retryUnrouted deals with the shards of asked that got no new route. Those in
+// unanswered were beyond the look-up's limit; the rest met a stale route or a hole.
+func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	for _, s := range f.table.find(asked, func(c *chunk) bool { return c.summarize().states[lookingUp] > 0 }) {
+		switch {
+		case s.state != lookingUp:
+		case unanswered.Overlaps(s.span()):
+			f.backOffLocked(s, now)
+		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):
+			f.enqueueLocked(s)
+		default:
+			f.backOffLocked(s, now.Add(min(max(routePoll, now.Sub(s.attempt.began)/32), maxBackoff)))
+		}
+	}
+}

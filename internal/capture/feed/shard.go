@@ -1,0 +1,166 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/seen"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+type state uint8
+
+const (
+	unfollowed state = iota
+	lookingUp        // the router is asking for its route
+	backingOff       // in Feed.retries
+	parked           // its node is down
+	queued           // waiting for a scan slot
+	catchingUp       // registered, and not yet initialized
+	live
+	replaced // no longer in the table
+)
+
+// never is the resolved and since timestamps of an unfollowed range, so that a
+// minimum of the first ignores it and a maximum of the second reveals it.
+const never = math.MaxUint64
+
+// shard is one entry of the table: a shard of the store, or a range for which
+// no route is known. There are millions, so what a healthy one does not need
+// hangs off two pointers, and what each resolved round touches fits a cache line.
+type shard struct {
+	// While it is queued or registered, its node's mutex guards resolved, oddity, round,
+	// initialized, behindLock, seen, locks and bytes, and other fields change under both mutexes.
+	resolved uint64 // published as chunk.resolved[slot]
+	group    uint64
+	oddity   *oddity
+	chunk    *chunk
+	slot     uint16
+	// round is the stream's round in which it was last listed.
+	round       uint16
+	state       state
+	initialized bool
+	// recovered says that it last went live, at liveAt, after an error.
+	recovered bool
+	// behindLock says that a transaction may have held it when it was last registered.
+	behindLock bool
+	// seen is its logged changes above resolved.
+	seen    seen.Set
+	locks   *lock
+	attempt *attempt // nil while live or unfollowed
+	// bytes is its share of Feed.memoryBytes.
+	bytes  int64
+	liveAt uint64
+	// since is the timestamp above which the log was given all of its changes.
+	since uint64
+	// route has a Shard of 0 if only the range is known, and perhaps a Version below which routes are stale.
+	route tikv.Route
+}
+
+// attempt is the effort to get a shard live.
+type attempt struct {
+	// began is the first error, or the moment when it was first wanted.
+	began    time.Time
+	failures int
+	cause    string
+	// due is when it leaves backingOff. It then registers if hinted, and looks up its route if not.
+	due    time.Time
+	hinted bool
+	// retrySameAt is when a route that has not changed is worth trying again.
+	retrySameAt time.Time
+	// ticket is its place in the scheduler's queue, and slot the same as its node came to know it.
+	ticket, slot *slots.Ticket
+	// nodeTS is the highest timestamp that its node had resolved when it was registered there.
+	nodeTS uint64
+	// scout says that it may be registered on a node that is in doubt.
+	scout bool
+	// abandoned says that the shard is no longer followed.
+	abandoned bool
+	// quietTicks counts watchdog ticks since its catch-up last brought a row.
+	quietTicks, stalls int
+	// held is the commits and rollbacks that arrived before it was initialized.
+	held []tikv.Row
+	// inDoubt says that its catch-up is whole, and is held until its history check is over.
+	inDoubt bool
+}
+
+// oddity is what only a few shards carry, for a short time.
+type oddity struct {
+	// verifiedBy, unless 0, is the history check that its catch-up awaits.
+	verifiedBy uint64
+	// pendingTS is how far it may then advance, short of its oldest lock.
+	pendingTS uint64
+	// floors says where changes above the resolved timestamp are to be dropped all the same:
+	// in the further half of a merge, and in a gap.
+	floors keys.Timeline
+	// shedding says that the shard ran out of memory. It drops every change until
+	// shedLockTS, the latest transaction whose prewrites it dropped, is over, and
+	// then declares a gap up to shedCommitTS, the latest commit that it dropped.
+	shedding                 bool
+	shedLockTS, shedCommitTS uint64
+}
+
+func (s *shard) span() keys.Range  { return s.route.Range }
+func (s *shard) published() uint64 { return s.chunk.resolved[s.slot] }
+func (s *shard) registered() bool  { return s.state == catchingUp || s.state == live }
+func (s *shard) shedding() bool    { return s.oddity != nil && s.oddity.shedding }
+
+func (s *shard) setResolved(ts uint64) {
+	s.resolved = ts
+	s.publishResolved()
+}
+
+func (s *shard) publishResolved() {
+	c := s.chunk
+	if c.resolved[s.slot] = s.resolved; c.lowestKnown { // a needless write would take the chunk from the other cores' caches
+		c.lowestKnown = false
+	}
+}
+
+func (s *shard) setSince(ts uint64) {
+	c := s.chunk
+	c.summaryKnown = c.summaryKnown && ts >= s.since
+	s.since, c.summary.since = ts, max(c.summary.since, ts)
+}
+
+func (s *shard) setState(to state) {
+	s.chunk.summary.states[s.state]--
+	s.chunk.summary.states[to]++
+	s.state = to
+}
+
+func (s *shard) odd() *oddity {
+	if s.oddity == nil {
+		s.oddity = new(oddity)
+	}
+	return s.oddity
+}
+
+// inherit takes over, for the keys that they share, what from knows of the log.
+func (s *shard) inherit(from *shard) {
+	s.seen.AddAll(&from.seen)
+	if from.oddity == nil {
+		return
+	}
+	o := s.odd()
+	for _, floor := range from.oddity.floors.Clip(s.span()) {
+		o.floors.Raise(floor.Range, floor.TS)
+	}
+	o.shedding = o.shedding || from.oddity.shedding
+	o.shedLockTS = max(o.shedLockTS, from.oddity.shedLockTS)
+	o.shedCommitTS = max(o.shedCommitTS, from.oddity.shedCommitTS)
+}
+
+// oldestLock returns the start timestamp of the oldest transaction open in the shard, or never.
+func (s *shard) oldestLock() uint64 {
+	oldest := uint64(never)
+	if s.shedding() && s.oddity.shedLockTS != 0 {
+		oldest = s.oddity.shedLockTS
+	}
+	for l := s.locks; l != nil; l = l.next {
+		oldest = min(oldest, l.id.startTS)
+	}
+	return oldest
+}

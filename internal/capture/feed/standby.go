@@ -1,0 +1,53 @@
+package feed
+
+import (
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// SetStandby says which keys' recovery yields to all others'.
+func (f *Feed) SetStandby(set keys.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var read []keys.Range
+	for w := range f.watches {
+		if set.Overlaps(w.span) {
+			read = append(read, w.span)
+		}
+	}
+	f.setStandbyLocked(set.Subtract(keys.NewSet(read...)))
+}
+
+// SetServed says up to where most consumers of each range have its changes already.
+func (f *Feed) SetServed(served keys.Timeline) { f.served.Store(&served) }
+
+// servedElsewhere returns the timestamp up to which s need not catch up, or 0 unless it is a standby.
+func (f *Feed) servedElsewhere(s *shard) uint64 {
+	if !f.onStandby(s) {
+		return 0
+	}
+	return min(f.served.Load().At([]byte(s.span().Start)), tso.Add(f.Now(), -standbyHistory))
+}
+
+// promoteLocked takes the keys that w reads off standby.
+func (f *Feed) promoteLocked(w *Watch) {
+	if standby := *f.standby.Load(); standby.Overlaps(w.span) {
+		f.setStandbyLocked(standby.Subtract(keys.Set{w.span}))
+	}
+}
+
+// setStandbyLocked also moves the queued registrations whose urgency that changes.
+func (f *Feed) setStandbyLocked(set keys.Set) {
+	old := *f.standby.Swap(&set)
+	for _, s := range f.table.find(old.Subtract(set).Union(set.Subtract(old)), func(c *chunk) bool { return c.summarize().states[queued] > 0 }) {
+		if s.state == queued {
+			class, due := f.urgency(s)
+			f.slots.Reclassify(s.attempt.ticket, class, due)
+		}
+	}
+}
+
+func (f *Feed) onStandby(s *shard) bool {
+	rest := f.standby.Load().From(s.span().Start)
+	return len(rest) > 0 && rest[0].Intersect(s.span()) == s.span()
+}

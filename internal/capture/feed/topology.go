@@ -1,0 +1,200 @@
+package feed
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// These keep a very large subscription from holding up the rows as it comes and goes.
+const rangesPerLock, dropsPerLock = 1024, 2048
+
+// Follow starts following the keys of set that are not followed yet, from ts.
+// A feed that is already running never moves back.
+func (f *Feed) Follow(set keys.Set, ts uint64) {
+	for some := range slices.Chunk(set, rangesPerLock) {
+		f.mu.Lock()
+		f.followLocked(some, ts)
+		f.mu.Unlock()
+	}
+}
+
+func (f *Feed) followLocked(set keys.Set, ts uint64) {
+	ts = max(min(ts, f.Now()), f.log.Floor(), f.forgottenTS)
+	var holes keys.Set
+	for _, s := range f.table.find(set, func(c *chunk) bool { return c.summarize().states[unfollowed] > 0 }) {
+		if s.state == unfollowed {
+			holes = append(holes, set.Clip(s.span())...)
+		}
+	}
+	now := time.Now()
+	for _, hole := range holes {
+		s := f.isolateLocked(hole)[0]
+		s.attempt = &attempt{began: now}
+		s.setSince(ts)
+		s.setResolved(ts)
+		f.backOffLocked(s, now)
+	}
+	if len(holes) > 0 {
+		f.output.stampLimit = min(f.output.stampLimit, ts)
+		f.log.Retract(ts)
+	}
+}
+
+// Retain stops following the shards that overlap neither set nor a watch.
+func (f *Feed) Retain(set keys.Set) {
+	var spans []keys.Range
+	f.mu.Lock()
+	unwanted := f.unwantedLocked(set, keys.Everything)
+	for i := 0; i < len(unwanted); i += dropsPerLock {
+		// Each span ends with the next one's first entry, so that what they free is joined.
+		last := unwanted[min(i+dropsPerLock, len(unwanted)-1)]
+		spans = append(spans, keys.Range{Start: unwanted[i].span().Start, End: last.span().End})
+	}
+	f.mu.Unlock()
+	for _, span := range spans {
+		f.drop(set, span)
+	}
+}
+
+// drop does the work of Retain within span.
+func (f *Feed) drop(set keys.Set, span keys.Range) {
+	defer f.lockEverything()()
+	f.forgottenTS = f.output.highTS
+	var freed []keys.Range
+	for _, s := range f.unwantedLocked(set, span) {
+		f.interruptLocked(s)
+		f.forgetLocked(s)
+		if s.attempt != nil {
+			s.attempt.abandoned = true
+		}
+		freed = append(freed, s.span())
+	}
+	for _, r := range keys.NewSet(freed...) {
+		s := f.table.at(r.Start)
+		f.table.join(s, r.End)
+		*s = shard{chunk: s.chunk, slot: s.slot, since: never, route: tikv.Route{Range: r}}
+		s.setResolved(never)
+	}
+}
+
+func (f *Feed) unwantedLocked(set keys.Set, span keys.Range) []*shard {
+	followed := func(s *shard) bool { return s.state != unfollowed }
+	unwanted := f.table.outside(set, span)
+	if !slices.ContainsFunc(unwanted, followed) {
+		return nil
+	}
+	var watched []keys.Range
+	for w := range f.watches {
+		from := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].span().End > w.span.Start })
+		to := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].span().Start >= w.span.End })
+		if from < to {
+			watched = append(watched, w.ranges.Meeting(keys.Range{Start: unwanted[from].span().Start, End: unwanted[to-1].span().End})...)
+		}
+	}
+	kept := keys.NewSet(watched...)
+	if unwanted = slices.DeleteFunc(unwanted, func(s *shard) bool { return kept.Overlaps(s.span()) }); !slices.ContainsFunc(unwanted, followed) {
+		return nil
+	}
+	return unwanted
+}
+
+// adoptLocked makes route one entry of the table and returns it, unregistered.
+// It returns nil if the table knows better, or until the store has ended every registration in the way.
+func (f *Feed) adoptLocked(route tikv.Route) *shard {
+	overlapped := f.table.find(keys.Set{route.Range}, nil)
+	wanted := false
+	for _, s := range overlapped {
+		if s.state >= queued || s.route.Version > route.Version {
+			return nil
+		}
+		wanted = wanted || s.state != unfollowed
+	}
+	if !wanted {
+		return nil
+	}
+	for _, s := range overlapped {
+		if s.state != unfollowed && s.state != lookingUp {
+			// What lies outside route must find its own.
+			f.interruptLocked(s)
+			f.backOffLocked(s, time.Now())
+		}
+	}
+	s := f.mergeLocked(f.isolateLocked(route.Range))
+	s.route = route
+	s.setState(lookingUp)
+	return s
+}
+
+// isolateLocked cuts the entries at both ends of r, which must not be registered, and returns those inside.
+func (f *Feed) isolateLocked(r keys.Range) []*shard {
+	parts := f.table.find(keys.Set{r}, nil)
+	if last := parts[len(parts)-1]; last.span().End > r.End {
+		f.splitLocked(last, r.End)
+	}
+	if parts[0].span().Start < r.Start {
+		parts[0] = f.splitLocked(parts[0], r.Start)
+	}
+	return parts
+}
+
+// splitLocked gives both halves the same history, the same clock and no route.
+func (f *Feed) splitLocked(s *shard, key string) *shard {
+	right := f.table.split(s, key)
+	s.route = tikv.Route{Range: s.span(), Version: s.route.Version}
+	right.route.Version, right.since, right.state = s.route.Version, s.since, s.state
+	right.inherit(s)
+	f.recountLocked(right)
+	if s.attempt != nil {
+		s.attempt.hinted = false
+		right.attempt = new(*s.attempt)
+	}
+	if s.state == backingOff {
+		f.backOffLocked(right, s.attempt.due)
+	}
+	return right
+}
+
+// mergeLocked joins neighbours into one entry, which resumes from the least resolved of them.
+func (f *Feed) mergeLocked(parts []*shard) *shard {
+	s := parts[0]
+	if len(parts) == 1 {
+		return s
+	}
+	var floors keys.Timeline
+	resolved, since := uint64(never), uint64(0)
+	for _, part := range parts {
+		resolved = min(resolved, part.resolved)
+	}
+	for _, part := range parts {
+		if part.state == unfollowed {
+			since = max(since, resolved, f.forgottenTS)
+			if f.forgottenTS > resolved {
+				floors.Raise(part.span(), f.forgottenTS)
+			}
+			continue
+		}
+		since = max(since, part.since)
+		if part.resolved > resolved {
+			floors.Raise(part.span(), part.resolved)
+		}
+		if s.attempt == nil || part.attempt.began.Before(s.attempt.began) {
+			s.attempt = part.attempt
+		}
+	}
+	f.table.join(s, parts[len(parts)-1].span().End)
+	s.setSince(since)
+	s.setResolved(resolved)
+	for _, floor := range floors {
+		s.odd().floors.Raise(floor.Range, floor.TS)
+	}
+	for _, part := range parts[1:] {
+		s.inherit(part)
+		f.forgetLocked(part)
+	}
+	f.recountLocked(s)
+	return s
+}

@@ -1,0 +1,82 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const verifyRetryDelay = 100 * time.Millisecond
+
+// historyChecks guards against the store's one silent loss: a catch-up from below
+// the GC safepoint just lacks the collected versions. So a shard that has caught
+// up advances only after a read of the safepoint that began later.
+type historyChecks struct {
+	started  atomic.Uint64
+	finished atomic.Pointer[historyCheck]
+}
+
+// historyCheck is one read of the safepoint. They are numbered from 1.
+type historyCheck struct{ number, safepoint uint64 }
+
+// awaitVerificationLocked asks for a check of the catch-up that s has just ended.
+func (n *node) awaitVerificationLocked(s *shard) {
+	o := s.odd()
+	o.verifiedBy, o.pendingTS = n.feed.history.started.Load()+1, s.attempt.nodeTS
+	n.unverified = append(n.unverified, s)
+	n.feed.wakeVerifier.Raise()
+}
+
+// admitVerifiedLocked advances the shards whose checks are over, without waiting
+// for the node to list them. The caller holds both mutexes.
+//
+// A timestamp that the node had resolved for any shard before s was registered
+// holds for s too, short of its oldest lock. Whatever commits at or below it had
+// been written by then, since the node lets no later write choose a timestamp so
+// low. The catch-up was read later still, by a leader, so it has the change or its lock.
+func (n *node) admitVerifiedLocked() {
+	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
+		if n.shards.get(s.route.Shard) != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
+			return true
+		}
+		if !n.verifyLocked(s) {
+			return false
+		}
+		if !s.initialized {
+			n.initializeLocked(s)
+		}
+		if !s.shedding() { // or else it has forgotten its locks
+			n.raiseLocked(s, min(s.oddity.pendingTS, s.oldestLock()))
+			n.feed.showResolvedLocked(s)
+		}
+		return true
+	})
+}
+
+// verifyLocked reports whether the check that s awaits is over, and gives up on what the store had collected.
+func (n *node) verifyLocked(s *shard) bool {
+	check := n.feed.history.finished.Load()
+	if check.number < s.oddity.verifiedBy {
+		return false
+	}
+	if s.oddity.verifiedBy = 0; s.resolved < check.safepoint {
+		n.gapLocked(s, check.safepoint, "history_collected")
+	}
+	return true
+}
+
+func (f *Feed) verifyHistory(ctx context.Context) {
+	for f.wakeVerifier.Wait(ctx) {
+		number := f.history.started.Add(1)
+		safepoint, err := f.store.Safepoint(ctx)
+		if err != nil {
+			wait.Sleep(ctx, verifyRetryDelay)
+			f.wakeVerifier.Raise()
+			continue
+		}
+		f.history.finished.Store(&historyCheck{number, safepoint})
+	}
+}

@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// UpdateCluster sets the scan cap for every puller.
+func (s *Service) UpdateCluster(ctx context.Context, req *fairfeedv1.UpdateClusterRequest) (*fairfeedv1.ClusterStatus, error) {
+	if req.ScanCap != nil {
+		if err := s.cfg.Catalog.SetScanCap(ctx, *req.ScanCap); err != nil {
+			return nil, err
+		}
+		s.cfg.Logger.Info("set the scan cap", "scan_cap", *req.ScanCap)
+	}
+	return s.GetClusterStatus(ctx, &fairfeedv1.GetClusterStatusRequest{})
+}
+
+// GetClusterStatus answers even while the placement server does not; the
+// safepoint is then 0, and the nodes are those that the pullers know.
+func (s *Service) GetClusterStatus(ctx context.Context, _ *fairfeedv1.GetClusterStatusRequest) (*fairfeedv1.ClusterStatus, error) {
+	out := &fairfeedv1.ClusterStatus{ClusterId: s.cfg.Store.ClusterID(), ScanCap: uint32(s.scanCap())}
+	asking, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var (
+		group sync.WaitGroup
+		nodes []tikv.Node
+	)
+	group.Go(func() { out.GcSafepoint, _ = s.cfg.Store.Safepoint(asking) })
+	group.Go(func() { nodes, _ = s.cfg.Store.Nodes(asking) })
+	in := s.inspect(ctx, nil, 0)
+	group.Wait()
+
+	out.NowTs, out.Slices = in.now, in.view.Layout.GetSlices()
+	out.Nodes, out.Queues = sumNodes(nodes, in.members), sumQueues(in.members)
+	for _, m := range in.members {
+		puller := cmp.Or(m.report.GetPuller(), &fairfeedv1.PullerStatus{})
+		puller.Address, puller.Version, puller.Draining = m.Address, m.Version, m.Draining
+		if m.err != nil {
+			puller.Error = status.Convert(m.err).Message()
+		}
+		out.Pullers = append(out.Pullers, puller)
+	}
+	return out, nil
+}
+
+func sumNodes(known []tikv.Node, members []member) []*fairfeedv1.NodeStatus {
+	sums := map[uint64]*fairfeedv1.NodeStatus{}
+	for _, node := range known {
+		sums[node.ID] = &fairfeedv1.NodeStatus{Id: node.ID, Address: node.Address}
+	}
+	for _, m := range members {
+		for _, node := range m.report.GetNodes() {
+			sum := cmp.Or(sums[node.Id], &fairfeedv1.NodeStatus{Id: node.Id})
+			sums[node.Id] = sum
+			sum.Address = cmp.Or(sum.Address, node.Address)
+			sum.UnreachableFrom = append(sum.UnreachableFrom, node.UnreachableFrom...)
+			sum.Registrations += node.Registrations
+			sum.ScansRunning += node.ScansRunning
+			sum.TasksQueued += node.TasksQueued
+		}
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b *fairfeedv1.NodeStatus) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// sumQueues keeps the classes in the pullers' order, which is by priority.
+func sumQueues(members []member) []*fairfeedv1.QueueStatus {
+	var sums []*fairfeedv1.QueueStatus
+	for _, m := range members {
+		for _, queue := range m.report.GetQueues() {
+			i := slices.IndexFunc(sums, func(sum *fairfeedv1.QueueStatus) bool { return sum.Class == queue.Class })
+			if i < 0 {
+				i, sums = len(sums), append(sums, &fairfeedv1.QueueStatus{Class: queue.Class})
+			}
+			sums[i].Queued += queue.Queued
+			sums[i].Running += queue.Running
+			sums[i].OldestWaitSeconds = max(sums[i].OldestWaitSeconds, queue.OldestWaitSeconds)
+		}
+	}
+	return sums
+}

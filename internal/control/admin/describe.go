@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+const (
+	defaultSlowest = 5
+	maxSlowest     = 1000
+)
+
+// DescribeSubscription answers from the cache while etcd does not.
+func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.DescribeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if req.GetSlowest() > maxSlowest {
+		return nil, status.Errorf(codes.InvalidArgument, "%d slowest shards is over the limit of %d", req.Slowest, maxSlowest)
+	}
+	reading, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	sub, err := s.cfg.Catalog.Refresh(reading, req.GetName())
+	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+		sub, err = s.cfg.Catalog.Get(ctx, req.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.describe(ctx, sub, cmp.Or(req.Slowest, defaultSlowest)), nil
+}
+
+// ListSubscriptions answers from the cache, by name.
+func (s *Service) ListSubscriptions(ctx context.Context, _ *fairfeedv1.ListSubscriptionsRequest) (*fairfeedv1.ListSubscriptionsResponse, error) {
+	return s.list(ctx, catalog.SortByName(s.cfg.Catalog.All())), nil
+}
+
+func (s *Service) list(ctx context.Context, subs []*catalog.Subscription) *fairfeedv1.ListSubscriptionsResponse {
+	out := &fairfeedv1.ListSubscriptionsResponse{}
+	if len(subs) == 0 {
+		return out
+	}
+	names := make([]string, len(subs))
+	for i, sub := range subs {
+		names[i] = sub.Name
+	}
+	in := s.inspect(ctx, names, 0)
+	for _, sub := range subs {
+		out.Subscriptions = append(out.Subscriptions, s.status(sub, in, 0))
+	}
+	return out
+}
+
+func (s *Service) describe(ctx context.Context, sub *catalog.Subscription, slowest uint32) *fairfeedv1.Subscription {
+	return withRanges(s.status(sub, s.inspect(ctx, []string{sub.Name}, slowest), slowest), sub)
+}
+
+// describeAccepted describes a generation that no consumer can have opened yet.
+func (s *Service) describeAccepted(sub *catalog.Subscription) *fairfeedv1.Subscription {
+	return withRanges(s.status(sub, &inspection{now: max(sub.StartTS, tso.FromTime(sub.StartTime))}, 0), sub)
+}
+
+func withRanges(out *fairfeedv1.Subscription, sub *catalog.Subscription) *fairfeedv1.Subscription {
+	out.Spec.Ranges = sub.Ranges.Proto()
+	for i, part := range sub.Parts {
+		out.Parts[i].Ranges = part.Ranges.Proto()
+	}
+	return out
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// perSubscription is added to an Inspect's timeout for each name in it.
+const perSubscription = 100 * time.Microsecond
+
+// inspection is what the cluster said at one moment.
+type inspection struct {
+	view    *cluster.View
+	members []member
+	now     uint64
+	// placementErr is set if now comes from this machine's clock instead.
+	placementErr error
+}
+
+// member is one puller's answer.
+type member struct {
+	cluster.Info
+	owned keys.Set
+	// report is nil if err is set.
+	report        *peerv1.InspectResponse
+	err           error
+	subscriptions map[string]*peerv1.SubscriptionReport
+}
+
+// inspect asks every puller at once, and learns the scan costs in passing.
+func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *inspection {
+	in := &inspection{view: s.cfg.Member.View()}
+	in.members = roll(in.view)
+	asking, cancel := context.WithTimeout(ctx, statusTimeout+time.Duration(len(names))*perSubscription)
+	defer cancel()
+	req := &peerv1.InspectRequest{Subscriptions: names, Slowest: slowest}
+	var group sync.WaitGroup
+	for i := range in.members {
+		m := &in.members[i]
+		group.Go(func() { m.ask(asking, peerv1.NewPeerClient(s.cfg.Peers.Conn(m.Address)), req) })
+	}
+	// Taken beside the reports, so that waiting for a frozen puller does not show as lag.
+	in.now, in.placementErr = s.cfg.Store.Now(asking)
+	if in.placementErr != nil {
+		in.now = tso.FromTime(time.Now())
+	}
+	group.Wait()
+	s.costs.learn(in.members)
+	return in
+}
+
+// roll lists the members, and any puller that is no longer one but still owns a slice.
+func roll(view *cluster.View) []member {
+	var members []member
+	listed := map[string]bool{}
+	for _, info := range view.Members {
+		listed[info.Address] = true
+		members = append(members, member{Info: info, owned: view.Owned(info.Address)})
+	}
+	for _, slice := range view.Layout.GetSlices() {
+		if len(slice.Pullers) > 0 && !listed[slice.Pullers[0]] {
+			owner := slice.Pullers[0]
+			listed[owner] = true
+			members = append(members, member{Info: cluster.Info{Address: owner}, owned: view.Owned(owner)})
+		}
+	}
+	return members
+}
+
+func (m *member) ask(ctx context.Context, peer peerv1.PeerClient, req *peerv1.InspectRequest) {
+	m.report, m.err = peer.Inspect(ctx, req)
+	m.subscriptions = make(map[string]*peerv1.SubscriptionReport, len(m.report.GetSubscriptions()))
+	for _, report := range m.report.GetSubscriptions() {
+		m.subscriptions[report.Name] = report
+	}
+}
+
+// overlap reports whether two sets share a key. It is quickest if few is the shorter.
+func overlap(few, many keys.Set) bool { return slices.ContainsFunc(few, many.Overlaps) }

@@ -1,0 +1,194 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// HeldAfter is the lag from which a status names its slowest shard. A puller
+// then reports that shard even if it was asked for none.
+const HeldAfter = 2 * time.Second
+
+// observation is one subscription as the catalog and the pullers see it.
+type observation struct {
+	sub      *catalog.Subscription
+	progress catalog.Progress
+	now      uint64
+	// legs is by part.
+	legs [][]*peerv1.LegReport
+	// consumerWait is how long the snapshot has waited for a consumer at any one puller, in seconds.
+	consumerWait float64
+	// silent is the pullers that own some of its keys and did not answer.
+	silent []string
+	// resolved is 0 unless every owner has a figure: the minimum of some would flatter.
+	resolved uint64
+	shards   *fairfeedv1.ShardCounts
+	slowest  []*fairfeedv1.ShardStatus
+}
+
+func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspection) *observation {
+	o := &observation{
+		sub: sub, progress: progress, now: in.now,
+		legs: make([][]*peerv1.LegReport, len(sub.Parts)), shards: &fairfeedv1.ShardCounts{},
+	}
+	var resolved []uint64
+	for _, m := range in.members {
+		report := m.subscriptions[sub.Name]
+		owner := overlap(m.owned, sub.Ranges)
+		if owner || report.GetResolvedTs() != 0 {
+			resolved = append(resolved, report.GetResolvedTs())
+		}
+		if owner && m.err != nil {
+			o.silent = append(o.silent, m.Address)
+		}
+		counts := report.GetShards()
+		o.shards.Total += counts.GetTotal()
+		o.shards.Live += counts.GetLive()
+		o.shards.Queued += counts.GetQueued()
+		o.shards.CatchingUp += counts.GetCatchingUp()
+		o.shards.Retrying += counts.GetRetrying()
+		for _, shard := range report.GetSlowestShards() {
+			shard.Puller = m.Address
+			o.slowest = append(o.slowest, shard)
+		}
+		waits := make(map[uint32]float64) // by part; a puller scans one leg after another
+		for _, leg := range report.GetLegs() {
+			waits[leg.Part] += leg.SecondsWaitingForConsumer
+			o.consumerWait = max(o.consumerWait, waits[leg.Part])
+			if int(leg.Part) < len(o.legs) {
+				o.legs[leg.Part] = append(o.legs[leg.Part], leg)
+			}
+		}
+	}
+	if len(resolved) > 0 {
+		o.resolved = slices.Min(resolved)
+	}
+	slices.SortStableFunc(o.slowest, func(a, b *fairfeedv1.ShardStatus) int { return cmp.Compare(a.ResolvedTs, b.ResolvedTs) })
+	return o
+}
+
+// status leaves out the key ranges.
+func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint32) *fairfeedv1.Subscription {
+	o := observe(sub, s.cfg.Catalog.Progress(sub), in)
+	out := &fairfeedv1.Subscription{
+		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation,
+		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
+		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))],
+		HoldExpireTime: timestamppb.New(s.cfg.Catalog.HoldExpiry(o.progress)),
+	}
+	// The reports may be a moment newer than the clock, and no lag is negative.
+	out.NowTs = max(o.now, out.ResolvedTs, out.WatermarkTs, out.CheckpointTs)
+	for i, progress := range o.progress {
+		out.Parts = append(out.Parts, &fairfeedv1.Part{CheckpointTs: progress.TS, Connected: len(o.legs[i]) > 0})
+	}
+	var scanReason string
+	out.Scan, scanReason = s.scanStatus(o)
+	switch {
+	case sub.Failure != "":
+		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, sub.Failure
+	case sub.Paused:
+		out.State, out.StateReason = fairfeedv1.Subscription_PAUSED, "paused; waiting to be resumed"
+	case out.Scan == nil:
+		out.State, out.StateReason = fairfeedv1.Subscription_RUNNING, join(o.missingConsumers(), o.streamReason())
+	case !o.connected():
+		out.State, out.StateReason = fairfeedv1.Subscription_PENDING, scanReason
+	default:
+		out.State, out.StateReason = fairfeedv1.Subscription_SCANNING, join(scanReason, o.missingConsumers())
+	}
+	if len(o.silent) > 0 {
+		out.StateReason = join(out.StateReason,
+			fmt.Sprintf("no answer from puller %s, whose share is missing from these figures", strings.Join(o.silent, ", ")))
+	}
+	if in.placementErr != nil {
+		out.StateReason = join(out.StateReason, "no answer from "+catalog.Placement)
+	}
+	return out
+}
+
+func (o *observation) connected() bool {
+	return slices.ContainsFunc(o.legs, func(legs []*peerv1.LegReport) bool { return len(legs) > 0 })
+}
+
+// watermark is 0 unless legs past their snapshot cover every connected part.
+func (o *observation) watermark() uint64 {
+	if !o.connected() {
+		return 0
+	}
+	lowest := uint64(math.MaxUint64)
+	for i, legs := range o.legs {
+		var spans []keys.Range
+		for _, leg := range legs {
+			if leg.Phase == peerv1.LegReport_SNAPSHOT {
+				return 0
+			}
+			lowest, spans = min(lowest, leg.SentTs), append(spans, keys.FromProto(leg.Span))
+		}
+		unread := keys.Set{keys.Everything}.Subtract(keys.NewSet(spans...))
+		if len(legs) > 0 && overlap(unread, o.sub.Parts[i].Ranges) {
+			return 0
+		}
+	}
+	return lowest
+}
+
+func (o *observation) missingConsumers() string {
+	var missing []int
+	for i, legs := range o.legs {
+		if len(legs) == 0 {
+			missing = append(missing, i)
+		}
+	}
+	switch len(missing) {
+	case 0:
+		return ""
+	case len(o.legs):
+		return "waiting for a consumer to connect"
+	}
+	return fmt.Sprintf("waiting for a consumer to connect to parts %v", missing)
+}
+
+// streamReason says what holds the watermark where it is.
+func (o *observation) streamReason() string {
+	var shards string
+	if c := o.shards; c.Live < c.Total {
+		shards = fmt.Sprintf("waiting for %d of %d shards: %d queued for a scan slot, %d catching up, %d retrying",
+			c.Total-c.Live, c.Total, c.Queued, c.CatchingUp, c.Retrying)
+	}
+	if len(o.slowest) > 0 && tso.Sub(o.now, o.slowest[0].ResolvedTs) > HeldAfter {
+		shard := o.slowest[0]
+		shards = join(shards, fmt.Sprintf("shard %d on node %d is waiting for %s", shard.ShardId, shard.NodeId, shard.WaitingFor))
+	}
+	if !o.connected() {
+		return shards
+	}
+	last := slices.MinFunc(slices.Concat(o.legs...), func(a, b *peerv1.LegReport) int { return cmp.Compare(a.SentTs, b.SentTs) })
+	reason := waitingFor(last.WaitingFor)
+	if last.Phase == peerv1.LegReport_HISTORY {
+		reason = join("reading old changes from the store", reason)
+	}
+	return cmp.Or(join(reason, shards), "waiting for the store's next resolved timestamp")
+}
+
+func waitingFor(what string) string {
+	if what == "" {
+		return ""
+	}
+	return "waiting for " + what
+}
+
+// join joins the clauses that are not empty.
+func join(clauses ...string) string {
+	return strings.Join(slices.DeleteFunc(clauses, func(clause string) bool { return clause == "" }), "; ")
+}

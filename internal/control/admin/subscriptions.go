@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+)
+
+// CreateSubscription replies with what is known at acceptance, without waiting for other pullers.
+func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	spec, err := catalog.ParseSpec(req.GetSpec())
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	sub, err := s.cfg.Catalog.Find(ctx, spec)
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	if sub != nil {
+		return s.describe(ctx, sub, defaultSlowest), nil
+	}
+	var census admission.Census
+	switch {
+	case spec.Snapshot():
+		census, err = s.admit(ctx, spec.Name, spec.Ranges)
+	case spec.Options.Parts > 1:
+		census, err = s.countShards(ctx, spec.Ranges)
+	}
+	if err == nil {
+		sub, err = s.cfg.Catalog.Create(ctx, spec, census)
+	}
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	s.cfg.Logger.Info("created a subscription", "subscription", sub.Name, "ranges", len(sub.Ranges), "start_ts", sub.StartTS)
+	return s.describeAccepted(sub), nil
+}
+
+// SeekSubscription admits a new snapshot as a create does.
+func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	sub, err := s.cfg.Catalog.Refresh(ctx, req.GetName())
+	var census admission.Census
+	if err == nil && req.Snapshot {
+		census, err = s.admit(ctx, sub.Name, sub.Ranges)
+	}
+	if err == nil {
+		sub, err = s.cfg.Catalog.Seek(ctx, sub, req.Ts, req.Snapshot, census)
+	}
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	s.cfg.Logger.Info("started a new generation", "subscription", sub.Name, "generation", sub.Generation, "start_ts", sub.StartTS)
+	return s.describeAccepted(sub), nil
+}
+
+// UpdateSubscription pauses, resumes, or changes the scan's rate limit.
+func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	sub, err := s.cfg.Catalog.Update(ctx, req.GetName(), req.Paused, req.ScanRowsPerSecond)
+	if err != nil {
+		return nil, err
+	}
+	s.cfg.Logger.Info("updated a subscription", "subscription", sub.Name, "paused", sub.Paused, "scan_rows_per_second", sub.ScanRowsPerSecond)
+	return s.describe(ctx, sub, defaultSlowest), nil
+}
+
+// DeleteSubscription also releases the subscription's GC hold.
+func (s *Service) DeleteSubscription(ctx context.Context, req *fairfeedv1.DeleteSubscriptionRequest) (*fairfeedv1.DeleteSubscriptionResponse, error) {
+	if err := s.cfg.Catalog.Delete(ctx, req.GetName()); err != nil {
+		return nil, err
+	}
+	s.cfg.Logger.Info("deleted a subscription", "subscription", req.Name)
+	return &fairfeedv1.DeleteSubscriptionResponse{}, nil
+}
+
+// Ack returns once the position is durable.
+func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfeedv1.AckResponse, error) {
+	if err := s.cfg.Catalog.Ack(ctx, req.GetName(), req.GetPosition()); err != nil {
+		return nil, err
+	}
+	return &fairfeedv1.AckResponse{}, nil
+}
+
+// ExportSubscriptions includes every position acknowledged before the call.
+func (s *Service) ExportSubscriptions(ctx context.Context, _ *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
+	return s.cfg.Catalog.Export(ctx)
+}
+
+// ImportSubscriptions lists the export's subscriptions. They were admitted once
+// already, so a long snapshot is paced and never refused.
+func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Export) (*fairfeedv1.ListSubscriptionsResponse, error) {
+	subs, err := s.cfg.Catalog.Import(ctx, export, s.countShards)
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	s.cfg.Logger.Info("imported subscriptions", "count", len(subs))
+	return s.list(ctx, subs), nil
+}

@@ -1,0 +1,184 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// provisionalTTL bounds what a puller that dies in mid-acceptance leaves behind:
+// its GC hold expires, and its chunks are swept.
+const provisionalTTL = 10 * time.Minute
+
+var errTooSlow = status.Errorf(codes.Unavailable, "storing the subscription took more than %s; try again", provisionalTTL)
+
+// acceptance is a generation on its way into the catalog, by create, seek or
+// import. The steps are stage, then publish or abandon.
+//
+// Each has a GC hold of its own. So nothing that is done to an earlier hold,
+// however late, can move or drop this one.
+type acceptance struct {
+	name  string
+	head  *catalogv1.Head
+	shape *shape
+	// positions is set by an import only, for every part.
+	positions []position.Position
+	// upload is the revision of the marker on the chunks, if there are any.
+	upload int64
+}
+
+// stage takes a's timestamp, places its hold and uploads its shape. It fills in
+// a missing id or start. After an error there is nothing to abandon.
+func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
+	now, err := c.now(ctx)
+	if err != nil {
+		return err
+	}
+	head := a.head
+	head.AcceptTs = now
+	if head.Id == 0 {
+		head.Id, head.CreateUnixMs = now, tso.Time(now).UnixMilli()
+	}
+	if head.StartTs == 0 {
+		head.StartTs = now
+	}
+	needed := []uint64{head.StartTs}
+	if a.positions != nil {
+		needed = nil
+		for _, p := range a.positions {
+			needed = append(needed, p.TS)
+		}
+	}
+	if latest := slices.Max(needed); latest > now {
+		return inFuture(latest, now)
+	}
+	if err = c.placeHold(ctx, now, slices.Min(needed), min(provisionalTTL, c.holdTTL)); err == nil {
+		err = c.upload(ctx, a)
+	}
+	if err != nil {
+		c.abandon(ctx, a)
+	}
+	return err
+}
+
+func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
+	compressed := a.shape.encode()
+	a.head.Shape, a.head.ShapeChunks = nil, 0
+	if len(compressed) <= inlineShapeBytes {
+		a.head.Shape = compressed
+		return nil
+	}
+	marker := uploadKey(a.head.AcceptTs)
+	for chunk := range slices.Chunk(compressed, chunkBytes) {
+		resp, err := c.commit(ctx, conditions(revisionIs(marker, a.upload)),
+			clientv3.OpPut(marker, ""),
+			clientv3.OpPut(chunkKey(a.head.AcceptTs, int(a.head.ShapeChunks)), string(chunk)))
+		if err != nil {
+			return err
+		}
+		if !resp.Succeeded {
+			return errTooSlow
+		}
+		a.upload = resp.Header.Revision
+		a.head.ShapeChunks++
+	}
+	return nil
+}
+
+// publish makes a current in place of previous, which is nil for a new name.
+// It returns nil if the name has changed meanwhile. After an error a may have
+// been published, so it must not be abandoned.
+func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
+	acceptTS := a.head.AcceptTs
+	ops := []clientv3.Op{putOp(headKey(a.name), a.head), clientv3.OpDelete(uploadKey(acceptTS))}
+	var revision int64
+	if previous != nil {
+		revision = previous.revision
+		ops = append(ops, retireOps(previous, acceptTS)...)
+	}
+	updates := []update{{name: a.name}}
+	sub := newSubscription(a.name, a.head, a.shape, 0)
+	start := startOf(sub)
+	for part, p := range a.positions {
+		progress, _ := start[part].merge(p, sub.Parts[part].Ranges, sub.Census)
+		stored := progress.encode(acceptTS)
+		ops = append(ops, putOp(partKey(a.name, part), stored))
+		updates = append(updates, update{name: a.name, part: part, progress: stored})
+	}
+	when := conditions(revisionIs(headKey(a.name), revision), revisionIs(uploadKey(acceptTS), a.upload))
+	resp, err := c.commit(ctx, when, ops...)
+	if err != nil || !resp.Succeeded {
+		return nil, err
+	}
+	sub.revision, updates[0].sub = resp.Header.Revision, sub
+	for i := range updates {
+		updates[i].revision = sub.revision
+	}
+	c.apply(updates...)
+	c.confirmHold(ctx, sub)
+	if previous != nil {
+		c.tryRelease(ctx, previous.head.AcceptTs)
+	}
+	return c.cachedAs(sub), nil
+}
+
+// confirmHold gives sub's hold its full lifetime, in case every puller now stops
+// for longer than provisionalTTL. If this fails, the leading puller does it.
+func (c *Catalog) confirmHold(ctx context.Context, sub *Subscription) {
+	e := c.entry(sub.Name)
+	if e.sub == nil || !e.sub.sameAcceptance(sub) {
+		return
+	}
+	if _, err := c.setHold(ctx, sub.head.AcceptTs, e.progress.Slowest().TS, c.holdTTL); err != nil {
+		c.logger.Warn("cannot extend a new GC hold yet", "subscription", sub.Name, "error", err)
+	}
+	if current := c.lookup(sub.Name); current == nil || !current.sameAcceptance(sub) {
+		c.tryRelease(ctx, sub.head.AcceptTs)
+	}
+}
+
+// abandon undoes stage. What it cannot undo expires.
+func (c *Catalog) abandon(ctx context.Context, a *acceptance) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	c.tryRelease(ctx, a.head.AcceptTs)
+	if a.upload == 0 {
+		return
+	}
+	if err := c.dropUpload(ctx, a.head.AcceptTs); err != nil {
+		c.logger.Warn("cannot delete unused ranges yet", "subscription", a.name, "error", err)
+	}
+}
+
+// dropUpload deletes chunks, unless a head has claimed them.
+func (c *Catalog) dropUpload(ctx context.Context, acceptTS uint64) error {
+	marker := uploadKey(acceptTS)
+	_, err := c.commit(ctx, conditions(clientv3.Compare(clientv3.ModRevision(marker), ">", 0)),
+		clientv3.OpDelete(marker), clientv3.OpDelete(chunksPrefix(acceptTS), clientv3.WithPrefix()))
+	return err
+}
+
+// retireOps deletes sub's positions and chunks, and records that its hold must go.
+func retireOps(sub *Subscription, now uint64) []clientv3.Op {
+	return []clientv3.Op{
+		clientv3.OpDelete(partsPrefix(sub.Name), clientv3.WithPrefix()),
+		clientv3.OpDelete(chunksPrefix(sub.head.AcceptTs), clientv3.WithPrefix()),
+		clientv3.OpPut(retiredPrefix+sortable(now)+"/"+sortable(sub.head.AcceptTs), ""),
+	}
+}
+
+// cachedAs returns the cache's own value for sub's revision, if it still has one.
+func (c *Catalog) cachedAs(sub *Subscription) *Subscription {
+	if cached := c.lookup(sub.Name); cached != nil && cached.revision == sub.revision {
+		return cached
+	}
+	return sub
+}

@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// Ack durably merges a token's position into its part's. Run must be running.
+func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
+	reader, acked, err := position.Decode(token)
+	switch {
+	case err != nil:
+		return invalid("%v", err)
+	case reader.Name != name:
+		return invalid("the position belongs to subscription %.140q, not to %.140q", reader.Name, name)
+	case reader.Session == 0:
+		return invalid("the position comes from a peek, and cannot be acknowledged")
+	}
+	// The cache is good enough to try a write, which is conditional, but not to
+	// refuse or skip one.
+	for fresh := false; ; fresh = true {
+		if fresh {
+			if _, err := c.Refresh(ctx, name); err != nil {
+				return err
+			}
+		}
+		e := c.entry(name)
+		if err := checkReader(e.sub, reader); err != nil {
+			if fresh {
+				return err
+			}
+			continue
+		}
+		next, moved := e.progress[reader.Part].merge(acked, e.sub.Parts[reader.Part].Ranges, e.sub.Census)
+		done := fresh
+		if moved {
+			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), next); err != nil {
+				return err
+			}
+		}
+		if done && e.sub.Failure != "" {
+			return c.review(ctx, name)
+		}
+		if done {
+			return nil
+		}
+	}
+}
+
+// storeProgress reports false if sub or the part's position has changed meanwhile.
+func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, next PartProgress) (bool, error) {
+	now, err := c.now(ctx)
+	if err != nil {
+		return false, err
+	}
+	if next.TS > now {
+		return false, inFuture(next.TS, now)
+	}
+	next.advanceTS = now
+	key, stored := partKey(sub.Name, part), next.encode(sub.head.AcceptTs)
+	revision, err := c.groupCommit(ctx, &write{
+		when: []clientv3.Cmp{revisionIs(headKey(sub.Name), sub.revision), revisionIs(key, next.revision)},
+		key:  key, value: string(marshal(stored)),
+	})
+	if err != nil || revision == 0 {
+		return false, err
+	}
+	c.apply(update{revision: revision, name: sub.Name, part: part, progress: stored})
+	return true, nil
+}
+
+func checkReader(sub *Subscription, reader *pullerv1.Reader) error {
+	if err := checkGeneration(sub, reader.Name, reader.SubscriptionId, reader.Generation); err != nil {
+		return err
+	}
+	if err := sub.checkPart(reader.Part); err != nil {
+		return err
+	}
+	if sub.Parts[reader.Part].Session != reader.Session {
+		return status.Errorf(codes.Aborted, "another consumer has taken over part %d of subscription %q", reader.Part, sub.Name)
+	}
+	return nil
+}
+
+// checkGeneration returns an error unless current, which may be nil, is the one described.
+func checkGeneration(current *Subscription, name string, id, generation uint64) error {
+	switch {
+	case current == nil:
+		return notFound(name)
+	case current.ID != id:
+		return status.Errorf(codes.NotFound, "the position belongs to a deleted subscription that was also named %q", name)
+	case current.Generation != generation:
+		return status.Errorf(codes.Aborted, "a seek has moved subscription %q from generation %d to %d",
+			name, generation, current.Generation)
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+func TestAckMergesAndSkipsWhatItKnows(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	stale := w.deaf()
+	wantPosition(t, w.Acked(sub, 0), sub.StartTS, span("a", "z"))
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS, span("f", "z"))))
+	check(t, stale.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS, span("a", "k"), span("p", "z"))))
+	wantPosition(t, must(w.ReadAcked(w.ctx, sub, 0)), sub.StartTS, span("f", "k"), span("p", "z"))
+
+	now := w.fake.Advance(time.Second)
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, now)))
+	before := w.revision()
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, now)))
+	check(t, stale.Ack(w.ctx, "orders", token(sub, 0, now-1)))
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS, span("a", "z"))))
+	if w.revision() != before {
+		t.Error("an old position was written")
+	}
+	wantPosition(t, w.deaf().Acked(sub, 0), now)
+}
+
+func TestAckRefusesBadTokens(t *testing.T) {
+	w := newWorld(t)
+	peek := w.create("orders", 1, span("a", "z"))
+	sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
+	wrongPart := reader(sub, 0)
+	wrongPart.Part = 4
+	before := w.revision()
+	for cause, bad := range map[string][]byte{
+		"damaged":                         []byte("hello, world"),
+		"peek":                            token(peek, 0, sub.StartTS),
+		"no part 4":                       must(position.Encode(wrongPart, position.Position{})),
+		"in the future":                   token(sub, 0, tso.Add(sub.StartTS, time.Hour)),
+		`belongs to subscription "other"`: token(&Subscription{Name: "other", Parts: sub.Parts}, 0, 1),
+	} {
+		wantError(t, w.Ack(w.ctx, "orders", bad), codes.InvalidArgument, cause)
+	}
+	if w.revision() != before {
+		t.Error("a refused position was written")
+	}
+}
+
+func TestStalePullerCannotAckPastAChange(t *testing.T) {
+	w := newWorld(t)
+	for name, test := range map[string]struct {
+		change func(*Subscription)
+		code   codes.Code
+		cause  string
+	}{
+		"takeover": {func(s *Subscription) { must(w.TakeOver(w.ctx, s.Name, 0, nil)) }, codes.Aborted, "taken over"},
+		"seek":     {func(s *Subscription) { must(w.Seek(w.ctx, s, 0, false, s.Census)) }, codes.Aborted, "seek"},
+		"delete":   {func(s *Subscription) { check(t, w.Delete(w.ctx, s.Name)) }, codes.NotFound, "no subscription"},
+		"recreate": {func(s *Subscription) { check(t, w.Delete(w.ctx, s.Name)); w.consume(s.Name) }, codes.NotFound, "deleted"},
+	} {
+		sub := w.consume(name)
+		writing, skipping := w.deaf(), w.deaf()
+		test.change(sub)
+		before := w.revision()
+		wantError(t, writing.Ack(w.ctx, name, token(sub, 0, w.fake.Advance(time.Second))), test.code, test.cause)
+		wantError(t, skipping.Ack(w.ctx, name, token(sub, 0, sub.StartTS, sub.Ranges...)), test.code, test.cause)
+		if w.revision() != before {
+			t.Errorf("after a %s, a position was written", name)
+		}
+	}
+}
+
+func TestConcurrentAcksKeepTheHighest(t *testing.T) {
+	w := newWorld(t)
+	var subs []*Subscription
+	for i := range 150 {
+		subs = append(subs, w.consume(fmt.Sprint("s", i)))
+	}
+	pullers, now := []*Catalog{w.Catalog, w.deaf()}, w.fake.Advance(time.Second)
+	var group sync.WaitGroup
+	for _, sub := range subs {
+		for i := range uint64(4) {
+			group.Go(func() {
+				if err := pullers[i%2].Ack(w.ctx, sub.Name, token(sub, 0, now-i)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	group.Wait()
+	fresh := w.deaf()
+	for _, sub := range subs {
+		wantPosition(t, fresh.Acked(sub, 0), now)
+	}
+}
+
+func TestQueuedWritesShareOneTransaction(t *testing.T) {
+	w := newWorld(t)
+	c := w.openOn(w.etcd)
+	c.writes = make(chan *write, 200)
+	for i := range cap(c.writes) {
+		key := fmt.Sprint("/test/", max(i, 1)) // The first two collide.
+		c.writes <- &write{when: []clientv3.Cmp{revisionIs(key, int64(i%2))}, key: key, done: make(chan struct{})}
+	}
+	before := w.revision()
+	batch := c.gather(<-c.writes)
+	c.commitBatch(w.ctx, batch)
+	if len(batch) != batchWrites || w.revision() != before+1 {
+		t.Fatalf("%d writes took %d revisions", len(batch), w.revision()-before)
+	}
+	for _, written := range batch {
+		if exists := w.count(written.key) > 0; written.err != nil || written.revision != 0 && !exists {
+			t.Errorf("%s: revision %d, error %v", written.key, written.revision, written.err)
+		}
+	}
+	if stored := w.count("/test/"); stored != 61 {
+		t.Errorf("%d writes took effect, want the 61 whose conditions held", stored)
+	}
+}
+
+func TestManyUnscannedRangesAreStoredExactlyInLittleSpace(t *testing.T) {
+	w := newWorld(t)
+	ranges := scattered(5000)
+	w.create("wide", 1, ranges...)
+	sub := must(w.TakeOver(w.ctx, "wide", 0, nil))
+	unscanned := slices.Concat(ranges[100:2000], ranges[3000:])
+	check(t, w.Ack(w.ctx, "wide", token(sub, 0, sub.StartTS, unscanned...)))
+	wantPosition(t, w.deaf().Acked(sub, 0), sub.StartTS, unscanned...)
+	if size := len(must(w.etcd.Get(w.ctx, partKey("wide", 0))).Kvs[0].Value); size > 200 {
+		t.Errorf("the position takes %d bytes", size)
+	}
+}
+
+// However ragged a scan is, its stored position is small, only moves forward,
+// and never claims an unscanned key.
+func TestRaggedScanStaysWithinBudget(t *testing.T) {
+	shard := func(i int) keys.Range { return span(fmt.Sprintf("k%08d", i), fmt.Sprintf("k%08d", i+1)) }
+	const shards = 5000
+	part := keys.Set{span(shard(0).Start, shard(shards).Start)}
+	for seed := range uint64(3) {
+		stored, truth := PartProgress{Owed: part}, part
+		for order := range slices.Chunk(rand.New(rand.NewPCG(seed, 0)).Perm(shards), 250) {
+			var done []keys.Range
+			for _, i := range order {
+				done = append(done, shard(i))
+			}
+			truth = truth.Subtract(keys.NewSet(done...))
+			next, _ := stored.merge(position.Position{Unscanned: truth}, part, admission.Census{})
+			if lost, again := truth.Subtract(next.Owed), next.Owed.Subtract(stored.Owed); len(lost)+len(again) > 0 {
+				t.Fatalf("seed %d: %v is lost and %v is owed again", seed, lost, again)
+			}
+			if size := proto.Size(next.encode(1)); size > owedBytes+100 {
+				t.Fatalf("seed %d: the position takes %d bytes", seed, size)
+			}
+			stored = next
+		}
+		if len(stored.Owed) > 0 {
+			t.Errorf("seed %d: a finished scan owes %v", seed, stored.Owed)
+		}
+	}
+}

@@ -1,0 +1,277 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// cache mirrors live/. The watch, linearizable reads and this puller's own
+// writes all feed it, in any order; revisions keep it from going backward.
+type cache struct {
+	mu sync.RWMutex
+	// Every update at or below complete has been applied.
+	complete int64
+	entries  map[string]*entry
+	// deleted holds the revisions, above complete, at which names were seen to be absent.
+	deleted map[string]int64
+
+	scanCap          int
+	settingsRevision int64
+	changed          chan struct{}
+
+	// Sums over entries, so that admitting one subscription does not visit them all.
+	keyBytes int
+	backlog  admission.Backlog
+}
+
+type entry struct {
+	sub *Subscription
+	// progress is replaced, never modified, so it may be shared.
+	progress Progress
+	// shardsLeft is this entry's term in the backlog.
+	shardsLeft uint64
+}
+
+// update is one record's state at a revision. At most one of its cases is set.
+type update struct {
+	revision int64
+	name     string
+
+	settings *catalogv1.Settings
+	sub      *Subscription
+	absent   bool
+	progress *catalogv1.Progress
+	part     int
+}
+
+func newCache() *cache {
+	return &cache{
+		entries: map[string]*entry{},
+		deleted: map[string]int64{},
+		changed: make(chan struct{}),
+		backlog: admission.Backlog{},
+	}
+}
+
+// All returns every cached subscription, in no order.
+func (c *cache) All() []*Subscription {
+	entries := c.snapshot()
+	all := make([]*Subscription, len(entries))
+	for i, e := range entries {
+		all[i] = e.sub
+	}
+	return all
+}
+
+// ScanCap returns the cluster's scan cap, or 0 if it is unset.
+func (c *cache) ScanCap() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.scanCap
+}
+
+// Changed is closed when a subscription is next created or deleted, or the scan
+// cap changes. Take it before reading what it guards.
+func (c *cache) Changed() <-chan struct{} {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.changed
+}
+
+// Progress returns the cached positions of sub's parts: their starting ones if
+// sub's generation is over. The caller must not modify the result.
+func (c *cache) Progress(sub *Subscription) Progress {
+	if e := c.entry(sub.Name); e.sub != nil && e.sub.sameAcceptance(sub) {
+		return e.progress
+	}
+	return startOf(sub)
+}
+
+// Acked returns the cached position of one part, which must exist.
+func (c *cache) Acked(sub *Subscription, part uint32) position.Position {
+	return c.Progress(sub)[part].position(sub.Parts[part].Ranges)
+}
+
+// Rivals returns, for the nodes of census, the unfinished snapshots of all
+// subscriptions but the one named. Paused and failed ones take no turns.
+func (c *cache) Rivals(name string, census admission.Census) admission.Backlog {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	rivals := make(admission.Backlog, len(census.ByNode))
+	for node := range census.ByNode {
+		rivals[node] = c.backlog[node]
+	}
+	if e := c.entries[name]; e != nil {
+		rivals.Add(e.sub.Census, e.shardsLeft, -1)
+		maps.DeleteFunc(rivals, func(_ uint64, queue admission.Queue) bool { return queue.Snapshots <= 0 })
+	}
+	return rivals
+}
+
+// entry returns a copy of name's entry, whose sub is nil if there is none.
+func (c *cache) entry(name string) entry {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if e := c.entries[name]; e != nil {
+		return *e
+	}
+	return entry{}
+}
+
+// snapshot returns a copy of every entry, in no order.
+func (c *cache) snapshot() []entry {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	all := make([]entry, 0, len(c.entries))
+	for _, e := range c.entries {
+		all = append(all, *e)
+	}
+	return all
+}
+
+func (c *cache) lookup(name string) *Subscription { return c.entry(name).sub }
+
+func (c *cache) completeRevision() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.complete
+}
+
+// checkRoom refuses new subscriptions past the catalog's limits. Concurrent
+// creates may overshoot them slightly.
+func (c *cache) checkRoom(count, keyBytes int) error {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if total := len(c.entries) + count; total > MaxSubscriptions {
+		return overLimit("subscriptions", total, MaxSubscriptions)
+	}
+	if total := c.keyBytes + keyBytes; total > MaxCatalogBytes {
+		return overLimit("bytes of range keys in all subscriptions", total, MaxCatalogBytes)
+	}
+	return nil
+}
+
+// apply makes updates visible together.
+func (c *cache) apply(updates ...update) { c.advance(0, updates) }
+
+// advance applies updates, which complete the cache up to revision.
+func (c *cache) advance(revision int64, updates []update) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.advanceLocked(revision, updates)
+}
+
+// replace is advance for updates that list every record at revision.
+func (c *cache) replace(revision int64, updates []update) {
+	present := make(map[string]bool, len(updates))
+	for _, u := range updates {
+		present[u.name] = true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name := range c.entries {
+		if !present[name] {
+			updates = append(updates, update{revision: revision, name: name, absent: true})
+		}
+	}
+	c.advanceLocked(revision, updates)
+}
+
+func (c *cache) advanceLocked(revision int64, updates []update) {
+	for _, u := range updates {
+		stale := u.revision <= max(c.complete, c.deleted[u.name])
+		switch {
+		case u.sub != nil:
+			c.putLocked(u.sub, stale)
+		case stale:
+		case u.absent:
+			c.deleteLocked(u.name, u.revision)
+		case u.progress != nil:
+			c.ackLocked(u)
+		case u.settings != nil && u.revision > c.settingsRevision:
+			c.scanCap, c.settingsRevision = int(u.settings.ScanCap), u.revision
+			c.notifyLocked()
+		}
+	}
+	if revision > c.complete {
+		c.complete = revision
+		maps.DeleteFunc(c.deleted, func(_ string, at int64) bool { return at <= revision })
+	}
+}
+
+// putLocked caches sub, or marks it outdated if the cache knows as much already.
+func (c *cache) putLocked(sub *Subscription, stale bool) {
+	e := c.entries[sub.Name]
+	if stale || e != nil && e.sub.revision >= sub.revision {
+		close(sub.outdated)
+		return
+	}
+	if e == nil || e.sub.ID != sub.ID {
+		c.notifyLocked()
+	}
+	next := &entry{sub: sub, progress: startOf(sub)}
+	if e != nil {
+		c.removeLocked(e)
+		if e.sub.sameAcceptance(sub) {
+			next.progress = e.progress
+		}
+	}
+	c.entries[sub.Name] = next
+	c.keyBytes += sub.shape.keyBytes
+	c.recountLocked(next)
+}
+
+func (c *cache) deleteLocked(name string, revision int64) {
+	e := c.entries[name]
+	if e != nil && e.sub.revision > revision {
+		return
+	}
+	c.deleted[name] = revision
+	if e != nil {
+		c.removeLocked(e)
+		c.notifyLocked()
+	}
+}
+
+func (c *cache) removeLocked(e *entry) {
+	delete(c.entries, e.sub.Name)
+	c.keyBytes -= e.sub.shape.keyBytes
+	c.backlog.Add(e.sub.Census, e.shardsLeft, -1)
+	close(e.sub.outdated)
+}
+
+func (c *cache) ackLocked(u update) {
+	e := c.entries[u.name]
+	if e == nil || e.sub.head.AcceptTs != u.progress.AcceptTs ||
+		u.part < 0 || u.part >= len(e.progress) || e.progress[u.part].revision >= u.revision {
+		return
+	}
+	e.progress = slices.Clone(e.progress)
+	e.progress[u.part] = decodeProgress(u.progress, u.revision)
+	c.recountLocked(e)
+}
+
+// recountLocked brings e's term in the backlog up to date.
+func (c *cache) recountLocked(e *entry) {
+	var left uint64
+	if !e.sub.Paused && e.sub.Failure == "" {
+		for _, part := range e.progress {
+			left += e.sub.Census.Count(part.Owed)
+		}
+	}
+	if left != e.shardsLeft {
+		c.backlog.Add(e.sub.Census, e.shardsLeft, -1)
+		c.backlog.Add(e.sub.Census, left, 1)
+		e.shardsLeft = left
+	}
+}
+
+func (c *cache) notifyLocked() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}

@@ -1,0 +1,148 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+)
+
+func TestWatchSignalsWhatChanged(t *testing.T) {
+	w := newWorld(t)
+	writer := w.deaf()
+	changed := w.Changed()
+	must(writer.Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{}))
+	<-changed
+
+	changed, first := w.Changed(), w.lookup("orders")
+	taken := must(writer.TakeOver(w.ctx, "orders", 0, nil))
+	<-first.Outdated()
+	second, now := w.lookup("orders"), w.fake.Advance(time.Second)
+	check(t, writer.Ack(w.ctx, "orders", token(taken, 0, now)))
+	eventually(func() bool { return w.Acked(second, 0).TS == now })
+	if closed(changed) || closed(second.Outdated()) {
+		t.Fatal("a takeover signalled Changed, or an acknowledgement Outdated")
+	}
+
+	check(t, writer.SetScanCap(w.ctx, 9))
+	<-changed
+	if w.ScanCap() != 9 {
+		t.Errorf("the scan cap is %d", w.ScanCap())
+	}
+	check(t, writer.Delete(w.ctx, "orders"))
+	<-second.Outdated()
+	_, err := w.Get(w.ctx, "orders")
+	wantError(t, err, codes.NotFound, `"orders"`)
+}
+
+func TestCacheSurvivesCompaction(t *testing.T) {
+	w := newWorld(t)
+	w.create("kept", 1, span("a", "b"))
+	w.create("gone", 1, span("a", "b"))
+	behind := w.openOn(w.etcd)
+	kept, gone := behind.lookup("kept"), behind.lookup("gone")
+	check(t, w.Delete(w.ctx, "gone"))
+	w.create("new", 1, span("a", "b"))
+	must(w.etcd.Compact(w.ctx, w.revision(), clientv3.WithCompactPhysical()))
+
+	catalogtest.Background(t, behind.Run)
+	<-gone.Outdated()
+	if behind.lookup("new") == nil || closed(kept.Outdated()) {
+		t.Error("the reload missed a create, or disturbed an unchanged subscription")
+	}
+	w.create("later", 1, span("a", "b"))
+	eventually(func() bool { return behind.lookup("later") != nil })
+}
+
+func TestOneDamagedRecordStopsNothingElse(t *testing.T) {
+	w := newWorld(t)
+	w.create("good", 1, span("a", "b"))
+	must(w.etcd.Put(w.ctx, headKey("bad"), "\xff\xff"))
+	c := w.deaf()
+	if len(c.All()) != 1 {
+		t.Errorf("the catalog has %d subscriptions", len(c.All()))
+	}
+	_, err := c.Get(w.ctx, "bad")
+	wantError(t, err, codes.DataLoss, "damaged")
+}
+
+func TestWipedEtcdIsReported(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "b"))
+	c := w.openOn(w.etcd)
+	c.etcd = catalogtest.Etcd(t)
+	_, err := c.Refresh(w.ctx, "orders")
+	wantError(t, err, codes.FailedPrecondition, "restart the pullers")
+	must(c.Get(w.ctx, "orders"))
+}
+
+// Reads that arrive late, in any order and between the watch's steps, never move the cache back.
+func TestCacheNeverGoesBackward(t *testing.T) {
+	w := newWorld(t)
+	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 2}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
+	var history []*clientv3.GetResponse
+	record := func() {
+		history = append(history, must(w.etcd.Get(w.ctx, subscriptionPrefix("orders"), clientv3.WithPrefix())))
+	}
+	for life := range 3 {
+		if life > 0 {
+			check(t, w.Delete(w.ctx, "orders"))
+			record()
+		}
+		must(w.Create(w.ctx, spec("orders", 1, span("a", "z")), census))
+		record()
+		for range 2 {
+			sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
+			record()
+			check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS, span("m", "z"))))
+			record()
+			check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+			record()
+			must(w.Seek(w.ctx, sub, 0, true, census))
+			record()
+		}
+	}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := &Catalog{cache: newCache()}
+		var seen []int64
+		for watched := 0; watched < len(history); {
+			if random.IntN(3) > 0 {
+				check(t, c.applyRead(w.ctx, "orders", history[random.IntN(min(watched+6, len(history)))]))
+			} else {
+				var updates []update
+				for _, kv := range history[watched].Kvs {
+					updates = append(updates, must(c.decode(w.ctx, kv)))
+				}
+				c.replace(history[watched].Header.Revision, updates)
+				watched++
+			}
+			if e := c.entry("orders"); e.sub != nil {
+				seen = append(seen, max(e.sub.revision, e.progress[0].revision))
+			}
+		}
+		if !slices.IsSorted(seen) || c.lookup("orders").revision != w.lookup("orders").revision {
+			t.Fatalf("seed %d: the cache went through revisions %v", seed, seen)
+		}
+		if want := (admission.Backlog{1: {Snapshots: 1, Shards: 2}}); !reflect.DeepEqual(c.backlog, want) || len(c.deleted) > 0 {
+			t.Fatalf("seed %d: the backlog is %v, with %d tombstones", seed, c.backlog, len(c.deleted))
+		}
+	}
+}
+
+func TestCatalogLimits(t *testing.T) {
+	c := newCache()
+	for i := range MaxSubscriptions {
+		c.entries[fmt.Sprint(i)] = nil
+	}
+	wantError(t, c.checkRoom(1, 0), codes.ResourceExhausted, "100001 subscriptions is over the limit of 100000")
+	wantError(t, c.checkRoom(0, MaxCatalogBytes+1), codes.ResourceExhausted, "in all subscriptions")
+}

@@ -1,0 +1,114 @@
+package catalogtest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// Store is a placement server whose clock moves only when told to. Like the
+// real one, it ignores a hold below the safepoint without an error.
+type Store struct {
+	ID uint64
+
+	mu             sync.Mutex
+	now, safepoint uint64
+	holds          map[string]hold
+	holdCalls      int
+	down           bool
+}
+
+type hold struct{ ts, expiry uint64 }
+
+// NewStore returns a store with an hour of history.
+func NewStore() *Store {
+	now := tso.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+	return &Store{ID: 7, now: now, safepoint: tso.Add(now, -time.Hour), holds: map[string]hold{}}
+}
+
+// ClusterID returns ID.
+func (s *Store) ClusterID() uint64 { return s.ID }
+
+// Now returns a new timestamp.
+func (s *Store) Now(context.Context) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now++
+	return s.now, s.errLocked()
+}
+
+// Safepoint returns what Collect last set.
+func (s *Store) Safepoint(context.Context) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.safepoint, s.errLocked()
+}
+
+// Hold sets or releases a hold.
+func (s *Store) Hold(_ context.Context, id string, ts uint64, ttl time.Duration) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holdCalls++
+	switch {
+	case s.down:
+	case ttl < time.Second:
+		delete(s.holds, id)
+	case ts >= s.safepoint:
+		s.holds[id] = hold{ts, tso.Add(s.now, ttl)}
+	}
+	return s.safepoint, s.errLocked()
+}
+
+func (s *Store) errLocked() error {
+	if s.down {
+		return errors.New("connection refused")
+	}
+	return nil
+}
+
+// SetDown makes every call fail, or work again.
+func (s *Store) SetDown(down bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.down = down
+}
+
+// Advance moves the clock, expires holds, and returns the new time.
+func (s *Store) Advance(d time.Duration) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now = tso.Add(s.now, d)
+	maps.DeleteFunc(s.holds, func(_ string, h hold) bool { return h.expiry <= s.now })
+	return s.now
+}
+
+// Collect moves the safepoint to ts, whatever is held.
+func (s *Store) Collect(ts uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.safepoint = ts
+}
+
+// Held returns the timestamps of the holds, in order.
+func (s *Store) Held() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var held []uint64
+	for _, h := range s.holds {
+		held = append(held, h.ts)
+	}
+	slices.Sort(held)
+	return held
+}
+
+// HoldCalls counts the calls to Hold.
+func (s *Store) HoldCalls() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.holdCalls
+}

@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+var wantError = catalogtest.WantError
+
+func must[T any](value T, err error) T { return catalogtest.Must(value, err) }
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// world is one store and its etcd, with a running catalog.
+type world struct {
+	*Catalog
+	t    testing.TB
+	ctx  context.Context
+	fake *catalogtest.Store
+}
+
+func newWorld(t testing.TB) *world {
+	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore()}
+	w.Catalog = w.openOn(catalogtest.Etcd(t))
+	catalogtest.Background(t, w.Run)
+	return w
+}
+
+func (w *world) openOn(etcd *clientv3.Client) *Catalog {
+	return must(Open(w.ctx, Config{Etcd: etcd, Store: w.fake, Logger: slog.New(slog.DiscardHandler)}))
+}
+
+// deaf opens another puller's catalog, whose watch never delivers.
+func (w *world) deaf() *Catalog {
+	c := w.openOn(w.etcd)
+	catalogtest.Background(w.t, func(ctx context.Context) error {
+		c.commitWrites(ctx)
+		return nil
+	})
+	return c
+}
+
+func (w *world) create(name string, parts uint32, ranges ...keys.Range) *Subscription {
+	return must(w.Create(w.ctx, spec(name, parts, ranges...), admission.Census{}))
+}
+
+// consume creates a one-part subscription and takes it over.
+func (w *world) consume(name string) *Subscription {
+	w.create(name, 1, span("a", "z"))
+	return must(w.TakeOver(w.ctx, name, 0, nil))
+}
+
+func (w *world) revision() int64 { return must(w.etcd.Get(w.ctx, metaKey)).Header.Revision }
+
+func (w *world) count(prefix string) int64 {
+	return must(w.etcd.Get(w.ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
+}
+
+func (w *world) wantHeld(want ...uint64) {
+	w.t.Helper()
+	if held := w.fake.Held(); !slices.Equal(held, want) {
+		w.t.Fatalf("the store holds %v, want %v", held, want)
+	}
+}
+
+func span(start, end string) keys.Range { return keys.Range{Start: start, End: end} }
+
+func spec(name string, parts uint32, ranges ...keys.Range) Spec {
+	return must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: name, Parts: parts, Ranges: keys.Set(ranges).Proto()}))
+}
+
+// scattered returns n ranges whose keys compress badly.
+func scattered(n int) keys.Set {
+	random := rand.New(rand.NewPCG(1, 2))
+	set := make(keys.Set, n)
+	for i := range set {
+		set[i] = span(fmt.Sprintf("k%08d/0%016x", i, random.Uint64()), fmt.Sprintf("k%08d/1%016x", i, random.Uint64()))
+	}
+	return set
+}
+
+func reader(sub *Subscription, part uint32) *pullerv1.Reader {
+	return &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: part, Session: sub.Parts[part].Session}
+}
+
+func token(sub *Subscription, part uint32, ts uint64, unscanned ...keys.Range) []byte {
+	return must(position.Encode(reader(sub, part), position.Position{TS: ts, Unscanned: unscanned}))
+}
+
+func wantPosition(t testing.TB, got position.Position, ts uint64, unscanned ...keys.Range) {
+	t.Helper()
+	if got.TS != ts || !slices.Equal(got.Unscanned, unscanned) {
+		t.Fatalf("the position is %v, want %d and %v", got, ts, unscanned)
+	}
+}
+
+// eventually waits for done until the test's own deadline.
+func eventually(done func() bool) {
+	for !done() {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func noCensus(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
+
+// Fail marks sub as failed, as the keeper would, unless its generation is over.
+func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) error {
+	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+		if current.sameAcceptance(sub) && head.Failure == "" {
+			head.Failure = reason
+		}
+		return nil
+	})
+	return err
+}
+
+// ReadAcked is a linearizable Acked. It fails if sub was deleted or sought.
+func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32) (position.Position, error) {
+	if err := sub.checkPart(part); err != nil {
+		return position.Position{}, err
+	}
+	if _, err := c.Refresh(ctx, sub.Name); err != nil {
+		return position.Position{}, err
+	}
+	e := c.entry(sub.Name)
+	if err := checkGeneration(e.sub, sub.Name, sub.ID, sub.Generation); err != nil {
+		return position.Position{}, err
+	}
+	return e.progress[part].position(sub.Parts[part].Ranges), nil
+}

@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// The keys in etcd, with their messages from fairfeed.catalog.v1:
+//
+//	meta                                Meta
+//	live/settings                       Settings
+//	live/subscriptions/NAME/head        Head
+//	live/subscriptions/NAME/part/N      Progress; absent until the first acknowledgement
+//	shapes/ACCEPT_TS/N                  a chunk of a large Shape
+//	uploads/ACCEPT_TS                   these chunks have no Head yet
+//	retired/RETIRE_TS/ACCEPT_TS         this GC hold has no Head any more
+//
+// Pullers watch live/ alone. A head sorts before its parts, and is written before them.
+const (
+	formatVersion = 1
+
+	rootPrefix          = "/fairfeed/catalog/"
+	metaKey             = rootPrefix + "meta"
+	livePrefix          = rootPrefix + "live/"
+	settingsKey         = livePrefix + "settings"
+	subscriptionsPrefix = livePrefix + "subscriptions/"
+	shapesPrefix        = rootPrefix + "shapes/"
+	uploadsPrefix       = rootPrefix + "uploads/"
+	retiredPrefix       = rootPrefix + "retired/"
+
+	// inlineShapeBytes keeps a head small, since each takeover rewrites it.
+	inlineShapeBytes = 2 << 10
+	// chunkBytes stays well under etcd's 1.5 MiB for a request.
+	chunkBytes = 1 << 20
+)
+
+func subscriptionPrefix(name string) string { return subscriptionsPrefix + name + "/" }
+func headKey(name string) string            { return subscriptionPrefix(name) + "head" }
+func partsPrefix(name string) string        { return subscriptionPrefix(name) + "part/" }
+func partKey(name string, part int) string  { return partsPrefix(name) + strconv.Itoa(part) }
+func chunksPrefix(acceptTS uint64) string   { return shapesPrefix + sortable(acceptTS) + "/" }
+func uploadKey(acceptTS uint64) string      { return uploadsPrefix + sortable(acceptTS) }
+func sortable(ts uint64) string             { return fmt.Sprintf("%020d", ts) }
+
+func chunkKey(acceptTS uint64, chunk int) string {
+	return chunksPrefix(acceptTS) + strconv.Itoa(chunk)
+}
+
+// With valid options these constructors cannot fail.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4*MaxRangeBytes))
+)
+
+// errShapeGone means that a head's chunks were deleted after the head was read.
+var errShapeGone = errors.New("the subscription's ranges are no longer in etcd")
+
+func marshal(m proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	if err != nil {
+		panic(err) // Only invalid UTF-8 can cause this, and the catalog stores none.
+	}
+	return data
+}
+
+func putOp(key string, m proto.Message) clientv3.Op { return clientv3.OpPut(key, string(marshal(m))) }
+
+func (s *shape) encode() []byte {
+	stored := &catalogv1.Shape{
+		Ranges: s.ranges.Proto(),
+		Census: &catalogv1.Census{Shards: s.census.Shards, ShardsByNode: s.census.ByNode},
+	}
+	for _, cut := range s.cuts {
+		stored.Cuts = append(stored.Cuts, []byte(cut))
+	}
+	for _, mark := range s.census.Marks {
+		stored.Census.Marks = append(stored.Census.Marks, &catalogv1.Census_Mark{Key: []byte(mark.Key), ShardsBefore: mark.Before})
+	}
+	return compressor.EncodeAll(marshal(stored), nil)
+}
+
+func decodeShape(compressed []byte) (*shape, error) {
+	data, err := decompressor.DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, err
+	}
+	var stored catalogv1.Shape
+	if err := proto.Unmarshal(data, &stored); err != nil {
+		return nil, err
+	}
+	var cuts []string
+	for _, cut := range stored.Cuts {
+		cuts = append(cuts, string(cut))
+	}
+	census := admission.Census{Shards: stored.Census.GetShards(), ByNode: stored.Census.GetShardsByNode()}
+	for _, mark := range stored.Census.GetMarks() {
+		census.Marks = append(census.Marks, admission.Mark{Key: string(mark.Key), Before: mark.ShardsBefore})
+	}
+	return newShape(keys.SetFromProto(stored.Ranges), cuts, census), nil
+}
+
+// decode reads one record under live/. It ignores keys that it does not know.
+func (c *Catalog) decode(ctx context.Context, kv *mvccpb.KeyValue) (update, error) {
+	key := string(kv.Key)
+	name, leaf := splitKey(key)
+	u := update{revision: kv.ModRevision, name: name}
+	var err error
+	switch number, isPart := strings.CutPrefix(leaf, "part/"); {
+	case key == settingsKey:
+		u.settings = &catalogv1.Settings{}
+		err = proto.Unmarshal(kv.Value, u.settings)
+	case leaf == "head":
+		u.sub, err = c.decodeHead(ctx, name, kv)
+		return u, err
+	case isPart:
+		u.progress = &catalogv1.Progress{}
+		if u.part, err = strconv.Atoi(number); err == nil {
+			err = proto.Unmarshal(kv.Value, u.progress)
+		}
+	}
+	if err != nil {
+		return update{}, damaged(key)
+	}
+	return u, nil
+}
+
+// splitKey returns the subscription that key belongs to, if any, and the rest of key.
+func splitKey(key string) (name, leaf string) {
+	if rest, ok := strings.CutPrefix(key, subscriptionsPrefix); ok {
+		name, leaf, _ = strings.Cut(rest, "/")
+	}
+	return name, leaf
+}
+
+func (c *Catalog) decodeHead(ctx context.Context, name string, kv *mvccpb.KeyValue) (*Subscription, error) {
+	head := &catalogv1.Head{}
+	if proto.Unmarshal(kv.Value, head) != nil || head.Spec == nil {
+		return nil, damaged(string(kv.Key))
+	}
+	var shape *shape
+	if cached := c.lookup(name); cached != nil && cached.head.AcceptTs == head.AcceptTs {
+		shape = cached.shape
+	} else if compressed, err := c.download(ctx, head); err != nil {
+		return nil, err
+	} else if shape, err = decodeShape(compressed); err != nil {
+		return nil, damaged(string(kv.Key))
+	}
+	if len(head.Sessions) != len(shape.parts) {
+		return nil, damaged(string(kv.Key))
+	}
+	return newSubscription(name, head, shape, kv.ModRevision), nil
+}
+
+// download returns head's compressed shape.
+func (c *Catalog) download(ctx context.Context, head *catalogv1.Head) ([]byte, error) {
+	if head.ShapeChunks == 0 {
+		return head.Shape, nil
+	}
+	var compressed []byte
+	for chunk := range int(head.ShapeChunks) {
+		resp, err := c.get(ctx, chunkKey(head.AcceptTs, chunk))
+		if err != nil {
+			return nil, err
+		}
+		if len(resp.Kvs) == 0 {
+			return nil, errShapeGone
+		}
+		compressed = append(compressed, resp.Kvs[0].Value...)
+	}
+	return compressed, nil
+}

@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+)
+
+// Find returns the subscription that spec has already created, or nil if the
+// name is free. It fails with ALREADY_EXISTS if the name has other settings.
+func (c *Catalog) Find(ctx context.Context, spec Spec) (*Subscription, error) {
+	sub, err := c.Refresh(ctx, spec.Name)
+	if status.Code(err) == codes.NotFound {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := spec.conflict(sub); err != nil {
+		return nil, err
+	}
+	return sub, nil
+}
+
+// Create adds a subscription whose parts are cut by census, under a verified GC
+// hold. If an identical one exists, it returns that.
+func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census) (*Subscription, error) {
+	cuts, err := census.Cut(spec.Ranges, int(spec.Options.Parts))
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	if !spec.Snapshot() {
+		census = admission.Census{}
+	}
+	a := &acceptance{name: spec.Name, shape: newShape(spec.Ranges, cuts, census), head: &catalogv1.Head{
+		Generation:        1,
+		Spec:              spec.Options,
+		StartTs:           spec.Options.StartTs,
+		Snapshot:          spec.Snapshot(),
+		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
+		Sessions:          make([]uint64, spec.Options.Parts),
+	}}
+	if err := c.checkRoom(1, a.shape.keyBytes); err != nil {
+		return nil, err
+	}
+	if err := c.stage(ctx, a); err != nil {
+		return nil, err
+	}
+	return c.publishNew(ctx, a, func() (*Subscription, error) { return c.Find(ctx, spec) })
+}
+
+// publishNew publishes a under a new name. If that is taken, it returns what find does.
+func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*Subscription, error)) (*Subscription, error) {
+	sub, err := c.publish(ctx, a, nil)
+	if sub != nil || err != nil {
+		return sub, err
+	}
+	c.abandon(ctx, a)
+	if sub, err = find(); sub == nil && err == nil {
+		err = status.Errorf(codes.Unavailable, "the name %q changed hands meanwhile; try again", a.name)
+	}
+	return sub, err
+}
+
+// Seek starts a new generation of sub at ts, or now if ts is 0. The census is
+// for the snapshot, if one is wanted.
+func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
+	shape := *sub.shape
+	shape.census = census
+	staged := &catalogv1.Head{Id: sub.ID, StartTs: ts}
+	a := &acceptance{name: sub.Name, shape: &shape, head: staged}
+	if err := c.stage(ctx, a); err != nil {
+		return nil, err
+	}
+	for {
+		head := proto.CloneOf(sub.head)
+		head.Generation++
+		// A consumer that reconnects without a position has only its session to be known by.
+		for part, session := range head.Sessions {
+			if session != 0 {
+				head.Sessions[part]++
+			}
+		}
+		head.AcceptTs, head.StartTs, head.Snapshot, head.Failure = staged.AcceptTs, staged.StartTs, snapshot, ""
+		head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.Shape, staged.ShapeChunks, 0
+		a.head = head
+		if sought, err := c.publish(ctx, a, sub); sought != nil || err != nil {
+			return sought, err
+		}
+		current, err := c.Refresh(ctx, sub.Name)
+		switch {
+		case err != nil:
+		case current.ID != sub.ID:
+			err = status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", sub.Name)
+		case current.revision == sub.revision:
+			err = errTooSlow
+		}
+		if err != nil {
+			c.abandon(ctx, a)
+			return nil, err
+		}
+		sub = current
+	}
+}
+
+// Delete removes a subscription and releases its GC hold.
+func (c *Catalog) Delete(ctx context.Context, name string) error {
+	for {
+		sub, err := c.Refresh(ctx, name)
+		if err != nil {
+			return err
+		}
+		now, err := c.now(ctx)
+		if err != nil {
+			return err
+		}
+		ops := append(retireOps(sub, now), clientv3.OpDelete(headKey(name)))
+		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), ops...)
+		if err != nil {
+			return err
+		}
+		if resp.Succeeded {
+			c.apply(update{revision: resp.Header.Revision, name: name, absent: true})
+			c.tryRelease(ctx, sub.head.AcceptTs)
+			return nil
+		}
+	}
+}
+
+// OtherSessionError means that a part's consumer is not the one that a takeover named.
+type OtherSessionError struct{ Current uint64 }
+
+func (e *OtherSessionError) Error() string {
+	return fmt.Sprintf("the current session is %d", e.Current)
+}
+
+// TakeOver fences a part's consumer, which must be session unless that is nil. The
+// result holds the caller's own new session, even if yet another has taken over since.
+func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
+	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+		if err := sub.checkPart(part); err != nil {
+			return err
+		}
+		if session != nil && *session != head.Sessions[part] {
+			return &OtherSessionError{Current: head.Sessions[part]}
+		}
+		head.Sessions[part]++
+		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
+		return nil
+	})
+}
+
+// Update sets whichever of paused and scanRowsPerSecond are not nil.
+func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRowsPerSecond *uint64) (*Subscription, error) {
+	return c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
+		if paused != nil {
+			head.Paused = *paused
+		}
+		if scanRowsPerSecond != nil {
+			head.ScanRowsPerSecond = *scanRowsPerSecond
+		}
+		return nil
+	})
+}
+
+// modify applies edit to a copy of name's current head, and stores it if it differs.
+func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
+	for {
+		sub, err := c.Refresh(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		head := proto.CloneOf(sub.head)
+		if err := edit(sub, head); err != nil {
+			return nil, err
+		}
+		if proto.Equal(head, sub.head) {
+			return sub, nil
+		}
+		if next, err := c.swapHead(ctx, sub, head); next != nil || err != nil {
+			return next, err
+		}
+	}
+}
+
+// swapHead replaces sub's head. It returns nil if sub is outdated or a further condition fails.
+func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also ...clientv3.Cmp) (*Subscription, error) {
+	key := headKey(sub.Name)
+	resp, err := c.commit(ctx, append(also, revisionIs(key, sub.revision)), putOp(key, head))
+	if err != nil || !resp.Succeeded {
+		return nil, err
+	}
+	next := newSubscription(sub.Name, head, sub.shape, resp.Header.Revision)
+	c.apply(update{revision: next.revision, name: sub.Name, sub: next})
+	return c.cachedAs(next), nil
+}

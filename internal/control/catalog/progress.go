@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+const (
+	// owedBytes is the budget for the keys in one stored position. Past it, the
+	// shortest scanned stretches are forgotten: they would be scanned again.
+	owedBytes = 8 << 10
+	// maxOwedBytes allows for the ends of spans moving to very long keys.
+	maxOwedBytes = 8 * owedBytes
+	// spanOverhead is roughly what a span costs beside its keys.
+	spanOverhead = 6
+)
+
+// Progress is the acknowledged position of each part of a subscription.
+type Progress []PartProgress
+
+// PartProgress is one part's acknowledged position.
+type PartProgress struct {
+	TS uint64
+	// Owed covers the part's unscanned keys, and may cover keys that are not the
+	// part's. So it is short, however many ranges the part has.
+	Owed keys.Set
+
+	// advanceTS is when the position last moved.
+	advanceTS uint64
+	// revision is 0 until the position is first stored.
+	revision int64
+}
+
+func startOf(sub *Subscription) Progress {
+	progress := make(Progress, len(sub.Parts))
+	for i, part := range sub.Parts {
+		progress[i] = PartProgress{TS: sub.StartTS, advanceTS: sub.head.AcceptTs}
+		if sub.Snapshot {
+			progress[i].Owed = keys.Set{part.Ranges.Span()}
+		}
+	}
+	return progress
+}
+
+// Slowest returns the position that the GC hold follows: the lowest, and of
+// equals the one that has stood still for longest.
+func (p Progress) Slowest() PartProgress {
+	return slices.MinFunc(p, func(a, b PartProgress) int {
+		return cmp.Or(cmp.Compare(a.TS, b.TS), cmp.Compare(a.advanceTS, b.advanceTS))
+	})
+}
+
+func decodeProgress(stored *catalogv1.Progress, revision int64) PartProgress {
+	return PartProgress{TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed), advanceTS: stored.AdvanceTs, revision: revision}
+}
+
+func (p PartProgress) encode(acceptTS uint64) *catalogv1.Progress {
+	return &catalogv1.Progress{AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS}
+}
+
+func (p PartProgress) position(part keys.Set) position.Position {
+	return position.Position{TS: p.TS, Unscanned: part.Intersect(p.Owed)}
+}
+
+// merge returns p moved forward to include acked, and whether it moved.
+func (p PartProgress) merge(acked position.Position, part keys.Set, census admission.Census) (PartProgress, bool) {
+	next := p
+	next.TS = max(p.TS, acked.TS)
+	next.Owed = summarize(part.Outline(acked.Unscanned.Intersect(p.Owed)), p.Owed, part, census)
+	if keyBytes(next.Owed) > maxOwedBytes {
+		next.Owed = p.Owed
+	}
+	return next, next.TS != p.TS || !slices.Equal(next.Owed, p.Owed)
+}
+
+// summarize returns spans that cover unscanned, within the budget if it can.
+// They never cover a key of part that is outside before, so no range that was
+// once stored as scanned is owed again.
+func summarize(unscanned, before, part keys.Set, census admission.Census) keys.Set {
+	if len(unscanned) == 0 {
+		return nil
+	}
+	type gap struct {
+		keys.Range
+		shards uint64
+	}
+	var kept []keys.Range
+	var optional []gap
+	budget := owedBytes
+	keep := func(r keys.Range) {
+		kept = append(kept, r)
+		budget -= len(r.Start) + len(r.End) + spanOverhead
+	}
+	for i := 1; i < len(unscanned); i++ {
+		between := keys.Range{Start: unscanned[i-1].End, End: unscanned[i].Start}
+		switch {
+		case !part.Overlaps(between):
+		case before.From(unscanned[i-1].Start)[0].End <= between.End:
+			keep(between)
+		default:
+			optional = append(optional, gap{between, census.Count(keys.Set{between})})
+		}
+	}
+	slices.SortStableFunc(optional, func(a, b gap) int { return cmp.Compare(b.shards, a.shards) })
+	for _, g := range optional {
+		if budget <= 0 {
+			break
+		}
+		keep(g.Range)
+	}
+	return keys.Set{unscanned.Span()}.Subtract(keys.NewSet(kept...))
+}

@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	pageRecords  = 5000
+	rewatchDelay = 500 * time.Millisecond
+)
+
+// Get returns the cached subscription, and asks etcd only if there is none.
+func (c *Catalog) Get(ctx context.Context, name string) (*Subscription, error) {
+	if sub := c.lookup(name); sub != nil {
+		return sub, nil
+	}
+	return c.Refresh(ctx, name)
+}
+
+// Refresh is a linearizable Get. It brings the cached positions up to date too.
+func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, error) {
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	// Chunks go only with their head, so the same head without them twice is damage.
+	var orphan int64
+	for {
+		resp, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
+		if err != nil {
+			return nil, err
+		}
+		err = c.applyRead(ctx, name, resp)
+		switch {
+		case errors.Is(err, errShapeGone) && orphan != resp.Kvs[0].ModRevision:
+			orphan = resp.Kvs[0].ModRevision
+			continue
+		case errors.Is(err, errShapeGone):
+			return nil, damaged(headKey(name))
+		case err != nil:
+			return nil, err
+		}
+		if sub := c.lookup(name); sub != nil && len(resp.Kvs) > 0 {
+			return sub, nil
+		}
+		return nil, notFound(name)
+	}
+}
+
+func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.GetResponse) error {
+	var updates []update
+	for _, kv := range resp.Kvs {
+		u, err := c.decode(ctx, kv)
+		if err != nil {
+			return err
+		}
+		updates = append(updates, u)
+	}
+	// Names that were never cached leave no trace, however many are asked for.
+	if len(updates) == 0 && c.lookup(name) != nil {
+		updates = append(updates, update{revision: resp.Header.Revision, name: name, absent: true})
+	}
+	c.apply(updates...)
+	return nil
+}
+
+// getCurrent is a get that notices an etcd that has lost its history.
+func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	seen := c.completeRevision()
+	resp, err := c.get(ctx, key, opts...)
+	if err == nil && resp.Header.Revision < seen {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
+	}
+	return resp, err
+}
+
+// Sync reads the whole catalog, so that the cache reflects every write that came before.
+func (c *Catalog) Sync(ctx context.Context) error {
+	var (
+		updates  []update
+		revision int64
+	)
+	end := clientv3.WithRange(clientv3.GetPrefixRangeEnd(livePrefix))
+	for from, more := livePrefix, true; more; {
+		resp, err := c.getCurrent(ctx, from, end, clientv3.WithLimit(pageRecords), clientv3.WithRev(revision))
+		if err != nil {
+			return err
+		}
+		if revision == 0 {
+			revision = resp.Header.Revision
+		}
+		for _, kv := range resp.Kvs {
+			u, err := c.decodeOrSkip(ctx, kv)
+			if err != nil {
+				return err
+			}
+			updates = append(updates, u)
+			from = keys.Next(string(kv.Key))
+		}
+		more = resp.More
+	}
+	c.replace(revision, updates)
+	return nil
+}
+
+// decodeOrSkip is decode for bulk reads, where one record must not stop the rest.
+func (c *Catalog) decodeOrSkip(ctx context.Context, kv *mvccpb.KeyValue) (update, error) {
+	u, err := c.decode(ctx, kv)
+	switch {
+	case errors.Is(err, errShapeGone): // A later revision replaces this head.
+		return u, nil
+	case status.Code(err) == codes.DataLoss:
+		c.logger.Error("skipping a damaged catalog record", "key", string(kv.Key))
+		return u, nil
+	}
+	return u, err
+}
+
+// follow feeds the cache until ctx ends. It starts again from a full read
+// whenever the watch breaks, since etcd may have compacted what it missed.
+func (c *Catalog) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := c.watch(ctx); ctx.Err() == nil {
+			c.logger.Warn("the catalog's watch broke; reading it again", "error", err)
+		}
+		for wait.Sleep(ctx, rewatchDelay) {
+			if c.Sync(ctx) == nil {
+				break
+			}
+		}
+	}
+}
+
+func (c *Catalog) watch(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	for resp := range c.etcd.Watch(ctx, livePrefix, clientv3.WithPrefix(), clientv3.WithRev(c.completeRevision()+1)) {
+		if err := resp.Err(); err != nil {
+			return err
+		}
+		var (
+			updates  []update
+			revision int64
+		)
+		for _, event := range resp.Events {
+			revision = event.Kv.ModRevision
+			if event.Type == clientv3.EventTypeDelete {
+				name, leaf := splitKey(string(event.Kv.Key))
+				updates = append(updates, update{revision: revision, name: name, absent: leaf == "head"})
+				continue
+			}
+			u, err := c.decodeOrSkip(ctx, event.Kv)
+			if err != nil {
+				return err
+			}
+			updates = append(updates, u)
+		}
+		c.advance(revision, updates)
+	}
+	return errors.New("etcd closed the watch")
+}

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"regexp"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// The limits that docs/limits.md states.
+const (
+	MaxNameBytes     = 128
+	MaxRanges        = 1_000_000
+	MaxSubscriptions = 100_000
+	// MaxParts lets an import write every part's position in one etcd transaction.
+	MaxParts = 100
+	// MaxRangeBytes bounds the keys that delimit one subscription's ranges, so
+	// that its export fits in a request of 64 MiB.
+	MaxRangeBytes = 54 << 20
+	// MaxCatalogBytes bounds those of all subscriptions: every puller holds them in memory.
+	MaxCatalogBytes = 256 << 20
+	MaxScanCap      = 1024
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// Spec is a valid request for a subscription.
+type Spec struct {
+	Name   string
+	Ranges keys.Set
+	// Options is the request without its name and keys. Parts is at least 1.
+	Options *fairfeedv1.SubscriptionSpec
+}
+
+// ParseSpec checks everything that can be checked without the store.
+func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
+	if err := checkName(spec.GetName()); err != nil {
+		return Spec{}, err
+	}
+	switch _, known := fairfeedv1.SubscriptionSpec_Start_name[int32(spec.Start)]; {
+	case !known:
+		return Spec{}, invalid("start %d is not SNAPSHOT, NOW or TIMESTAMP", spec.Start)
+	case spec.Start == fairfeedv1.SubscriptionSpec_NOW && spec.StartTs != 0:
+		return Spec{}, invalid("start NOW takes no start_ts; use TIMESTAMP")
+	case spec.Start == fairfeedv1.SubscriptionSpec_TIMESTAMP && spec.StartTs == 0:
+		return Spec{}, invalid("start TIMESTAMP needs a start_ts")
+	case spec.Parts > MaxParts:
+		return Spec{}, overLimit("parts", int(spec.Parts), MaxParts)
+	}
+	ranges, err := parseKeys(spec.Ranges, spec.Prefixes)
+	if err != nil {
+		return Spec{}, err
+	}
+	if len(ranges) == 0 {
+		return Spec{}, invalid("a subscription needs at least one range or prefix")
+	}
+	return Spec{Name: spec.Name, Ranges: ranges, Options: &fairfeedv1.SubscriptionSpec{
+		Start:             spec.Start,
+		StartTs:           spec.StartTs,
+		PreviousValues:    spec.PreviousValues,
+		Parts:             max(spec.Parts, 1),
+		ScanRowsPerSecond: spec.ScanRowsPerSecond,
+	}}, nil
+}
+
+// Snapshot reports whether the subscription starts with one.
+func (s Spec) Snapshot() bool { return s.Options.Start == fairfeedv1.SubscriptionSpec_SNAPSHOT }
+
+func checkName(name string) error {
+	switch {
+	case len(name) > MaxNameBytes:
+		return invalid("a name of %d bytes is over the limit of %d", len(name), MaxNameBytes)
+	case !namePattern.MatchString(name):
+		return invalid("the name %q must start with a letter or digit, and hold only those, '.', '_' and '-'", name)
+	}
+	return nil
+}
+
+func parseKeys(ranges []*fairfeedv1.KeyRange, prefixes [][]byte) (keys.Set, error) {
+	if count := len(ranges) + len(prefixes); count > MaxRanges {
+		return nil, overLimit("ranges and prefixes", count, MaxRanges)
+	}
+	all := make([]keys.Range, 0, len(ranges)+len(prefixes))
+	for i, wire := range ranges {
+		r := keys.FromProto(wire)
+		switch longest := max(len(wire.GetStart()), len(wire.GetEnd())); {
+		case longest > keys.MaxKeyBytes:
+			return nil, invalid("range %d has a key of %d bytes, over the limit of %d", i+1, longest, keys.MaxKeyBytes)
+		case r.Start == r.End:
+			return nil, invalid("range %d is empty: it starts and ends at %.80q", i+1, r.Start)
+		case r.Empty():
+			return nil, invalid("range %d is inverted: its start %.80q is after its end %.80q", i+1, r.Start, r.End)
+		}
+		all = append(all, r)
+	}
+	for i, prefix := range prefixes {
+		if len(prefix) > keys.MaxKeyBytes {
+			return nil, invalid("prefix %d has %d bytes, over the limit of %d", i+1, len(prefix), keys.MaxKeyBytes)
+		}
+		all = append(all, keys.Prefix(prefix))
+	}
+	set := keys.NewSet(all...)
+	if size := keyBytes(set); size > MaxRangeBytes {
+		return nil, overLimit("bytes of range keys", size, MaxRangeBytes)
+	}
+	return set, nil
+}
+
+// keyBytes returns the size of the keys that delimit set.
+func keyBytes(set keys.Set) int {
+	size := 0
+	for _, r := range set {
+		size += len(r.Start)
+		if r.End != keys.Infinity {
+			size += len(r.End)
+		}
+	}
+	return size
+}
+
+// conflict returns an error unless sub is what s asks for.
+func (s Spec) conflict(sub *Subscription) error {
+	ours, theirs := s.Options, sub.head.Spec
+	var setting string
+	switch {
+	case !slices.Equal(s.Ranges, sub.Ranges):
+		setting = "ranges"
+	case ours.Start != theirs.Start || ours.StartTs != theirs.StartTs:
+		setting = "start"
+	case ours.PreviousValues != theirs.PreviousValues:
+		setting = "previous_values"
+	case ours.Parts != theirs.Parts:
+		setting = "parts"
+	// A program that repeats its create at every start must survive an operator's change of rate.
+	case ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond:
+		setting = "scan_rows_per_second"
+	default:
+		return nil
+	}
+	return status.Errorf(codes.AlreadyExists, "the name %q is in use with other settings: it differs in %s", s.Name, setting)
+}

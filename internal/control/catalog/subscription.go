@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// Subscription is one revision of a subscription. It never changes.
+type Subscription struct {
+	// ID is never given to another subscription. Generation rises with each seek.
+	ID, Generation uint64
+	Name           string
+	Ranges         keys.Set
+	Parts          []Part
+	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
+	StartTS                          uint64
+	Snapshot, PreviousValues, Paused bool
+	ScanRowsPerSecond                uint64
+	// Failure says why the acknowledged position is unusable, if it is.
+	Failure    string
+	CreateTime time.Time
+	// StartTime is when this generation was accepted.
+	StartTime time.Time
+	// Census is empty unless this generation has a snapshot.
+	Census admission.Census
+
+	head     *catalogv1.Head
+	shape    *shape
+	revision int64
+	outdated chan struct{}
+}
+
+// Part is one consumer's share of a subscription.
+type Part struct {
+	Ranges keys.Set
+	// Session names the consumer that took over last; 0 if none has.
+	Session uint64
+}
+
+// shape is what the revisions of one generation share.
+type shape struct {
+	ranges   keys.Set
+	cuts     []string
+	parts    []keys.Set
+	census   admission.Census
+	keyBytes int
+}
+
+func newShape(ranges keys.Set, cuts []string, census admission.Census) *shape {
+	return &shape{ranges, cuts, admission.Parts(ranges, cuts), census, keyBytes(ranges)}
+}
+
+func newSubscription(name string, head *catalogv1.Head, shape *shape, revision int64) *Subscription {
+	parts := make([]Part, len(shape.parts))
+	for i, ranges := range shape.parts {
+		parts[i] = Part{ranges, head.Sessions[i]}
+	}
+	return &Subscription{
+		ID: head.Id, Generation: head.Generation, Name: name, Ranges: shape.ranges, Parts: parts,
+		StartTS: head.StartTs, Snapshot: head.Snapshot, PreviousValues: head.Spec.PreviousValues,
+		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure,
+		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
+		head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
+	}
+}
+
+// Outdated is closed when s is replaced (by a pause, rate, seek, takeover or
+// failure) or deleted. Acknowledgements do not close it.
+func (s *Subscription) Outdated() <-chan struct{} { return s.outdated }
+
+// Options returns the subscription's name and settings, without its keys.
+func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
+	spec := proto.CloneOf(s.head.Spec)
+	spec.Name, spec.ScanRowsPerSecond = s.Name, s.ScanRowsPerSecond
+	return spec
+}
+
+// FirstConsumerWait returns how long this generation waited for its first
+// consumer, or 0 if none has come.
+func (s *Subscription) FirstConsumerWait() time.Duration {
+	return max(time.UnixMilli(s.head.OpenUnixMs).Sub(s.StartTime), 0)
+}
+
+// sameAcceptance reports whether s and other share their positions and GC hold.
+func (s *Subscription) sameAcceptance(other *Subscription) bool {
+	return s.head.AcceptTs == other.head.AcceptTs
+}
+
+func (s *Subscription) checkPart(part uint32) error {
+	if int(part) >= len(s.Parts) {
+		return invalid("subscription %q has parts 0 to %d, and no part %d", s.Name, len(s.Parts)-1, part)
+	}
+	return nil
+}

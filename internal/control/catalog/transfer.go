@@ -1,0 +1,231 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+const exportVersion = 1
+
+// SortByName sorts subs and returns them.
+func SortByName(subs []*Subscription) []*Subscription {
+	slices.SortFunc(subs, func(a, b *Subscription) int { return strings.Compare(a.Name, b.Name) })
+	return subs
+}
+
+// Export returns every subscription, with every position acknowledged before the call.
+func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {
+	if err := c.Sync(ctx); err != nil {
+		return nil, err
+	}
+	export := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: c.store.ClusterID()}
+	for _, listed := range SortByName(c.All()) {
+		if e := c.entry(listed.Name); e.sub != nil {
+			export.Subscriptions = append(export.Subscriptions, e.export())
+		}
+	}
+	return export, nil
+}
+
+// export lists the ranges once, in the spec, or a large subscription could not be imported.
+func (e entry) export() *fairfeedv1.ExportedSubscription {
+	sub := e.sub
+	out := &fairfeedv1.ExportedSubscription{
+		Spec: sub.Options(), Id: sub.ID, CreateTime: timestamppb.New(sub.CreateTime),
+		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot,
+	}
+	out.Spec.Ranges = sub.Ranges.Proto()
+	for i, part := range sub.Parts {
+		acked := e.progress[i]
+		out.Parts = append(out.Parts, &fairfeedv1.ExportedPart{
+			Ranges: keys.Set{part.Ranges.Span()}.Proto(), CheckpointTs: acked.TS, Unscanned: acked.Owed.Proto(), Session: part.Session,
+		})
+	}
+	return out
+}
+
+// CountShards takes the census of a set of keys.
+type CountShards func(context.Context, keys.Set) (admission.Census, error)
+
+// imported is one subscription of an import.
+type imported struct {
+	acceptance
+	// result is set once the subscription is known to be in the catalog.
+	result *Subscription
+	// staged is set while the acceptance may and must be abandoned.
+	staged bool
+}
+
+// Import restores exported subscriptions with their ids, so that their
+// consumers' tokens stay valid. One that is already present is left as it is.
+// Bad input or lost history changes nothing; after an outage, import again.
+func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
+	all, err := c.parseExport(export)
+	if err != nil {
+		return nil, err
+	}
+	if err := forEach(ctx, all, func(ctx context.Context, in *imported) (err error) {
+		in.result, err = c.findImported(ctx, in)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	missing := slices.DeleteFunc(slices.Clone(all), func(in *imported) bool { return in.result != nil })
+	if err := c.restore(ctx, missing, count); err != nil {
+		// A store that is down would hold this up for long, and then the holds expire anyway.
+		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+		defer cancel()
+		_ = forEach(cleanup, missing, func(ctx context.Context, in *imported) error {
+			if in.staged {
+				c.abandon(ctx, &in.acceptance)
+			}
+			return nil
+		})
+		return nil, err
+	}
+	subs := make([]*Subscription, len(all))
+	for i, in := range all {
+		subs[i] = in.result
+	}
+	return subs, nil
+}
+
+// restore publishes nothing until every hold is in place.
+func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
+	size := 0
+	for _, in := range missing {
+		size += in.shape.keyBytes
+	}
+	if err := c.checkRoom(len(missing), size); err != nil {
+		return err
+	}
+	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
+		if slices.ContainsFunc(in.positions, func(p position.Position) bool { return len(p.Unscanned) > 0 }) {
+			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {
+				return err
+			}
+		}
+		err = c.stage(ctx, &in.acceptance)
+		in.staged = err == nil
+		return about(in.name, err)
+	}); err != nil {
+		return err
+	}
+	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
+		in.staged = false
+		in.result, err = c.publishNew(ctx, &in.acceptance, func() (*Subscription, error) { return c.findImported(ctx, in) })
+		return err
+	})
+}
+
+func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription, error) {
+	sub, err := c.Refresh(ctx, in.name)
+	switch {
+	case status.Code(err) == codes.NotFound:
+		return nil, nil
+	case err == nil && (sub.ID != in.head.Id || !slices.Equal(sub.Ranges, in.shape.ranges)):
+		return nil, status.Errorf(codes.AlreadyExists,
+			"the name %q is in use by another subscription; delete that one to import this", in.name)
+	}
+	return sub, err
+}
+
+func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
+	switch {
+	case export.GetFormatVersion() != exportVersion:
+		return nil, invalid("the export has format %d and this fairfeed reads format %d", export.GetFormatVersion(), exportVersion)
+	case export.ClusterId != c.store.ClusterID():
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, c.store.ClusterID())
+	case len(export.Subscriptions) > MaxSubscriptions:
+		return nil, overLimit("subscriptions", len(export.Subscriptions), MaxSubscriptions)
+	}
+	var all []*imported
+	names, ids := map[string]bool{}, map[uint64]bool{}
+	for _, exported := range export.Subscriptions {
+		in, err := parseExported(exported)
+		if err == nil && (names[in.name] || ids[in.head.Id]) {
+			err = invalid("its name or id appears twice")
+		}
+		if err != nil {
+			return nil, about(exported.GetSpec().GetName(), err)
+		}
+		names[in.name], ids[in.head.Id] = true, true
+		all = append(all, in)
+	}
+	return all, nil
+}
+
+func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error) {
+	spec, err := ParseSpec(exported.GetSpec())
+	switch {
+	case err != nil:
+		return nil, err
+	case exported.Id == 0 || exported.Generation == 0 || exported.StartTs == 0:
+		return nil, invalid("it needs an id, a generation and a start_ts")
+	case len(exported.Parts) != int(spec.Options.Parts):
+		return nil, invalid("it lists %d parts, but its spec has %d", len(exported.Parts), spec.Options.Parts)
+	}
+	created := tso.Time(exported.Id)
+	if exported.CreateTime.IsValid() {
+		created = exported.CreateTime.AsTime()
+	}
+	in := &imported{acceptance: acceptance{name: spec.Name, head: &catalogv1.Head{
+		Id: exported.Id, Generation: exported.Generation, CreateUnixMs: created.UnixMilli(), Spec: spec.Options,
+		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Paused: exported.Paused,
+		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
+	}}}
+	var (
+		parts []keys.Set
+		cuts  []string
+	)
+	for i, part := range exported.Parts {
+		ranges, acked, err := parsePart(part, exported, spec.Ranges)
+		if err != nil {
+			return nil, invalid("part %d: %s", i, status.Convert(err).Message())
+		}
+		if i > 0 {
+			cuts = append(cuts, ranges[0].Start)
+		}
+		parts, in.positions = append(parts, ranges), append(in.positions, acked)
+		in.head.Sessions = append(in.head.Sessions, part.Session)
+	}
+	in.shape = newShape(spec.Ranges, cuts, admission.Census{})
+	if !slices.EqualFunc(parts, in.shape.parts, slices.Equal) || !slices.IsSorted(cuts) {
+		return nil, invalid("its parts do not divide its ranges in key order")
+	}
+	return in, nil
+}
+
+func parsePart(part *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription, all keys.Set) (keys.Set, position.Position, error) {
+	acked := position.Position{TS: part.GetCheckpointTs()}
+	spans, err := parseKeys(part.GetRanges(), nil)
+	if err == nil {
+		acked.Unscanned, err = parseKeys(part.GetUnscanned(), nil)
+	}
+	ranges := all.Intersect(spans)
+	switch {
+	case err != nil:
+	case len(ranges) == 0:
+		err = invalid("it has no ranges")
+	case acked.TS < of.StartTs:
+		err = invalid("its checkpoint_ts is before start_ts")
+	case len(acked.Unscanned) > 0 && !of.Snapshot:
+		err = invalid("it has unscanned ranges, but there is no snapshot")
+	case len(acked.Unscanned.Subtract(spans)) > 0:
+		err = invalid("it has unscanned keys outside its ranges")
+	}
+	return ranges, acked, err
+}

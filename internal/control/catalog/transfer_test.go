@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// exportAndEmpty exports two subscriptions in mid-flight, and deletes them.
+func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
+	w.create("scanning", MaxParts, scattered(500)...)
+	scanning := must(w.TakeOver(w.ctx, "scanning", 1, nil))
+	check(w.t, w.Ack(w.ctx, "scanning", token(scanning, 1, scanning.StartTS, scanning.Parts[1].Ranges[1:]...)))
+	running := w.consume("running")
+	check(w.t, w.Ack(w.ctx, "running", token(running, 0, w.fake.Advance(time.Minute))))
+	paused, rate := true, uint64(50)
+	must(w.Update(w.ctx, "running", &paused, &rate))
+
+	export := must(w.deaf().Export(w.ctx))
+	check(w.t, w.Delete(w.ctx, "scanning"))
+	check(w.t, w.Delete(w.ctx, "running"))
+	return export, running
+}
+
+func TestImportRestoresEverything(t *testing.T) {
+	w := newWorld(t)
+	export, running := w.exportAndEmpty()
+	must(w.Import(w.ctx, export, noCensus))
+	if again := must(w.deaf().Export(w.ctx)); !proto.Equal(again, export) {
+		t.Fatal("the export differs after the import")
+	}
+	// Releasing the deleted subscriptions' holds once more leaves the new ones.
+	w.lead(newKeeper(w.Catalog), 2*retireGrace)
+	w.wantHeld(export.Subscriptions[1].StartTs, export.Subscriptions[0].Parts[0].CheckpointTs)
+
+	now := w.fake.Advance(time.Second)
+	check(t, w.Ack(w.ctx, "running", token(running, 0, now)))
+	before := w.revision()
+	if subs := must(w.Import(w.ctx, export, noCensus)); len(subs) != 2 || w.revision() != before {
+		t.Errorf("a second import returned %d subscriptions and made %d writes", len(subs), w.revision()-before)
+	}
+}
+
+func TestBadImportChangesNothing(t *testing.T) {
+	w := newWorld(t)
+	export, _ := w.exportAndEmpty()
+	taken := w.create("taken", 1, span("a", "z"))
+	type exported = fairfeedv1.ExportedSubscription
+	for _, test := range []struct {
+		code  codes.Code
+		cause string
+		spoil func(*fairfeedv1.Export, *exported)
+	}{
+		{codes.InvalidArgument, "format 2", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 2 }},
+		{codes.FailedPrecondition, "cluster id 9", func(e *fairfeedv1.Export, _ *exported) { e.ClusterId = 9 }},
+		{codes.InvalidArgument, "twice", func(e *fairfeedv1.Export, s *exported) { e.Subscriptions = append(e.Subscriptions, s) }},
+		{codes.InvalidArgument, "name", func(_ *fairfeedv1.Export, s *exported) { s.Spec = nil }},
+		{codes.AlreadyExists, "in use", func(_ *fairfeedv1.Export, s *exported) { s.Spec.Name = "taken" }},
+		{codes.InvalidArgument, "needs an id", func(_ *fairfeedv1.Export, s *exported) { s.Id = 0 }},
+		{codes.InvalidArgument, "lists 1 parts", func(_ *fairfeedv1.Export, s *exported) { s.Parts = s.Parts[:1] }},
+		{codes.InvalidArgument, "key order", func(_ *fairfeedv1.Export, s *exported) { s.Parts[2], s.Parts[3] = s.Parts[3], s.Parts[2] }},
+		{codes.InvalidArgument, "no ranges", func(_ *fairfeedv1.Export, s *exported) { s.Parts[2] = nil }},
+		{codes.InvalidArgument, "outside", func(_ *fairfeedv1.Export, s *exported) { s.Parts[0].Unscanned[0] = keys.Everything.Proto() }},
+		{codes.InvalidArgument, "future", func(_ *fairfeedv1.Export, s *exported) { s.Parts[0].CheckpointTs *= 2 }},
+		{codes.OutOfRange, `"scanning": history`, func(_ *fairfeedv1.Export, s *exported) { s.StartTs, s.Parts[0].CheckpointTs = 1, 1 }},
+	} {
+		spoiled := proto.CloneOf(export)
+		test.spoil(spoiled, spoiled.Subscriptions[1])
+		_, err := w.Import(w.ctx, spoiled, noCensus)
+		wantError(t, err, test.code, test.cause)
+		if records := w.count(livePrefix) + w.count(shapesPrefix); records != 1 {
+			t.Fatalf("%s: etcd has %d records", test.cause, records)
+		}
+		w.wantHeld(taken.StartTS)
+	}
+}

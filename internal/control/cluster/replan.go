@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
+)
+
+// replan changes the plan if there is a reason to. A puller's absence is none
+// at first: its seat is kept, so that a restart brings the same slices back.
+func (c *coordinator) replan(ctx context.Context, p *pass) {
+	if len(p.excused) > 0 {
+		c.drift = layout.Drift{}
+		return
+	}
+	if len(p.next.seats) == 0 {
+		c.planFirst(ctx, p)
+		return
+	}
+	absent, newcomers := layout.Except(p.next.seats, p.roster.Serving), layout.Except(p.roster.Serving, p.next.seats)
+	forgotten := func(addr string) bool { return time.Since(c.absentSince[addr]) >= c.cfg.timing.forget }
+	switch {
+	case len(absent) > 0 && len(newcomers) > 0:
+		p.next.plan = p.next.plan.Replace(absent[0], newcomers[0])
+		p.next.seats = append(layout.Except(p.next.seats, absent[:1]), newcomers[0])
+	case len(newcomers) > 0 || slices.ContainsFunc(absent, forgotten):
+		c.reseat(ctx, p)
+	case len(absent) == 0:
+		c.growWithStore(ctx, p)
+		c.followLoad(ctx, p)
+	}
+}
+
+// planFirst cuts by the census. If that takes long it stores a single slice
+// meanwhile, because without a layout every puller follows everything.
+func (c *coordinator) planFirst(ctx context.Context, p *pass) {
+	if weights := c.census.get(ctx); weights != nil {
+		p.next.seats, p.next.plan, c.guessed = p.roster.Serving, layout.Cut(weights, p.roster.Serving), true
+		if p.next.live == nil || p.survey().idle() {
+			p.next.live = p.next.plan
+		}
+	} else if p.next.plan == nil && time.Since(c.began) >= c.cfg.timing.firstLayout {
+		p.next.plan = layout.Cut(&layout.Profile{}, p.roster.Serving)
+		p.next.live = p.next.plan
+	}
+}
+
+// reseat plans for exactly the pullers that are serving.
+func (c *coordinator) reseat(ctx context.Context, p *pass) {
+	weights := c.census.get(ctx)
+	if weights == nil {
+		return
+	}
+	p.next.seats = p.roster.Serving
+	if p.survey().idle() {
+		p.next.plan, c.guessed = layout.Cut(weights, p.next.seats), true
+		p.next.live = p.next.plan
+		return
+	}
+	// Substitutes follow their slices already, so start from where they are.
+	current := layout.Target(p.state.live, p.state.plan, p.roster)
+	if samples, ok := c.completeLoad(ctx, p); ok {
+		weights = weights.WithLoad(samples, p.state.live)
+	}
+	p.next.plan = layout.Rebalance(current, weights, p.next.seats)
+}
+
+// growWithStore adds the slices that a small store had too few shards for.
+func (c *coordinator) growWithStore(ctx context.Context, p *pass) {
+	if len(p.next.plan) >= layout.WantedSlices(len(p.next.seats)) {
+		return
+	}
+	if weights := c.census.get(ctx); weights != nil && weights.Runs() > len(p.next.plan) {
+		p.next.plan = layout.Rebalance(p.next.plan, weights, p.next.seats)
+	}
+}
+
+// followLoad recuts when the work has been badly spread for a while.
+func (c *coordinator) followLoad(ctx context.Context, p *pass) {
+	if len(p.next.seats) == 1 || time.Since(c.loadChecked) < c.cfg.timing.loadCheck || !p.next.plan.Equal(p.state.live) {
+		return
+	}
+	c.loadChecked = time.Now()
+	samples, ok := c.completeLoad(ctx, p)
+	if !ok {
+		c.drift = layout.Drift{}
+		return
+	}
+	if !c.drift.Observe(p.next.plan, samples, len(p.next.seats), c.guessed) {
+		return
+	}
+	if weights := c.census.get(ctx); weights != nil {
+		c.guessed = false
+		p.next.plan = layout.Relieve(p.next.plan, weights.WithLoad(samples, p.next.plan), p.next.seats)
+	}
+}
+
+// completeLoad measures the work, unless an owner is silent or still filling.
+func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
+	owners := p.state.live.Pullers()
+	filling := func(addr string) bool { return !p.survey().following(addr, p.view.Layout.GetVersion()) }
+	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(owners, filling) {
+		return nil, false
+	}
+	return measureLoad(ctx, c.cfg, owners)
+}

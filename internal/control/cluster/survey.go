@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+const (
+	// A large store always has a few shards between leaders.
+	minLiveShare = 0.99
+	// maxLagBehindOwner allows for storage nodes that resolve out of phase.
+	maxLagBehindOwner = 2 * time.Second
+)
+
+// report is what a puller says of all the shards it follows.
+type report struct {
+	layoutVersion uint64
+	shards, live  uint64
+	resolvedTS    uint64
+}
+
+// survey holds the reports of the pullers that answered.
+type survey map[string]report
+
+func takeSurvey(ctx context.Context, cfg Config, addrs []string) survey {
+	return askAll(ctx, cfg, addrs, func(ctx context.Context, conn grpc.ClientConnInterface) (report, error) {
+		// The layout comes first, so that the counts are no older than it.
+		seen, err := pullerv1.NewPullerClient(conn).GetLayout(ctx, &pullerv1.GetLayoutRequest{})
+		if err != nil {
+			return report{}, err
+		}
+		response, err := peerv1.NewPeerClient(conn).Inspect(ctx, &peerv1.InspectRequest{})
+		status := response.GetPuller()
+		return report{seen.GetVersion(), status.GetShards().GetTotal(), status.GetShards().GetLive(), status.GetResolvedTs()}, err
+	})
+}
+
+// idle reports whether nothing is followed, so that slices move for free.
+func (s survey) idle() bool {
+	for _, r := range s {
+		if r.shards > 0 {
+			return false
+		}
+	}
+	return len(s) > 0
+}
+
+// following reports whether puller receives what that version of the layout gives it.
+func (s survey) following(puller string, version uint64) bool {
+	r, ok := s[puller]
+	return ok && r.layoutVersion >= version &&
+		(r.shards == 0 || r.resolvedTS > 0 && float64(r.live) >= minLiveShare*float64(r.shards))
+}
+
+// abreast reports whether puller is about as far as owner. Comparing the two
+// needs no clock, and still works while the whole store lags.
+func (s survey) abreast(puller, owner string) bool {
+	return s[puller].shards == 0 || tso.Add(s[puller].resolvedTS, maxLagBehindOwner) >= s[owner].resolvedTS
+}
+
+// measureLoad returns the samples of all pullers, or false if one is missing.
+func measureLoad(ctx context.Context, cfg Config, addrs []string) ([]layout.Sample, bool) {
+	responses := askAll(ctx, cfg, addrs, func(ctx context.Context, conn grpc.ClientConnInterface) (*peerv1.LoadResponse, error) {
+		return peerv1.NewPeerClient(conn).Load(ctx, &peerv1.LoadRequest{})
+	})
+	var samples []layout.Sample
+	for _, addr := range addrs {
+		for _, s := range responses[addr].GetSamples() {
+			samples = append(samples, layout.Sample{
+				Start: string(s.GetStart()), Shards: int(s.GetShards()), ChangesPerSecond: s.GetChangesPerSecond(), Readers: int(s.GetReaders()),
+			})
+		}
+	}
+	return samples, len(responses) == len(addrs)
+}
+
+// askAll asks pullers in parallel and returns the answers that came in time.
+func askAll[T any](ctx context.Context, cfg Config, addrs []string, ask func(context.Context, grpc.ClientConnInterface) (T, error)) map[string]T {
+	ctx, cancel := context.WithTimeout(ctx, cfg.timing.peerCall)
+	defer cancel()
+	var (
+		asking  sync.WaitGroup
+		mu      sync.Mutex
+		answers = map[string]T{}
+	)
+	for _, addr := range addrs {
+		asking.Go(func() {
+			answer, err := ask(ctx, cfg.Peers.Conn(addr))
+			if err != nil {
+				cfg.Logger.Debug("a puller did not answer the coordinator", "puller", addr, "error", err)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answers[addr] = answer
+		})
+	}
+	asking.Wait()
+	return answers
+}

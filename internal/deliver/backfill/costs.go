@@ -1,0 +1,48 @@
+package backfill
+
+import (
+	"sync"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// costMemory is about how many recent shards a node's cost reflects.
+const costMemory = 200
+
+// Costs measures the slot time that a shard's snapshot takes on each node. The zero value is ready.
+type Costs struct {
+	mu    sync.Mutex
+	nodes map[uint64]cost
+}
+
+type cost struct {
+	seconds float64
+	shards  uint64
+}
+
+func (c *Costs) record(t *task, class queue.Class) {
+	if class != queue.Page {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.nodes == nil {
+		c.nodes = make(map[uint64]cost)
+	}
+	n := c.nodes[t.route.Node]
+	n.shards++
+	n.seconds += (t.slotTime.Seconds() - n.seconds) / float64(min(n.shards, costMemory))
+	c.nodes[t.route.Node] = n
+}
+
+// Report lists the nodes that have been measured.
+func (c *Costs) Report() []*peerv1.ScanCost {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	report := make([]*peerv1.ScanCost, 0, len(c.nodes))
+	for id, n := range c.nodes {
+		report = append(report, &peerv1.ScanCost{NodeId: id, SlotSecondsPerShard: n.seconds, ShardsMeasured: n.shards})
+	}
+	return report
+}

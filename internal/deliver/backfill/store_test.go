@@ -1,0 +1,225 @@
+package backfill
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	keyCount = 600
+	nodes    = 3
+	// Every key has a row at snapshotTS, and a version at each of the timestamps that follow.
+	snapshotTS = 1000
+)
+
+var errInjected = errors.New("injected failure")
+
+func key(i int) string { return fmt.Sprintf("k%03d", i) }
+
+func keyRange(from, to int) keys.Range { return keys.Range{Start: key(from), End: key(to)} }
+
+// fakeStore is a sharded store that needs a synctest bubble's clock.
+type fakeStore struct {
+	valueBytes, versions func(key int) int
+	// One call in troubleEvery fails, hangs, meets a lock or splits a shard; 0 is never.
+	troubleEvery int
+
+	mu        sync.Mutex
+	random    *rand.Rand
+	routes    []tikv.Route
+	safepoint uint64
+	// deadLockTS, unless 0, is an abandoned transaction that stops every history read.
+	deadLockTS   uint64
+	historyReads int
+	// rowsSent counts those of history, by whether the read was long.
+	rowsSent map[bool]int
+	// frozen, unless 0, is a node that answers nothing.
+	frozen uint64
+}
+
+func newFakeStore(seed uint64, shards int) *fakeStore {
+	s := &fakeStore{
+		valueBytes: func(int) int { return 10 }, versions: func(k int) int { return k % 4 }, rowsSent: make(map[bool]int),
+		random: rand.New(rand.NewPCG(seed, 0)), routes: []tikv.Route{{Range: keys.Everything, Node: 1}},
+	}
+	for i := 1; i < shards; i++ {
+		s.split(i * keyCount / shards)
+	}
+	return s
+}
+
+func (s *fakeStore) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+func (s *fakeStore) roll(n int) (rolled int) {
+	s.locked(func() { rolled = s.random.IntN(n) })
+	return rolled
+}
+
+func (s *fakeStore) troubled() bool { return s.troubleEvery > 0 && s.roll(s.troubleEvery) == 0 }
+
+func (s *fakeStore) split(at int) {
+	s.locked(func() {
+		i := slices.IndexFunc(s.routes, func(r tikv.Route) bool { return r.Range.Contains(key(at)) })
+		if right := s.routes[i]; right.Range.Start != key(at) {
+			right.Range.Start, right.Node = key(at), 1+s.random.Uint64N(nodes)
+			s.routes[i].Range.End = key(at)
+			s.routes = slices.Insert(s.routes, i+1, right)
+		}
+	})
+}
+
+func (s *fakeStore) value(k int, ts uint64) []byte {
+	return bytes.Repeat([]byte{byte(uint64(k) + ts)}, s.valueBytes(k))
+}
+
+// version is what key k commits at ts. Every fifth is a delete.
+func (s *fakeStore) version(k int, ts uint64) *tikv.Row {
+	row := &tikv.Row{Key: []byte(key(k)), CommitTS: ts, OldValue: []byte{byte(ts)}, Delete: ts%5 == 0}
+	if !row.Delete {
+		row.Value = s.value(k, ts)
+	}
+	return row
+}
+
+func (s *fakeStore) Now(context.Context) (uint64, error) { return 0, errors.ErrUnsupported }
+
+func (s *fakeStore) Safepoint(context.Context) (safepoint uint64, _ error) {
+	if s.troubled() {
+		return 0, errInjected
+	}
+	s.locked(func() { safepoint = s.safepoint })
+	return safepoint, nil
+}
+
+// Lookup may leave out a shard, or its leader.
+func (s *fakeStore) Lookup(_ context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error) {
+	if s.troubled() {
+		return nil, set, errInjected
+	}
+	s.locked(func() { routes = slices.Clone(s.routes) })
+	routes = slices.DeleteFunc(routes, func(r tikv.Route) bool { return !set.Overlaps(r.Range) })
+	routes = routes[:min(limit, len(routes))]
+	rest = set.After(routes[len(routes)-1].Range.End)
+	if s.troubled() {
+		routes[s.roll(len(routes))].Node = 0
+	}
+	return slices.DeleteFunc(routes, func(tikv.Route) bool { return s.troubled() }), rest, nil
+}
+
+// probe waits while node is frozen.
+func (s *fakeStore) probe(ctx context.Context, node uint64) {
+	for {
+		var frozen bool
+		if s.locked(func() { frozen = s.frozen == node }); !frozen || !wait.Sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// serve takes the time of one read, and refuses a stale route.
+func (s *fakeStore) serve(ctx context.Context, route tikv.Route, span keys.Range) (err error) {
+	s.probe(ctx, route.Node)
+	time.Sleep(time.Duration(1+s.roll(30)) * time.Millisecond)
+	if s.troubled() {
+		s.split(s.roll(keyCount))
+	}
+	if s.troubled() {
+		<-ctx.Done()
+	}
+	s.locked(func() {
+		if !slices.Contains(s.routes, route) {
+			err = errors.New("stale route")
+		}
+	})
+	if span.Intersect(route.Range) != span || span.Empty() {
+		panic(fmt.Sprintf("%v was asked of the shard %v", span, route.Range))
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page, error) {
+	if err := s.serve(ctx, r.Route, r.Span); err != nil {
+		return tikv.Page{}, err
+	}
+	page, size := tikv.Page{End: r.Span.Start}, 0
+	for k := range keyCount {
+		switch {
+		case !r.Span.Contains(key(k)):
+			continue
+		case len(page.Rows) == r.MaxRows:
+			return page, nil
+		case s.troubled():
+			page.Locks = []*kvrpcpb.LockInfo{{Key: []byte(key(k))}}
+			return page, nil
+		}
+		if size += s.valueBytes(k) + changeOverheadBytes; size > r.MaxBytes {
+			return tikv.Page{}, tikv.ErrPageTooLarge
+		}
+		page.Rows, page.End = append(page.Rows, &kvrpcpb.KvPair{Key: []byte(key(k)), Value: s.value(k, r.TS)}), keys.Next(key(k))
+	}
+	page.End = r.Span.End
+	return page, nil
+}
+
+func (s *fakeStore) ResolveForRead(_ context.Context, _ uint64, _ []*kvrpcpb.LockInfo, known tikv.Bypass) (tikv.Bypass, bool, error) {
+	if s.troubled() {
+		return known, false, errInjected
+	}
+	return known, s.roll(2) == 0, nil
+}
+
+func (s *fakeStore) ResolveLocks(_ context.Context, _ tikv.Route, ts uint64) (alive time.Duration, _ error) {
+	s.locked(func() {
+		if s.deadLockTS <= ts {
+			s.deadLockTS = 0
+		}
+	})
+	return 0, nil
+}
+
+func (s *fakeStore) History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	span, from, to := request.Span, request.From, request.To
+	if err := s.serve(ctx, request.Route, span); err != nil {
+		return err
+	}
+	var lockTS uint64
+	if s.locked(func() { lockTS = s.deadLockTS; s.historyReads++ }); lockTS != 0 {
+		return &tikv.OpenTransactionError{StartTS: lockTS}
+	}
+	failAfter := -1
+	if s.troubled() {
+		failAfter = s.roll(100)
+	}
+	for k := range keyCount {
+		for ts := min(to, snapshotTS+uint64(s.versions(k))); ts > max(from, snapshotTS) && span.Contains(key(k)); ts-- {
+			if failAfter--; failAfter == -1 {
+				return errInjected
+			}
+			row := s.version(k, ts)
+			s.locked(func() { s.rowsSent[request.Long]++ })
+			if request.Heard(); !visit(row) {
+				return nil
+			}
+			// The real store reuses a row's memory, too.
+			clear(row.Key)
+			clear(row.Value)
+		}
+	}
+	return nil
+}

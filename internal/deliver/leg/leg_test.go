@@ -1,0 +1,204 @@
+package leg
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func startHeartbeat(t *testing.T, l *leg) {
+	l.heartbeat = time.NewTicker(heartbeatInterval)
+	t.Cleanup(l.heartbeat.Stop)
+}
+
+// recorder is a leg that keeps what it sends.
+type recorder struct {
+	*leg
+	sent []*pullerv1.ReadResponse
+}
+
+func newRecorder(t *testing.T, sub *catalog.Subscription, request *pullerv1.ReadRequest) *recorder {
+	sub.Parts, request.Leg = []catalog.Part{{Ranges: subscribed}}, &pullerv1.Leg{Reader: new(pullerv1.Reader)}
+	r := new(recorder)
+	r.leg = newLeg(newService(nil, nil), sub, request, func(message *pullerv1.ReadResponse) error {
+		r.sent = append(r.sent, message)
+		return nil
+	})
+	startHeartbeat(t, r.leg)
+	return r
+}
+
+// newPage has rows changes, all in the second subscribed range.
+func newPage(rows, valueBytes int) backfill.Page {
+	const ts = 5
+	page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: "b", End: "g"}, TS: ts}}
+	for i := range rows {
+		page.Changes = change.Append(page.Changes, &change.Change{Key: fmt.Appendf(nil, "f%03d", i), Value: make([]byte, valueBytes), CommitTS: ts})
+	}
+	return page
+}
+
+// wantWhole checks that the messages add up to page, and that none claims a change that follows it.
+func (r *recorder) wantWhole(t *testing.T, page backfill.Page, claims keys.Set) {
+	t.Helper()
+	var changes []byte
+	var claimed keys.Timeline
+	for _, message := range r.sent {
+		if len(message.Changes) > maxMessageBytes {
+			t.Errorf("a message has %d bytes", len(message.Changes))
+		}
+		if len(message.Pages) > int(max(r.request.MaxPages, 1)) {
+			t.Errorf("a message has %d pages", len(message.Pages))
+		}
+		before := slices.Clone(claimed)
+		for _, page := range message.Pages {
+			claimed.Raise(keys.FromProto(page.Range), page.Ts)
+		}
+		for c := range change.All(message.Changes) {
+			if before.At(c.Key) != 0 || message.Snapshot && claimed.At(c.Key) == 0 {
+				t.Fatalf("%s came with %v, after %v", c.Key, message.Pages, before)
+			}
+		}
+		changes = append(changes, message.Changes...)
+	}
+	if !bytes.Equal(changes, page.Changes) || !slices.Equal(claimed.Reached(page.TS), claims) {
+		t.Errorf("it sent %d of %d bytes and claimed %v, want %v", len(changes), len(page.Changes), claimed, claims)
+	}
+}
+
+func TestEachSnapshotMessageCarriesItsOwnProgress(t *testing.T) {
+	for _, rows := range []int{0, 1, 40} {
+		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(rows, 100<<10)
+		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil || r.report().SnapshotRows != uint64(rows) {
+			t.Fatalf("it counted %d of %d rows: %v", r.report().SnapshotRows, rows, err)
+		}
+		r.wantWhole(t, page, keys.Set{page.Range})
+	}
+}
+
+func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
+	for _, c := range []struct{ job, claims keys.Set }{
+		// Keys that the leg does not have cost no message.
+		{subscribed, keys.Set{{Start: "b", End: "g"}}},
+		{keys.Set{subscribed[0], {Start: "f", End: "i"}}, keys.Set{{Start: "b", End: "e"}, {Start: "f", End: "g"}}},
+	} {
+		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(40, 100<<10)
+		if err := r.sendPages(t.Context(), &backfill.Request{Ranges: c.job, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
+			t.Fatal(err)
+		}
+		if r.wantWhole(t, page, c.claims); !slices.Equal(r.ahead.Reached(page.TS), c.claims) {
+			t.Errorf("the leg is ahead in %v, want %v", r.ahead, c.claims)
+		}
+	}
+}
+
+func TestEveryChangeOfALargeHistoryComesWithItsProgress(t *testing.T) {
+	page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: "b", End: "g"}, TS: 100}}
+	for i := range 90 {
+		page.Changes = change.Append(page.Changes, &change.Change{Key: fmt.Appendf(nil, "f%d", i/30), Value: make([]byte, 80<<10), CommitTS: uint64(1 + i%30)})
+	}
+	r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{MaxPages: 256})
+	if err := r.sendPages(t.Context(), &backfill.Request{Ranges: subscribed, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
+		t.Fatal(err)
+	}
+	var claimed keys.Timeline
+	var changes []byte
+	for _, message := range r.sent {
+		before := slices.Clone(claimed)
+		for _, page := range message.Pages {
+			claimed.Raise(keys.FromProto(page.Range), page.Ts)
+		}
+		for c := range change.All(message.Changes) {
+			if c.CommitTS <= before.At(c.Key) || c.CommitTS > claimed.At(c.Key) || len(message.Changes) > maxMessageBytes {
+				t.Fatalf("%s at %d came in %d bytes with %v, after %v", c.Key, c.CommitTS, len(message.Changes), message.Pages, before)
+			}
+		}
+		changes = append(changes, message.Changes...)
+	}
+	if !bytes.Equal(changes, page.Changes) || !slices.Equal(claimed, keys.Timeline{page.Step}) {
+		t.Errorf("it sent %d of %d bytes, and claimed %v", len(changes), len(page.Changes), claimed)
+	}
+}
+
+func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
+	whole := newPage(40, 10)
+	var pages []backfill.Page
+	for rest, start := whole.Changes, whole.Start; len(rest) > 0; {
+		page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: start, End: whole.End}, TS: whole.TS}}
+		if page.Changes, rest, _ = change.Cut(rest, 4, maxMessageBytes); len(rest) > 0 {
+			page.End = string(change.Key(rest))
+		}
+		pages, start = append(pages, page), page.End
+	}
+	for maxPages, messages := range map[uint32]int{0: 10, 4: 3, 256: 1} {
+		r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{MaxPages: maxPages})
+		if err := r.sendPages(t.Context(), new(backfill.Request), pages); err != nil || len(r.sent) != messages || r.report().SnapshotRows != 40 {
+			t.Errorf("at %d pages each, %d rows took %d messages: %v", maxPages, r.report().SnapshotRows, len(r.sent), err)
+		}
+		r.wantWhole(t, whole, keys.Set{whole.Range})
+	}
+}
+
+func TestLanesShareTheScanRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, page := newRecorder(t, &catalog.Subscription{ScanRowsPerSecond: 40}, &pullerv1.ReadRequest{ScanLanes: 4}), newPage(200, 1)
+		began := time.Now() // on the bubble's clock
+		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil {
+			t.Fatal(err)
+		}
+		if r.wantWhole(t, page, keys.Set{page.Range}); time.Since(began).Round(time.Second) != 20*time.Second {
+			t.Errorf("200 rows at 10 a second took %v", time.Since(began))
+		}
+	})
+}
+
+func TestTrim(t *testing.T) {
+	encode := func(key string, ts uint64, previous string) []byte {
+		return change.Append(nil, &change.Change{Key: []byte(key), CommitTS: ts, Value: []byte("new"), PreviousValue: []byte(previous)})
+	}
+	log := slices.Concat(encode("a", 10, "old"), encode("a", 11, "old"), encode("f", 20, "old"), encode("f", 21, "old"))
+	for previous, wanted := range map[string]bool{"old": true, "": false} {
+		request := &pullerv1.ReadRequest{ResumeTs: 10, Ahead: []*pullerv1.Progress{{Range: subscribed[1].Proto(), Ts: 20}}}
+		r := newRecorder(t, &catalog.Subscription{PreviousValues: wanted}, request)
+		if got := r.trim(log); !bytes.Equal(got, slices.Concat(encode("a", 11, previous), encode("f", 21, previous))) {
+			t.Errorf("with previous values %t, it kept %v", wanted, slices.Collect(change.All(got)))
+		}
+	}
+}
+
+func TestMarkCountsOnlyOnceTheCursorHasPassedIt(t *testing.T) {
+	m := marks{queue: []feed.Mark{{Blocks: 2, TS: 20}, {Blocks: 3, TS: 35}, {Blocks: 3, TS: 30}, {Blocks: 5, TS: 50}}}
+	for blocks, want := range []uint64{0, 0, 20, 35, 0, 50, 0} {
+		if got := m.reached(uint64(blocks)); got != want {
+			t.Errorf("after %d blocks it reached %d, want %d", blocks, got, want)
+		}
+	}
+}
+
+func TestThinnedMarksAreNeverEarly(t *testing.T) {
+	var m marks
+	const blocks = 5 * maxMarks
+	for n := range uint64(blocks) {
+		if m.add(feed.Mark{Blocks: n + 1, TS: n + 1}); len(m.queue) > maxMarks {
+			t.Fatalf("%d marks wait", len(m.queue))
+		}
+	}
+	for n := range uint64(blocks) {
+		if ts := m.reached(n); ts > n {
+			t.Fatalf("after %d blocks it reached %d", n, ts)
+		}
+	}
+	if ts := m.reached(blocks); ts != blocks {
+		t.Errorf("at the end it reached %d, want %d", ts, blocks)
+	}
+}

@@ -1,0 +1,200 @@
+package leg
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// Each letter is a key, and a shard. No feed carries r.
+const letters, subscribedLetters = "abcdefghr", "abefghr"
+
+func shard(letter rune) keys.Range { return keys.Prefix([]byte{byte(letter)}) }
+
+func now() uint64 { return tso.FromTime(time.Now()) }
+
+// model is the store and the feed behind a real log and real backfills. It needs a synctest bubble.
+type model struct {
+	log  *changelog.Log
+	news chan struct{}
+	// lag is how far the resolved timestamp trails. One commit in gapEvery is lost to the log; 0 is none.
+	lag      time.Duration
+	gapEvery int
+	// startTS is where the feed began, which it reports as resolved before the store has got there.
+	startTS uint64
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	commits map[string][]uint64
+	since   keys.Timeline
+	mark    feed.Mark
+	gapTS   uint64
+	fetches map[string]int
+}
+
+func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, gapEvery int) (*model, *Service) {
+	quiet, disk := slog.New(slog.DiscardHandler), scratch.Open(t.TempDir(), 0)
+	m := &model{
+		log: changelog.New(changelog.Config{Disk: disk, MemoryBytes: logBytes, Logger: quiet}), lag: lag, gapEvery: gapEvery,
+		random: rand.New(rand.NewPCG(seed, 0)), commits: make(map[string][]uint64), fetches: make(map[string]int),
+		news: make(chan struct{}, 1),
+	}
+	broker := slots.New(slots.Config{Self: "self", Cap: 1, Logger: quiet})
+	broker.SetMembers([]string{"self"})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = broker.Run(t.Context()) })
+	running.Go(func() { m.log.Run(t.Context()) })
+	running.Go(func() {
+		for t.Context().Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+			m.locked(m.commitLocked)
+		}
+	})
+	service := newService(nil, nil)
+	service.config.Feed, service.config.Log = feedOf{service.config.Feed, m}, m.log
+	service.config.Backfill = &backfill.Pool{Store: storeOf{m: m}, Slots: broker, Memory: budget.New(1 << 30), Disk: disk}
+	return m, service
+}
+
+func (m *model) locked(do func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	do()
+}
+
+func (m *model) roll(n int) (rolled int) {
+	m.locked(func() { rolled = m.random.IntN(n) })
+	return rolled
+}
+
+// commitLocked writes some keys, and logs them as one block.
+func (m *model) commitLocked() {
+	var block []byte
+	for _, letter := range letters {
+		if m.random.IntN(3) > 0 {
+			continue
+		}
+		m.commits[string(letter)] = append(m.commits[string(letter)], now())
+		if tikv.Unfed.Contains(string(letter)) {
+			continue
+		}
+		if m.gapEvery > 0 && m.random.IntN(m.gapEvery) == 0 {
+			m.since.Raise(shard(letter), now())
+			m.gapTS = now()
+			continue
+		}
+		block = change.Append(block, &change.Change{Key: []byte{byte(letter)}, CommitTS: now(), Op: fairfeedv1.Change_PUT})
+	}
+	if m.mark.TS = tso.Add(now(), -m.lag); len(block) > 0 {
+		m.log.Append(block)
+		if m.mark.Blocks++; m.mark.Blocks%16 == 0 {
+			m.log.Stamp(keys.Timeline{{Range: keys.Everything, TS: m.mark.TS}})
+		}
+	}
+	m.log.Keep(tso.Add(now(), -3*time.Second))
+	select {
+	case m.news <- struct{}{}:
+	default:
+	}
+}
+
+// between returns a key's commits above from, up to and including to.
+func (m *model) between(key string, from, to uint64) (commits []uint64) {
+	m.locked(func() {
+		first, _ := slices.BinarySearch(m.commits[key], from+1)
+		end, _ := slices.BinarySearch(m.commits[key], to+1)
+		commits = slices.Clone(m.commits[key][first:max(first, end)])
+	})
+	return commits
+}
+
+// feedOf is the model as a feed, and as a watch on it. An idle Feed answers for its status.
+type feedOf struct {
+	Feed
+	m *model
+}
+
+func (f feedOf) News() <-chan struct{} { return f.m.news }
+
+func (f feedOf) Mark() (mark feed.Mark) {
+	f.m.locked(func() { mark = f.m.mark })
+	return mark
+}
+
+func (f feedOf) GapTS() (ts uint64) {
+	f.m.locked(func() { ts = f.m.gapTS })
+	return ts
+}
+
+func (f feedOf) Coverage(keys.Set, bool) (since, resolved uint64) {
+	return 0, max(f.m.startTS, f.Mark().TS)
+}
+
+func (f feedOf) Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo uint64) {
+	f.m.locked(func() {
+		f.m.gapTS = 0
+		for _, letter := range subscribedLetters {
+			key := []byte{byte(letter)}
+			if since := max(f.m.since.At(key), f.m.log.Floor()); since > max(ts, ahead.At(key)) {
+				missing, upTo = missing.Union(keys.Set{shard(letter)}), max(upTo, since)
+			}
+		}
+	})
+	return missing, upTo
+}
+
+// storeOf is the model as a store.
+type storeOf struct {
+	backfill.Store
+	m *model
+}
+
+func (storeOf) Safepoint(context.Context) (uint64, error) { return 0, nil }
+
+func (storeOf) Lookup(context.Context, keys.Set, int) (routes []tikv.Route, rest keys.Set, _ error) {
+	for _, letter := range letters {
+		routes = append(routes, tikv.Route{Range: shard(letter), Node: 1})
+	}
+	return routes, nil, nil
+}
+
+func (storeOf) ReadPage(_ context.Context, r tikv.PageRequest) (tikv.Page, error) {
+	time.Sleep(200 * time.Millisecond)
+	return tikv.Page{Rows: []*kvrpcpb.KvPair{{Key: []byte(r.Span.Start)}}, End: r.Span.End}, nil
+}
+
+func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	span, from, to := request.Span, request.From, request.To
+	s.m.locked(func() {
+		if s.m.fetches[span.Start]++; to > s.m.mark.TS {
+			panic(fmt.Sprintf("history up to %d is not final yet", to))
+		}
+	})
+	time.Sleep(200 * time.Millisecond)
+	for _, ts := range slices.Backward(s.m.between(span.Start, from, to)) {
+		visit(&tikv.Row{Key: []byte(span.Start), CommitTS: ts})
+	}
+	return nil
+}
+
+func (feedOf) Now() uint64 { return now() }

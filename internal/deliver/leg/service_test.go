@@ -1,0 +1,224 @@
+package leg
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+var subscribed = keys.Set{{Start: "a", End: "c"}, {Start: "e", End: "i"}, {Start: "r", End: "s"}}
+
+// clock is a store that only tells the time.
+type clock struct {
+	backfill.Store
+	fake *catalogtest.Store
+}
+
+func (c clock) Now(ctx context.Context) (uint64, error) { return c.fake.Now(ctx) }
+
+func newService(c *catalog.Catalog, store backfill.Store) *Service {
+	return NewService(Config{
+		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store},
+		Layout: func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
+	})
+}
+
+// fixture is a service over a real catalog, which holds the subscription "orders".
+type fixture struct {
+	*Service
+	t       *testing.T
+	catalog *catalog.Catalog
+	sub     *catalog.Subscription
+
+	catalogConfig catalog.Config
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	store := catalogtest.NewStore()
+	config := catalog.Config{Etcd: catalogtest.Etcd(t), Store: store, Logger: slog.New(slog.DiscardHandler)}
+	c := catalogtest.Must(catalog.Open(t.Context(), config))
+	catalogtest.Background(t, c.Run)
+	f := &fixture{Service: newService(c, clock{fake: store}), t: t, catalog: c, catalogConfig: config}
+	f.create()
+	return f
+}
+
+func (f *fixture) create() {
+	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Ranges: subscribed.Proto()}))
+	f.sub = catalogtest.Must(f.catalog.Create(f.t.Context(), spec, admission.Census{}))
+}
+
+// sleeper returns another puller, which hears of no later change to the catalog.
+func (f *fixture) sleeper() *Service {
+	return newService(catalogtest.Must(catalog.Open(f.t.Context(), f.catalogConfig)), f.config.Backfill.Store)
+}
+
+func (f *fixture) open(request *fairfeedv1.SubscribeRequest) *pullerv1.Plan {
+	request.Name = "orders"
+	return catalogtest.Must(f.Open(f.t.Context(), request))
+}
+
+func (f *fixture) refuses(request *fairfeedv1.SubscribeRequest, code codes.Code, cause string) {
+	f.t.Helper()
+	request.Name = "orders"
+	_, err := f.Open(f.t.Context(), request)
+	catalogtest.WantError(f.t, err, code, cause)
+}
+
+func token(reader *pullerv1.Reader, ts uint64, unscanned ...keys.Range) []byte {
+	return catalogtest.Must(position.Encode(reader, position.Position{TS: ts, Unscanned: unscanned}))
+}
+
+func TestOpenResumesFromThePositionOrElseTheAck(t *testing.T) {
+	f := newFixture(t)
+	start := f.sub.StartTS
+	want := func(plan *pullerv1.Plan, ts uint64, unscanned ...keys.Range) {
+		t.Helper()
+		if plan.ResumeTs != ts || !slices.Equal(keys.SetFromProto(plan.Unscanned), unscanned) {
+			t.Errorf("the plan is %v, want %d and %v", plan, ts, unscanned)
+		}
+	}
+	first := f.open(new(fairfeedv1.SubscribeRequest))
+	want(first, start, subscribed...)
+	if err := f.catalog.Ack(t.Context(), "orders", token(first.Reader, start, subscribed[1])); err != nil {
+		t.Fatal(err)
+	}
+	second := f.open(new(fairfeedv1.SubscribeRequest))
+	want(second, start, subscribed[1])
+	third := f.open(&fairfeedv1.SubscribeRequest{Position: token(first.Reader, start+5), LastWatermark: 42})
+	want(third, start+5)
+
+	if first.WatermarkFloor <= start || second.WatermarkFloor <= first.WatermarkFloor || third.WatermarkFloor != 42 {
+		t.Errorf("the floors are %d, %d and %d; want two fresh timestamps and 42", first.WatermarkFloor, second.WatermarkFloor, third.WatermarkFloor)
+	}
+}
+
+func TestOnlyAValidTakeoverFences(t *testing.T) {
+	f := newFixture(t)
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	other := proto.CloneOf(reader)
+	other.Name = "payments"
+
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: []byte("nonsense")}, codes.InvalidArgument, "damaged")
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: token(other, 1)}, codes.InvalidArgument, "payments")
+	f.refuses(&fairfeedv1.SubscribeRequest{Part: 1}, codes.InvalidArgument, "no part 1")
+	f.open(&fairfeedv1.SubscribeRequest{Peek: true})
+	f.open(&fairfeedv1.SubscribeRequest{Session: reader.Session})
+
+	f.open(new(fairfeedv1.SubscribeRequest))
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: reader.Session}, codes.Aborted, "taken over")
+}
+
+func TestPullerThatMissedATakeoverRefusesTheOldSession(t *testing.T) {
+	f := newFixture(t)
+	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	sleeper := f.sleeper()
+	sleeper.recheckTimeout = time.Minute
+	f.open(new(fairfeedv1.SubscribeRequest))
+
+	_, err := sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders", Session: old.Session, Position: token(old, f.sub.StartTS)})
+	catalogtest.WantError(t, err, codes.Aborted, "taken over")
+}
+
+func TestPullerThatMissedASeekOpensAPeekAfterIt(t *testing.T) {
+	f := newFixture(t)
+	sleeper := f.sleeper()
+	sleeper.recheckTimeout = 0
+	sought := catalogtest.Must(f.catalog.Seek(t.Context(), f.sub, 0, false, admission.Census{}))
+
+	plan := catalogtest.Must(sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders", Peek: true}))
+	if plan.Reader.Generation != sought.Generation || plan.ResumeTs != sought.StartTS {
+		t.Errorf("the plan is %v, want generation %d from %d", plan, sought.Generation, sought.StartTS)
+	}
+}
+
+func TestPositionsDieWithTheirGeneration(t *testing.T) {
+	f := newFixture(t)
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	old := &fairfeedv1.SubscribeRequest{Position: token(reader, f.sub.StartTS)}
+	catalogtest.Must(f.catalog.Seek(t.Context(), f.sub, 0, false, admission.Census{}))
+	f.refuses(old, codes.Aborted, "a seek")
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: reader.Session}, codes.Aborted, "a seek")
+
+	if err := f.catalog.Delete(t.Context(), "orders"); err != nil {
+		t.Fatal(err)
+	}
+	f.create()
+	f.refuses(old, codes.NotFound, "was deleted")
+}
+
+func TestMalformedLegIsRefused(t *testing.T) {
+	f := newFixture(t)
+	gap := &pullerv1.Leg{Reader: f.open(new(fairfeedv1.SubscribeRequest)).Reader, Span: keys.Range{Start: "c", End: "e"}.Proto()}
+	catalogtest.WantError(t, f.Serve(t.Context(), &pullerv1.ReadRequest{Leg: gap}, nil), codes.InvalidArgument, "no keys")
+	catalogtest.WantError(t, f.Serve(t.Context(), new(pullerv1.ReadRequest), nil), codes.InvalidArgument, "name")
+}
+
+// covering is a feed whose log holds every key between two timestamps.
+type covering struct {
+	Feed
+	since, resolved uint64
+}
+
+func (c covering) Coverage(keys.Set, bool) (since, resolved uint64) { return c.since, c.resolved }
+
+func TestProbeClaimsNothingUntilTheStoreHasMovedTheFeed(t *testing.T) {
+	f := newFixture(t)
+	leg := &pullerv1.Leg{Reader: f.open(new(fairfeedv1.SubscribeRequest)).Reader}
+	for resolved, want := range map[uint64]uint64{99: 0, 100: 0, 101: 101} {
+		f.config.Feed = covering{since: 100, resolved: resolved}
+		if got := catalogtest.Must(f.Probe(t.Context(), leg)); got.ResolvedTs != want || got.LogStartTs != 100 {
+			t.Errorf("a feed from 100 that is at %d answered %v", resolved, got)
+		}
+	}
+}
+
+func TestOpenLegObeysPauseAndTakeover(t *testing.T) {
+	f := newFixture(t)
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	paused := catalogtest.Must(f.catalog.Update(t.Context(), "orders", new(true), nil))
+	var sent []*pullerv1.ReadResponse
+	l := newLeg(f.Service, paused, &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: reader}}, func(message *pullerv1.ReadResponse) (err error) {
+		if sent = append(sent, message); len(sent) == 1 {
+			_, err = f.catalog.Update(t.Context(), "orders", new(false), nil)
+		}
+		return err
+	})
+	startHeartbeat(t, l)
+	if err := l.send(t.Context(), &pullerv1.ReadResponse{ResolvedTs: 5}); err != nil {
+		t.Fatal(err)
+	}
+	if sent[0].WaitingFor != "the subscription to be resumed" || sent[len(sent)-1].ResolvedTs != 5 {
+		t.Errorf("it sent %v", sent)
+	}
+
+	f.open(new(fairfeedv1.SubscribeRequest))
+	catalogtest.WantError(t, l.send(t.Context(), &pullerv1.ReadResponse{ResolvedTs: 6}), codes.Aborted, "taken over")
+}
+
+func TestLateTakeoverDoesNotFenceItsRetry(t *testing.T) {
+	f := newFixture(t)
+	request := &fairfeedv1.SubscribeRequest{ReplacesSession: new(uint64)}
+	retry := f.open(request).Reader
+
+	if late := f.open(request); late.Reader != nil || late.GetCurrentSession() != retry.Session {
+		t.Errorf("the late request got %v", late)
+	}
+	f.open(&fairfeedv1.SubscribeRequest{Session: retry.Session})
+}

@@ -1,0 +1,66 @@
+// Package jsonapi serves fairfeed.v1 as JSON over HTTP. It is a gRPC client of
+// the puller, so both protocols get the same checks and the same answers.
+package jsonapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	routes "github.com/fairfeed/fairfeed/internal/front/jsonapi/routes"
+)
+
+// MaxBodyBytes leaves room for the largest gRPC request to grow as JSON.
+const MaxBodyBytes = 128 << 20
+
+var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
+
+// New returns the handler for the paths under /v1/.
+func New(client fairfeedv1.FairfeedClient) (http.Handler, error) {
+	mux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, changesMarshaler{marshaler}),
+		// Otherwise `curl -d`, which labels JSON as a form, could turn a POST into a GET.
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithRoutingErrorHandler(noRoute),
+	)
+	if err := routes.RegisterFairfeedHandlerClient(context.Background(), mux, client); err != nil {
+		return nil, err
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > MaxBodyBytes {
+			write(w, http.StatusRequestEntityTooLarge,
+				status.Newf(codes.ResourceExhausted, "the request is over the limit of %d MiB", MaxBodyBytes>>20))
+			return
+		}
+		r = r.Clone(r.Context())
+		r.Body = http.MaxBytesReader(w, r.Body, MaxBodyBytes)
+		if r.Method == http.MethodGet {
+			// A link or an image must not be able to take a subscription from its consumer.
+			query := r.URL.Query()
+			query.Set("peek", "true")
+			r.URL.RawQuery = query.Encode()
+		}
+		mux.ServeHTTP(w, r)
+	}), nil
+}
+
+// WriteError answers with a gRPC status, in the form that the API's own errors have.
+func WriteError(w http.ResponseWriter, err error) {
+	write(w, runtime.HTTPStatusFromCode(status.Code(err)), status.Convert(err))
+}
+
+func noRoute(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, httpStatus int) {
+	write(w, httpStatus, status.Newf(codes.Unimplemented, "the API has no %s %.200q; try GET /v1/subscriptions", r.Method, r.URL.Path))
+}
+
+func write(w http.ResponseWriter, httpStatus int, s *status.Status) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(httpStatus)
+	_ = marshaler.NewEncoder(w).Encode(s.Proto()) // Fails only if the caller has gone.
+}

@@ -1,0 +1,19 @@
+package monitor
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+)
+
+func TestAlertRules(t *testing.T) {
+	for _, args := range [][]string{
+		{"check", "rules", "../../../deploy/alerts.yml"},
+		{"test", "rules", "testdata/alerts_test.yml"},
+	} {
+		if output, err := exec.CommandContext(t.Context(), testtool.Find(t, "promtool"), args...).CombinedOutput(); err != nil {
+			t.Errorf("promtool %v: %v\n%s", args, err, output)
+		}
+	}
+}

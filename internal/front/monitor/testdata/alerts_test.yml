@@ -1,0 +1,77 @@
+# Each case lists every alert that fires, so it also shows that no other does.
+rule_files: [../../../../deploy/alerts.yml]
+
+tests:
+  - name: subscriptions, seen by two pullers
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="healthy",state="running"}', values: 1x20 }
+      - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="healthy"}', values: 1x18 20 20 }
+      - { series: 'fairfeed_watermark_lag_seconds{instance="a",subscription="healthy"}', values: 1x18 20 20 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="healthy"}', values: 0+60x20 }
+      - { series: 'fairfeed_connected_consumers{instance="a",subscription="healthy"}', values: 1x20 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="healthy"}', values: 86400+60x20 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="held",state="running"}', values: 1x20 }
+      - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="held"}', values: 0+60x20 }
+      - { series: 'fairfeed_watermark_lag_seconds{instance="a",subscription="held"}', values: 0+60x20 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="held"}', values: 0x20 }
+      - { series: 'fairfeed_subscription_state{instance="b",subscription="held",state="running"}', values: 1x20 }
+      - { series: 'fairfeed_resolved_lag_seconds{instance="b",subscription="held"}', values: 0+60x20 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="slow",state="running"}', values: 1x20 }
+      - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="slow"}', values: 1x20 }
+      - { series: 'fairfeed_watermark_lag_seconds{instance="a",subscription="slow"}', values: 60x20 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="paused",state="paused"}', values: 1x20 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="paused"}', values: 0x20 }
+      - { series: 'fairfeed_connected_consumers{instance="a",subscription="paused"}', values: 0x20 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="forgotten",state="running"}', values: 1x20 }
+      - { series: 'fairfeed_connected_consumers{instance="a",subscription="forgotten"}', values: 0x20 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="forgotten"}', values: 3600x20 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="lost",state="failed"}', values: 1x20 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="lost"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="FairfeedPullersLag",subscription="held"}', value: 1 }
+          - { labels: '{alertname="FairfeedWatermarkStuck",subscription="held"}', value: 1 }
+          - { labels: '{alertname="FairfeedConsumerLags",subscription="slow"}', value: 1 }
+          - { labels: '{alertname="FairfeedNoConsumer",subscription="forgotten"}', value: 1 }
+          - { labels: '{alertname="FairfeedHoldExpiring",subscription="forgotten"}', value: 1 }
+          - { labels: '{alertname="FairfeedSubscriptionFailed",subscription="lost"}', value: 1 }
+
+  - name: one puller that is well, and one that is not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="fairfeed",instance="well"}', values: 1x8 0 1 }
+      - { series: 'fairfeed_status_up{instance="well"}', values: 1x10 }
+      - { series: 'fairfeed_pullers{instance="well",state="draining"}', values: 1x10 }
+      - { series: 'fairfeed_oldest_task_age_seconds{instance="well",class="page"}', values: 400x10 }
+      - { series: 'fairfeed_scheduler_invariant_violations_total{instance="well"}', values: 0x10 }
+      - { series: 'fairfeed_credentials_stale{instance="well"}', values: 0x9 1 }
+      - { series: 'fairfeed_certificate_expiry_timestamp_seconds{instance="well"}', values: 9000000x10 }
+
+      - { series: 'up{job="fairfeed",instance="ill"}', values: 0x10 }
+      - { series: 'fairfeed_status_up{instance="ill"}', values: 0x10 }
+      - { series: 'fairfeed_pullers{instance="ill",state="unreachable"}', values: 1x10 }
+      - { series: 'fairfeed_storage_nodes{instance="ill",state="unreachable"}', values: 2x10 }
+      - { series: 'fairfeed_oldest_task_age_seconds{instance="ill",class="recovery"}', values: 45x10 }
+      - { series: 'fairfeed_scheduler_invariant_violations_total{instance="ill"}', values: 0x8 1 1 }
+      - { series: 'fairfeed_credentials_stale{instance="ill"}', values: 1x10 }
+      - { series: 'fairfeed_certificate_expiry_timestamp_seconds{instance="ill"}', values: 86400x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FairfeedPullerDown",instance="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedStatusUnknown",instance="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedPullerUnreachable"}', value: 1 }
+          - { labels: '{alertname="FairfeedStorageNodeUnreachable"}', value: 1 }
+          - { labels: '{alertname="FairfeedRecoveriesWait",instance="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedSchedulerInvariantViolated",instance="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedCredentialsStale",instance="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedCertificateExpiring",instance="ill"}', value: 1 }

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/front/jsonapi"
+	"github.com/fairfeed/fairfeed/internal/front/security"
+)
+
+func TestJSONCalls(t *testing.T) {
+	t.Parallel()
+	f := start(t, newConfig(t, security.Files{}))
+	for _, c := range []struct {
+		request, body string
+		code          int
+		want          string
+		arrives       proto.Message
+	}{
+		{"POST /v1/subscriptions", `{"name":"a","prefixes":["by8="]}`, 200, `"1152921504606846977"`,
+			&fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "a", Prefixes: [][]byte{[]byte("o/")}}}},
+		{"PATCH /v1/subscriptions/a", `{"paused":false}`, 200, `"state_reason"`,
+			&fairfeedv1.UpdateSubscriptionRequest{Name: "a", Paused: proto.Bool(false)}},
+		{"POST /v1/subscriptions/a/ack", `{"name":"b","position":"AQ=="}`, 200, "{}", &fairfeedv1.AckRequest{Name: "a", Position: []byte{1}}},
+		{"POST /v1/subscriptions/missing/events", `{"part":2}`, 404, "no such subscription", &fairfeedv1.SubscribeRequest{Name: "missing", Part: 2}},
+		{"GET /v1/subscriptions/missing/events?peek=false", "", 404, "no such subscription", &fairfeedv1.SubscribeRequest{Name: "missing", Peek: true}},
+		{"POST /v1/subscriptions", `{"title":"a"}`, 400, "title", nil},
+		{"POST /v1/subscriptions", `{"name":`, 400, "EOF", nil},
+		{"POST /v1/cluster", "", 405, "has no POST", nil},
+		{"GET /v1/nothing", "", 404, "has no GET", nil},
+		// The fake leaves these out, and its error names the method that was reached.
+		{"GET /v1/subscriptions", "", 501, "ListSubscriptions", nil},
+		{"GET /v1/subscriptions/a", "", 501, "DescribeSubscription", nil},
+		{"DELETE /v1/subscriptions/a", "", 501, "DeleteSubscription", nil},
+		{"POST /v1/subscriptions/a/seek", "{}", 501, "SeekSubscription", nil},
+		{"GET /v1/export", "", 501, "ExportSubscriptions", nil},
+		{"POST /v1/import", "{}", 501, "ImportSubscriptions", nil},
+		{"GET /v1/cluster", "", 501, "GetClusterStatus", nil},
+		{"PATCH /v1/cluster", `{"scan_cap":3}`, 501, "UpdateCluster", nil},
+	} {
+		if code, body := f.fetch(c.request, c.body); code != c.code || !strings.Contains(body, c.want) || !json.Valid([]byte(body)) {
+			t.Errorf("%s: got %d %s, want %d with %s", c.request, code, body, c.code, c.want)
+		}
+		if got := f.puller.lastRequest.Swap(nil); (got == nil) != (c.arrives == nil) || got != nil && !proto.Equal(*got, c.arrives) {
+			t.Errorf("%s did not arrive as %v", c.request, c.arrives)
+		}
+	}
+}
+
+func TestJSONStreamDecodesChangesAsTheyCome(t *testing.T) {
+	t.Parallel()
+	f := start(t, newConfig(t, security.Files{}))
+	_, body := f.open("POST /v1/subscriptions/orders/events", "")
+	line, err := bufio.NewReader(body).ReadString('\n')
+	check(t, err)
+	want := `{"result":{"changes":{"changes":[{"key":"aw==","commit_ts":"7","op":"PUT","value":"","previous_value":""}]}}}` + "\n"
+	if strings.ReplaceAll(line, " ", "") != want {
+		t.Errorf("got %s", line)
+	}
+}
+
+func TestOversizedJSONIsRefusedUnread(t *testing.T) {
+	t.Parallel()
+	f := start(t, newConfig(t, security.Files{}))
+	conn, err := net.Dial("tcp", f.addr)
+	check(t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST /v1/import HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", jsonapi.MaxBodyBytes+1)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusRequestEntityTooLarge {
+		t.Errorf("got %s", response.Status)
+	}
+}

@@ -1,0 +1,168 @@
+// Package server is a puller's one port. It serves gRPC and, over HTTP, the
+// JSON API, the status page, metrics, health checks and profiles.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/soheilhy/cmux"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/front/security"
+)
+
+const (
+	drainTimeout = 30 * time.Second
+	// How long a new connection may take to say what it wants.
+	greetingTimeout = 10 * time.Second
+	// How long HTTP streams get to write their last line.
+	farewellTimeout = time.Second
+	pipeBytes       = 256 << 10
+)
+
+// Config says where to listen and whom to let in.
+type Config struct {
+	Listen string
+	// Advertise is where others reach this puller. By default it follows from Listen.
+	Advertise string
+	// AllowHosts lists further names under which HTTP is served without tokens.
+	AllowHosts []string
+	// Insecure permits an address other than loopback without TLS and tokens.
+	Insecure bool
+	Guard    *security.Guard
+	Metrics  *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+// Puller is what a Server exposes.
+type Puller interface {
+	Register(grpc.ServiceRegistrar)
+	// Run returns once ctx ends.
+	Run(ctx context.Context) error
+	// Drain hands the puller's work to the others.
+	Drain(ctx context.Context) error
+	// Ready says why the puller should get no traffic, or nil.
+	Ready() error
+	API() fairfeedv1.FairfeedServer
+}
+
+// Server holds the port.
+type Server struct {
+	config   Config
+	listener net.Listener
+	draining atomic.Bool
+}
+
+// Listen takes the port, so that a puller that could not serve never joins the cluster.
+func Listen(config Config) (*Server, error) {
+	addr, err := net.ResolveTCPAddr("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("--listen wants HOST:PORT: %w", err)
+	}
+	if err := checkExposure(addr, config); err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	if config.Advertise, err = advertised(config, listener.Addr().(*net.TCPAddr)); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return &Server{config: config, listener: listener}, nil
+}
+
+// Advertise returns the address at which others reach this puller.
+func (s *Server) Advertise() string { return s.config.Advertise }
+
+// Close frees the port, for when Serve is never reached.
+func (s *Server) Close() { _ = s.listener.Close() }
+
+// Serve runs the puller behind the port. When ctx ends it drains the puller,
+// still serving but no longer ready, and then stops. It returns early only on a failure.
+func (s *Server) Serve(ctx context.Context, puller Puller) error {
+	defer s.Close()
+	pipe := bufconn.Listen(pipeBytes)
+	self, err := dialPipe(pipe)
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	httpServer, err := s.newHTTPServer(puller, fairfeedv1.NewFairfeedClient(self))
+	if err != nil {
+		return err
+	}
+	grpcServer := s.newGRPCServer(puller)
+	mux := s.newMux()
+	grpcListener, httpListener := mux.Match(cmux.HTTP2()), mux.Match(cmux.Any())
+
+	// The first part to return ends the others, and its error is the cause.
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))
+	var parts sync.WaitGroup
+	parts.Go(func() { stop(grpcServer.Serve(grpcListener)) })
+	parts.Go(func() { stop(grpcServer.Serve(pipe)) })
+	parts.Go(func() { stop(httpServer.Serve(httpListener)) })
+	parts.Go(func() { stop(puller.Run(working)) })
+	parts.Go(func() { s.config.Guard.Run(working, s.config.Logger) })
+	// Not awaited: it would wait out greetingTimeout for a browser's spare connection.
+	go func() { stop(mux.Serve()) }()
+	s.config.Logger.Info("serving", "address", s.Advertise(), "listen", s.listener.Addr().String(),
+		"tls", s.config.Guard.Encrypts(), "tokens", s.config.Guard.Authenticates())
+
+	select {
+	case <-ctx.Done():
+		s.drain(running, puller)
+	case <-running.Done():
+	}
+	failure := context.Cause(running)
+
+	// Connections close before the puller stops, so every stream ends with UNAVAILABLE.
+	grpcServer.Stop()
+	closeHTTP(httpServer)
+	stopWork()
+	parts.Wait()
+	return failure
+}
+
+// newMux splits the port by protocol. HTTP/2 is left to gRPC's own transport,
+// which takes a third less CPU than net/http's.
+func (s *Server) newMux() cmux.CMux {
+	listener := s.listener
+	if s.config.Guard.Encrypts() {
+		listener = newTLSListener(listener, s.config.Guard.ServerTLS(), s.config.Logger)
+	}
+	mux := cmux.New(listener)
+	mux.SetReadTimeout(greetingTimeout)
+	return mux
+}
+
+func (s *Server) drain(ctx context.Context, puller Puller) {
+	s.draining.Store(true)
+	s.config.Logger.Info("draining; signal again to stop at once")
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	if err := puller.Drain(ctx); err != nil {
+		s.config.Logger.Warn("stopping before the hand-over finished", "err", err)
+	}
+}
+
+func closeHTTP(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), farewellTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		_ = server.Close() // Its only errors are from the listener, which is closed already.
+	}
+}

@@ -1,0 +1,63 @@
+// Package position says how far a consumer has come, and encodes that as the
+// token that consumers store.
+package position
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// A token is a version byte, a CRC-32 of the body, and the body: a pullerv1.Token.
+const (
+	formatVersion = 1
+	headerBytes   = 5
+)
+
+var errDamaged = errors.New("the position is damaged, or is not a fairfeed position")
+
+// Position names no slice or log offset, so any puller can resume from it.
+type Position struct {
+	// TS is the timestamp above which changes are still owed.
+	TS uint64
+	// Unscanned is the keys whose rows as of TS are still owed.
+	Unscanned keys.Set
+}
+
+// Merge returns the progress that p and other, of one generation, make together.
+func (p Position) Merge(other Position) Position {
+	return Position{TS: max(p.TS, other.TS), Unscanned: p.Unscanned.Intersect(other.Unscanned)}
+}
+
+// Encode returns the token for reader at p.
+func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
+	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto()}
+	token, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerBytes, 64), body)
+	if err != nil {
+		return nil, err
+	}
+	token[0] = formatVersion
+	binary.BigEndian.PutUint32(token[1:], crc32.ChecksumIEEE(token[headerBytes:]))
+	return token, nil
+}
+
+// Decode reads a token. The caller checks that it belongs to the subscription.
+func Decode(token []byte) (*pullerv1.Reader, Position, error) {
+	if len(token) < headerBytes || binary.BigEndian.Uint32(token[1:]) != crc32.ChecksumIEEE(token[headerBytes:]) {
+		return nil, Position{}, errDamaged
+	}
+	if token[0] != formatVersion {
+		return nil, Position{}, fmt.Errorf("the position has format %d and this fairfeed reads format %d", token[0], formatVersion)
+	}
+	var body pullerv1.Token
+	if err := proto.Unmarshal(token[headerBytes:], &body); err != nil || body.Reader == nil {
+		return nil, Position{}, errDamaged
+	}
+	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned)}, nil
+}

@@ -1,0 +1,36 @@
+package queue
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// MaxWait is the longest that any task may wait for a slot.
+const MaxWait = 10 * time.Minute
+
+// CheckWaits returns an error if a task has waited longer than MaxWait. No order
+// of tasks prevents that on a node that is given more than it can serve.
+func (b *Backlog[T]) CheckWaits(now time.Duration) error {
+	for class := range Classes {
+		if since, ok := b.Oldest(class); ok && now-since > MaxWait {
+			return fmt.Errorf("a %v task has waited %v", class, (now - since).Round(time.Second))
+		}
+	}
+	return nil
+}
+
+// CheckSlots returns an error if a slot has leaked, the cap is broken, or a slot
+// is free while a task waits. held is the caller's own count of running tasks.
+// It must be called after Next has returned nil.
+func (q *Queue[T]) CheckSlots(held int) error {
+	switch running := q.Running(); {
+	case running != held:
+		return fmt.Errorf("%d slots are taken but %d are held", running, held)
+	case running > q.cap+q.excess:
+		return fmt.Errorf("%d tasks run on %d slots", running, q.cap)
+	case running < q.cap && q.InTurn() != nil:
+		return errors.New("a slot is free while a task waits")
+	}
+	return nil
+}

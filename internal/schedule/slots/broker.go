@@ -1,0 +1,212 @@
+package slots
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// horizon bounds a task's times, so that arithmetic on them cannot overflow.
+const horizon = 100 * 365 * 24 * time.Hour
+
+var errSilent = errors.New("it is silent, or its answers are late")
+
+// Config describes a Broker.
+type Config struct {
+	// Self is this puller's address, as it appears among the members.
+	Self string
+	// Cap is the number of slots per storage node, as in SetCap.
+	Cap int
+	// Dial returns a connection to another puller. It must not block.
+	Dial func(addr string) grpc.ClientConnInterface
+	// Probe returns once a storage node has answered this puller, or refused it.
+	// If it is nil, nodes are taken to answer.
+	Probe func(ctx context.Context, node uint64)
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Broker finds slots for this puller's tasks, and lends those of the nodes homed
+// here. It is safe for concurrent use.
+type Broker struct {
+	dial     func(addr string) grpc.ClientConnInterface
+	probe    func(ctx context.Context, node uint64)
+	logger   *slog.Logger
+	origin   time.Time
+	borrower *borrower
+	lender   *lender
+	metrics  *metrics
+
+	members        atomic.Pointer[[]string]
+	membersChanged wait.Signal
+	unanswered     atomic.Pointer[[]uint64]
+}
+
+// New returns a broker. It starts nothing before Run, and uses only its spare
+// slots before SetMembers.
+func New(cfg Config) *Broker {
+	b := &Broker{
+		dial:           cfg.Dial,
+		probe:          cfg.Probe,
+		logger:         cmp.Or(cfg.Logger, slog.Default()),
+		origin:         time.Now(),
+		lender:         newLender(cfg.Self),
+		membersChanged: wait.NewSignal(),
+	}
+	b.unanswered.Store(new([]uint64))
+	b.borrower = newBorrower(cfg.Self, b.now)
+	b.SetCap(cfg.Cap)
+	b.metrics = newMetrics(b, cfg.Metrics)
+	return b
+}
+
+// Register serves slots to the other pullers.
+func (b *Broker) Register(server grpc.ServiceRegistrar) {
+	peerv1.RegisterSlotsServer(server, service{broker: b})
+}
+
+// SetCap changes the number of slots, at least one, of each node homed here.
+// Running tasks are not interrupted.
+func (b *Broker) SetCap(slots int) { b.lender.setCap(max(1, slots), b.now()) }
+
+// Cap returns the number of slots per node.
+func (b *Broker) Cap() int {
+	b.lender.mu.Lock()
+	defer b.lender.mu.Unlock()
+	return b.lender.cap
+}
+
+// Unanswered lists the nodes that did not answer this puller at the last heartbeat. Its
+// tasks there wait until they do. The caller must not change the list.
+func (b *Broker) Unanswered() []uint64 { return *b.unanswered.Load() }
+
+// SetMembers names every puller that may run tasks, so draining ones too.
+func (b *Broker) SetMembers(addrs []string) {
+	members := slices.Compact(slices.Sorted(slices.Values(addrs)))
+	b.members.Store(&members)
+	b.membersChanged.Raise()
+}
+
+// Submit queues a task. It never blocks and never calls Start itself, so it may
+// be called under the caller's mutex or from a Start.
+func (b *Broker) Submit(task Task) *Ticket {
+	t := &Ticket{start: task.Start}
+	t.task = queue.Task[*Ticket]{
+		Lane:  queue.Lane{Class: task.Class, Owner: task.Owner},
+		Since: b.offset(task.Since),
+		Due:   b.offset(task.Due),
+		Value: t,
+	}
+	b.borrower.submit(task.Node, t)
+	return t
+}
+
+// Run starts tasks and lends slots until ctx ends, and then returns nil. It may
+// be called once.
+func (b *Broker) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	defer b.lender.stop()
+	defer wg.Wait()
+	defer cancel()
+
+	// Leases have a goroutine of their own, so that a slow Start cannot lose one.
+	wg.Go(func() { b.keepLeases(ctx) })
+
+	var own *session // nil until the members are known
+	ownLink := b.borrower.links[b.borrower.self]
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-b.borrower.wake:
+		case <-b.membersChanged:
+			members := *b.members.Load()
+			b.lender.setMembers(members, b.now())
+			for _, l := range b.borrower.setMembers(members) {
+				wg.Go(func() { b.runLink(ctx, l) })
+			}
+			if own == nil {
+				own = b.lender.openOwn(ownLink.wake, b.now())
+			}
+		}
+		if own != nil {
+			now := b.now()
+			if err := b.lender.receive(own, b.borrower.report(ownLink, now), now); err != nil {
+				return fmt.Errorf("borrowing this puller's own slots: %w", err)
+			}
+			b.borrower.receive(ownLink, b.lender.respond(own, now), now)
+		}
+		b.startTasks()
+	}
+}
+
+func (b *Broker) startTasks() {
+	now := b.now()
+	for _, t := range b.borrower.takeStarting() {
+		if !t.released.Load() {
+			b.metrics.wait[t.task.Class].Observe(max(0, now-t.task.Since).Seconds())
+			t.start(t)
+		}
+	}
+}
+
+func (b *Broker) keepLeases(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	auditor := newAuditor(b)
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, addr := range b.borrower.tick() {
+			b.logLost(addr, errSilent)
+		}
+		for _, addr := range b.lender.tick(b.now()) {
+			b.logger.Info("took back the slots of a lost puller", "puller", addr)
+		}
+		if b.probe != nil {
+			for _, node := range b.borrower.nextProbes() {
+				probes.Go(func() {
+					b.probe(ctx, node)
+					b.borrower.probed(node)
+				})
+			}
+			b.unanswered.Store(new(b.borrower.unansweredNodes()))
+		}
+		auditor.tick()
+	}
+}
+
+func (b *Broker) logLost(lender string, cause error) {
+	b.logger.Info("borrowing slots elsewhere until a puller answers again", "puller", lender, "error", cause)
+}
+
+// now reads the monotonic clock that all of this broker's tasks are timed by.
+func (b *Broker) now() time.Duration { return time.Since(b.origin) }
+
+func (b *Broker) offset(t time.Time) time.Duration {
+	if t.IsZero() {
+		return b.now()
+	}
+	return min(max(t.Sub(b.origin), -horizon), horizon)
+}

@@ -1,0 +1,262 @@
+package slots
+
+import (
+	"testing"
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// stage runs one node's home, "a", and its borrowers on a clock of its own.
+type stage struct {
+	t       *testing.T
+	now     time.Duration
+	node    uint64
+	home    *lender
+	a, b, c *actor
+}
+
+// actor is a borrower with a stream to the home.
+type actor struct {
+	*borrower
+	stage   *stage
+	link    *link
+	session *session
+	running []*Ticket
+}
+
+func newStage(t *testing.T, slots int) *stage {
+	members := []string{"a", "b", "c"}
+	s := &stage{t: t, now: time.Hour, home: newLender("a")}
+	for homeOf(s.node, members) != "a" {
+		s.node++
+	}
+	s.home.setCap(slots, s.now)
+	s.home.setMembers(members, s.now)
+	join := func(addr string) *actor {
+		a := &actor{borrower: newBorrower(addr, func() time.Duration { return s.now }), stage: s, session: s.home.openLocked(addr, wait.NewSignal(), s.now)}
+		a.setMembers(members)
+		a.link = a.links["a"]
+		return a
+	}
+	s.a, s.b, s.c = join("a"), join("b"), join("c")
+	s.pass(1, s.a, s.b, s.c)
+	return s
+}
+
+// pass lets ticks go by, in which only the awake hear from the home and answer.
+func (s *stage) pass(ticks int, awake ...*actor) {
+	for range ticks {
+		s.now += tick
+		s.home.tick(s.now)
+		s.talk(awake...)
+	}
+}
+
+// talk carries messages until they change nothing more.
+func (s *stage) talk(awake ...*actor) {
+	const rounds = 4
+	for range rounds {
+		for _, a := range awake {
+			s.deliver(a, a.report(a.link, s.now))
+			a.take(s.home.respond(a.session, s.now))
+		}
+	}
+	for _, err := range s.home.audit() {
+		s.t.Error(err)
+	}
+}
+
+func (s *stage) deliver(from *actor, req *peerv1.BorrowRequest) {
+	if err := s.home.receive(from.session, req, s.now); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *stage) expect(a, b, c int) {
+	s.t.Helper()
+	got, want := [...]int{len(s.a.running), len(s.b.running), len(s.c.running)}, [...]int{a, b, c}
+	if got != want {
+		s.t.Fatalf("the pullers run %v pages, want %v", got, want)
+	}
+}
+
+func (a *actor) take(resp *peerv1.BorrowResponse) {
+	a.receive(a.link, resp, a.stage.now)
+	a.running = append(a.running, a.takeStarting()...)
+}
+
+func (a *actor) wantPages(count int) { a.wantPagesFor(0, count) }
+
+func (a *actor) wantPagesFor(owner uint64, count int) {
+	for range count {
+		t := new(Ticket)
+		t.task = queue.Task[*Ticket]{Lane: queue.Lane{Class: queue.Page, Owner: owner}, Due: a.stage.now + time.Hour, Value: t}
+		a.submit(a.stage.node, t)
+	}
+}
+
+// probe lets a tick go by for the actor's probes, which the node answers or not.
+func (a *actor) probe(answered bool) {
+	a.nextProbes()
+	if answered && a.nodes[a.stage.node].probe.pending {
+		a.probed(a.stage.node)
+	}
+}
+
+func (a *actor) finishAll() {
+	for _, t := range a.running {
+		t.Release()
+	}
+	a.running = nil
+}
+
+func TestALapsedBorrowerKeepsItsSlotsAndThenItsShare(t *testing.T) {
+	s := newStage(t, 6)
+	s.b.wantPages(5)
+	s.talk(s.b)
+	s.c.wantPages(20)
+	s.pass(leaseTicks+holdTicks-1, s.a, s.c)
+	s.expect(0, 5, 1)
+
+	s.pass(absenceTicks, s.a, s.c)
+	s.expect(0, 5, 4)
+
+	s.home.disconnect(s.b.session)
+	s.pass(partingTicks-1, s.a, s.c)
+	s.expect(0, 5, 4)
+	s.pass(1, s.a, s.c)
+	s.expect(0, 5, 6)
+}
+
+func TestALapsedBorrowerGetsNoGrantsUntilItIsBack(t *testing.T) {
+	s := newStage(t, 3)
+	s.c.wantPages(3)
+	s.talk(s.c)
+	s.b.wantPages(3)
+	s.talk(s.b)
+	s.pass(leaseTicks, s.a, s.c)
+	s.c.finishAll()
+	s.talk(s.c)
+	if grants := len(s.b.session.unsent); grants > 0 {
+		t.Fatalf("%d slots went to a silent borrower", grants)
+	}
+	s.talk(s.b)
+	s.expect(0, 3, 0)
+}
+
+func TestASilentHomeIsPassedOverAfterALease(t *testing.T) {
+	s := newStage(t, 3)
+	s.b.wantPages(1)
+	for ticks := 0; ticks <= leaseTicks; ticks++ {
+		if s.b.nodes[s.node].home != s.b.link {
+			t.Fatalf("the home was passed over after %d ticks", ticks)
+		}
+		s.b.tick()
+	}
+	if s.b.nodes[s.node].home == s.b.link {
+		t.Fatal("a silent puller is still the home")
+	}
+}
+
+func TestLateGrantsGoBack(t *testing.T) {
+	s := newStage(t, 3)
+	s.b.wantPages(3)
+	s.deliver(s.b, s.b.report(s.b.link, s.now))
+	late := s.home.respond(s.b.session, s.now)
+	s.pass(leaseTicks, s.a, s.c)
+	s.b.take(late)
+	s.expect(0, 0, 0)
+	if len(late.Grants) != 3 || s.b.nodes[s.node].home != s.b.link {
+		t.Fatalf("there were %d grants, and the borrower's own pause took it to %q", len(late.Grants), s.b.nodes[s.node].home.addr)
+	}
+	s.talk(s.b)
+	s.expect(0, 3, 0)
+}
+
+func TestAHomeThatWakesTakesOnlyItsShare(t *testing.T) {
+	s := newStage(t, 6)
+	s.now += tick
+	buffered := []*peerv1.BorrowRequest{s.b.report(s.b.link, s.now), s.c.report(s.c.link, s.now)}
+	s.now += 2 * lease
+	s.deliver(s.b, buffered[0])
+	s.deliver(s.c, buffered[1])
+	s.a.wantPages(6)
+	s.talk(s.a)
+	s.expect(2, 0, 0)
+
+	s.talk(s.a, s.b, s.c)
+	s.expect(6, 0, 0)
+}
+
+func TestSnapshotsThatGoOneByOneKeepTheirOrderAcrossPullers(t *testing.T) {
+	s := newStage(t, 3)
+	s.b.wantPagesFor(queue.Ranked|1, 100)
+	s.talk(s.b)
+	s.now += time.Millisecond
+	s.c.wantPagesFor(queue.Ranked|2, 100)
+	for range 5 {
+		s.b.finishAll()
+		s.talk(s.a, s.b, s.c)
+		s.expect(0, 3, 0)
+	}
+}
+
+func TestABorrowerWhosePagesHangGetsOnlyItsShare(t *testing.T) {
+	s := newStage(t, 3)
+	s.b.wantPages(100)
+	s.talk(s.b)
+	s.now += time.Millisecond
+	s.a.wantPages(100)
+	s.c.wantPages(100)
+	s.talk(s.a, s.c)
+	s.b.finishAll()
+	for range 20 {
+		s.talk(s.a, s.b, s.c)
+		s.expect(1, 1, 1)
+		s.a.finishAll()
+		s.c.finishAll()
+	}
+}
+
+func TestRegistrationsKeepASlotForAQuantum(t *testing.T) {
+	s := newStage(t, 1)
+	for range 10 {
+		ticket := new(Ticket)
+		ticket.task = queue.Task[*Ticket]{Lane: queue.Lane{Class: queue.Start}, Value: ticket}
+		s.b.submit(s.node, ticket)
+	}
+	s.b.takeStarting() // the spare
+	s.talk(s.a, s.b, s.c)
+	s.c.wantPages(1)
+	for _, next := range []int{1, 1, 1, 0} {
+		s.now += quantum / 4
+		s.b.finishAll()
+		s.b.running = s.b.takeStarting()
+		s.expect(0, next, 0)
+	}
+	s.talk(s.a, s.b, s.c)
+	if held := len(s.b.running) + len(s.c.running); held != 1 {
+		t.Errorf("after the quantum, %d tasks hold the one slot", held)
+	}
+}
+
+func TestOneBorrowersRegistrationsLeaveHalfToPages(t *testing.T) {
+	s := newStage(t, 4)
+	s.c.wantPages(8)
+	s.talk(s.c)
+	for range 10 {
+		ticket := new(Ticket)
+		ticket.task = queue.Task[*Ticket]{Lane: queue.Lane{Class: queue.Recovery}, Value: ticket}
+		s.b.submit(s.node, ticket)
+	}
+	s.b.takeStarting() // the spare
+	s.talk(s.b)
+	for _, pages := range []int{2, 2, 0} {
+		s.c.finishAll()
+		s.talk(s.a, s.b, s.c)
+		s.expect(0, 4-pages, pages)
+	}
+}

@@ -1,0 +1,244 @@
+package slots
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+var (
+	errNotLending   = status.Error(codes.Unavailable, "this puller is starting or stopping, and lends no slots")
+	errSessionEnded = status.Error(codes.Aborted, "the lease on slots has ended")
+)
+
+// lender schedules the whole cluster's tasks on the nodes homed at this puller.
+// Every method leaves no slot free that it could grant.
+type lender struct {
+	self string
+
+	mu       sync.Mutex // guards the rest, and every session and pool
+	cap      int
+	members  []string
+	lending  bool                // from the first setMembers until stop
+	sessions map[string]*session // by borrower, this puller included
+	pools    map[uint64]*pool
+}
+
+func newLender(self string) *lender {
+	return &lender{self: self, sessions: make(map[string]*session), pools: make(map[uint64]*pool)}
+}
+
+func (l *lender) setCap(slots int, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cap = slots
+	l.reviewLocked(now)
+}
+
+// setMembers holds a place for each new member, so that nothing is granted until
+// it has said what it runs.
+func (l *lender) setMembers(members []string, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, addr := range members {
+		if l.sessions[addr] == nil && !slices.Contains(l.members, addr) {
+			s := newSession(addr, nil, now+patienceTicks*tick)
+			l.sessions[addr], s.ticksLeft = s, absenceTicks
+		}
+	}
+	for addr, s := range l.sessions {
+		if s.ticksLeft > 0 && !slices.Contains(members, addr) {
+			s.ticksLeft = min(s.ticksLeft, partingTicks)
+		}
+	}
+	l.members, l.lending = members, true
+	l.reviewLocked(now)
+}
+
+// open begins a session in place of the borrower's previous one.
+func (l *lender) open(addr string, wake wait.Signal, now time.Duration) (*session, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.lending {
+		return nil, errNotLending
+	}
+	return l.openLocked(addr, wake, now), nil
+}
+
+// openOwn begins this puller's own session, which never lapses.
+func (l *lender) openOwn(wake wait.Signal, now time.Duration) *session {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.openLocked(l.self, wake, now)
+}
+
+func (l *lender) openLocked(addr string, wake wait.Signal, now time.Duration) *session {
+	if old := l.sessions[addr]; old != nil {
+		l.endLocked(old)
+	}
+	s := newSession(addr, wake, now+lease)
+	l.sessions[addr] = s
+	l.reviewLocked(now)
+	return s
+}
+
+// receive applies a borrower's report and renews its lease.
+func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duration) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sessions[s.addr] != s {
+		return errSessionEnded
+	}
+	if err := s.validate(req); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	s.leaseEnd, s.echo = leaseEnd(req.Stamp, now), req.Stamp.GetSentNanos()
+	touched := s.settle(int(req.GrantsSeen - s.settled))
+	if req.View != nil {
+		s.homes = req.View.Homes
+		for _, p := range l.pools {
+			l.enrolLocked(p, s)
+		}
+	}
+	for _, usage := range req.Nodes {
+		p := l.poolLocked(usage.NodeId)
+		if a := p.accounts[s]; a != nil {
+			wasUnanswered := a.unanswered
+			a.update(usage, now)
+			if wasUnanswered || !a.eligible() { // what it holds bears on the others' limit
+				p.tally(l.sessions, l.cap)
+			}
+			touched = append(touched, p)
+		}
+	}
+	if l.noteLapsesLocked(now) || req.View != nil {
+		l.reviewLocked(now)
+	}
+	for _, p := range touched {
+		p.dispatch(now)
+	}
+	return nil
+}
+
+// respond returns the grants that the borrower has yet to be sent.
+func (l *lender) respond(s *session, now time.Duration) *peerv1.BorrowResponse {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	resp := &peerv1.BorrowResponse{Grants: s.unsent, Stamp: &peerv1.Stamp{SentNanos: int64(now), EchoNanos: s.echo}}
+	s.unsent = nil
+	return resp
+}
+
+// disconnect stops granting to a borrower whose stream broke.
+func (l *lender) disconnect(s *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.ticksLeft = partingTicks
+	for _, p := range l.pools {
+		if a := p.accounts[s]; a != nil {
+			a.withdraw()
+		}
+	}
+}
+
+// tick takes back the slots of disconnected borrowers, whom it returns, and has the
+// others sent a heartbeat.
+func (l *lender) tick(now time.Duration) (expired []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for addr, s := range l.sessions {
+		if s.ticksLeft == 1 {
+			l.endLocked(s)
+			expired = append(expired, addr)
+		}
+		s.ticksLeft = max(s.ticksLeft-1, 0)
+		s.lapsedTicks++
+		s.wake.Raise()
+	}
+	for _, p := range l.pools {
+		p.disputeTicks++
+		p.cutTicks++
+	}
+	l.reviewLocked(now)
+	return expired
+}
+
+// stop ends every session, so that a server can shut down gracefully.
+func (l *lender) stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lending = false
+	for _, s := range l.sessions {
+		l.endLocked(s)
+	}
+}
+
+func (l *lender) endLocked(s *session) {
+	s.homes = nil
+	for _, p := range l.pools {
+		l.enrolLocked(p, s)
+	}
+	s.settle(len(s.unseen))
+	delete(l.sessions, s.addr)
+	close(s.ended)
+}
+
+// enrolLocked leaves the borrower with an empty account if its view makes this
+// puller the pool's home, and otherwise with none.
+func (l *lender) enrolLocked(p *pool, s *session) {
+	a := p.accounts[s]
+	if a != nil {
+		a.withdraw()
+		a.setRunning([queue.Classes]uint32{})
+	}
+	switch {
+	case homeOf(p.id, s.homes) != l.self:
+		delete(p.accounts, s)
+	case a == nil:
+		p.accounts[s] = &account{pool: p, session: s, claims: make(map[queue.Lane]*claim)}
+	}
+}
+
+func (l *lender) poolLocked(node uint64) *pool {
+	p := l.pools[node]
+	if p == nil {
+		p = &pool{id: node, queue: queue.NewQueue[*claim](l.cap), accounts: make(map[*session]*account)}
+		l.pools[node] = p
+		for _, s := range l.sessions {
+			l.enrolLocked(p, s)
+		}
+		p.tally(l.sessions, l.cap)
+	}
+	return p
+}
+
+// reviewLocked follows up on a change that may concern every pool.
+func (l *lender) reviewLocked(now time.Duration) {
+	l.noteLapsesLocked(now)
+	for _, p := range l.pools {
+		p.tally(l.sessions, l.cap)
+		p.dispatch(now)
+	}
+}
+
+// noteLapsesLocked reports whether any lease has run out or been restored.
+func (l *lender) noteLapsesLocked(now time.Duration) (changed bool) {
+	for _, s := range l.sessions {
+		if lapsed := now >= s.leaseEnd && s.addr != l.self; lapsed != s.lapsed {
+			s.lapsed, s.lapsedTicks, changed = lapsed, 0, true
+			for _, p := range l.pools {
+				if a := p.accounts[s]; a != nil {
+					a.requeue()
+				}
+			}
+		}
+	}
+	return changed
+}

@@ -1,0 +1,229 @@
+package slots
+
+import (
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// pool is one storage node's slots, at its home. The queue's running tasks are
+// those that the accounts report plus the grants still on their way.
+type pool struct {
+	id       uint64
+	queue    *queue.Queue[*claim]
+	accounts map[*session]*account // of the borrowers that name this puller as the home
+	// disputed is set while only some borrowers have an account. The others may
+	// run tasks that are not counted here.
+	disputed     bool
+	disputeTicks int
+	// cutTicks is how long the node has answered some borrowers and not others.
+	cutTicks int
+	// forfeited is how many of the queue's slots are those of borrowers that lapsed long ago,
+	// or are cut off from the node. They are lent again, so the queue has that many more.
+	forfeited int
+	// slots is the node's whole cap, of which the queue may have only a share.
+	slots int
+}
+
+// account is one borrower's use of a pool.
+type account struct {
+	pool    *pool
+	session *session
+	running [queue.Classes]uint32
+	unseen  [queue.Classes]int // the sums over its claims
+	claims  map[queue.Lane]*claim
+	// unanswered is set while the borrower cannot get through to the node.
+	unanswered bool
+}
+
+// claim stands in the queue for all of a borrower's tasks in one lane, with the
+// times of the first. It is in the queue exactly when waiting > unseen and the account is eligible.
+type claim struct {
+	task    queue.Task[*claim]
+	account *account
+	waiting uint64 // as last reported
+	unseen  uint64 // grants that the borrower had not seen by then
+}
+
+func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienceTicks }
+
+// tally starts or ends a dispute over the home, and sets how many of the node's slots are lent.
+// That is only the share of the borrowers who are certain to use no other home. So
+// pullers that lose sight of each other split the slots instead of each taking all.
+func (p *pool) tally(sessions map[string]*session, slots int) {
+	var present, dissenting, answered, kept, cutOff int
+	p.forfeited, p.slots = 0, slots
+	for _, s := range sessions {
+		switch a := p.accounts[s]; {
+		case a == nil:
+			if !s.lapsed {
+				dissenting++
+			}
+		case s.lapsed && s.lapsedTicks <= holdTicks:
+			kept += a.held()
+		case s.lapsed:
+			p.forfeited += a.held()
+		case a.unanswered:
+			present, cutOff = present+1, cutOff+a.held()
+		default:
+			present, answered = present+1, answered+a.held()+len(a.claims)
+		}
+	}
+	if disputed := present > 0 && dissenting > 0; disputed != p.disputed {
+		p.disputed, p.disputeTicks = disputed, 0
+	}
+	// Only a borrower with tasks probes the node, and so can vouch for it.
+	if cutOff == 0 || answered == 0 {
+		p.cutTicks = 0
+	} else if p.cutTicks >= cutOffTicks {
+		p.forfeited += cutOff
+	}
+	share := max(1, slots*present/max(1, len(sessions)))
+	p.queue.SetCap(min(slots, share+kept) + p.forfeited)
+}
+
+// dispatch grants every free slot.
+func (p *pool) dispatch(now time.Duration) {
+	if p.suspended() {
+		return
+	}
+	for t := p.queue.Next(now); t != nil; t = p.queue.Next(now) {
+		c := p.neediest(t.Value, now)
+		if p.yieldsToPages(c) {
+			t.Value.requeue()
+			t = p.queue.Divert(t.Class, queue.Page)
+			c = p.neediest(t.Value, now)
+		}
+		c.unseen++
+		c.account.unseen[t.Class]++
+		c.requeue()
+		t.Value.requeue()
+		c.account.session.grant(c)
+	}
+}
+
+// yieldsToPages keeps one borrower's registrations to half of the slots while pages wait. With its
+// spare it could hardly keep more busy, and if it were cut off it would idle them all for the others.
+func (p *pool) yieldsToPages(c *claim) bool {
+	shared := p.slots > 2 && len(p.accounts) > 1
+	return shared && c.task.Class.Registers() && c.account.registering() >= p.slots/2 && p.queue.Len(queue.Page) > 0
+}
+
+// neediest returns who gets the slot that first won for its lane: the borrower in that
+// lane who holds the fewest. One that is cut off from the node never gives a slot back,
+// and by turns would soon have them all. One that is short of CPU would hold them while
+// the others idle. Overdue pages keep their order.
+func (p *pool) neediest(first *claim, now time.Duration) *claim {
+	if t := &first.task; t.Class == queue.Page && t.Due <= now {
+		return first
+	}
+	count := (*account).held
+	if first.task.Class.Registers() {
+		count = (*account).registering
+	}
+	best, fewest := first, count(first.account)
+	for _, a := range p.accounts {
+		if c := a.claims[first.task.Lane]; c != nil && c.task.Waiting() {
+			if held := count(a); held < fewest {
+				best, fewest = c, held
+			}
+		}
+	}
+	return best
+}
+
+// load returns the slots that borrowers hold and the tasks that wait for one.
+func (p *pool) load() (held int, waiting uint64) {
+	for _, a := range p.accounts {
+		for _, n := range a.running {
+			held += int(n)
+		}
+		for _, c := range a.claims {
+			if c.task.Waiting() {
+				waiting += c.waiting - c.unseen
+			}
+		}
+	}
+	return held, waiting
+}
+
+// update applies the borrower's latest report.
+func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
+	a.setRunning([queue.Classes]uint32(usage.Running))
+	if a.unanswered != usage.Unanswered {
+		a.unanswered = usage.Unanswered
+		a.requeue()
+	}
+	for _, d := range usage.Demands {
+		lane := queue.Lane{Class: queue.Class(d.Class), Owner: d.Owner}
+		c := a.claims[lane]
+		if c == nil {
+			c = &claim{account: a}
+			c.task.Lane, c.task.Value = lane, c
+			a.claims[lane] = c
+		}
+		c.waiting = d.Waiting
+		a.pool.queue.Reschedule(&c.task, now-time.Duration(d.AgeNanos), now+time.Duration(d.DueInNanos))
+		c.requeue()
+	}
+}
+
+func (a *account) setRunning(running [queue.Classes]uint32) {
+	for class := range queue.Classes {
+		a.pool.queue.Finish(class, int(a.running[class]))
+		a.pool.queue.Adopt(class, int(running[class]))
+	}
+	a.running = running
+}
+
+// held counts the borrower's running tasks, and the grants on their way to it.
+func (a *account) held() int { return a.heldBefore(queue.Classes) }
+
+func (a *account) registering() int { return a.heldBefore(queue.Page) }
+
+func (a *account) heldBefore(end queue.Class) (held int) {
+	for class := range end {
+		held += int(a.running[class]) + a.unseen[class]
+	}
+	return held
+}
+
+func (a *account) eligible() bool { return !a.session.lapsed && !a.unanswered }
+
+func (a *account) requeue() {
+	for _, c := range a.claims {
+		c.requeue()
+	}
+}
+
+// withdraw forgets the borrower's waiting tasks.
+func (a *account) withdraw() {
+	for _, c := range a.claims {
+		c.waiting = 0
+		c.requeue()
+	}
+}
+
+// settle ends a grant's time in flight. If the borrower used the slot, the same
+// report counts it among the running tasks and brings the claim up to date.
+func (c *claim) settle() {
+	c.account.pool.queue.Finish(c.task.Class, 1)
+	c.unseen--
+	c.account.unseen[c.task.Class]--
+	c.waiting -= min(c.waiting, 1)
+	c.requeue()
+}
+
+func (c *claim) requeue() {
+	queue := c.account.pool.queue
+	switch {
+	case c.waiting <= c.unseen || !c.account.eligible():
+		queue.Remove(&c.task)
+	case !c.task.Waiting():
+		queue.Add(&c.task)
+	}
+	if c.waiting == 0 && c.unseen == 0 && c.account.claims[c.task.Lane] == c {
+		delete(c.account.claims, c.task.Lane)
+	}
+}

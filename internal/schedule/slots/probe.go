@@ -1,0 +1,83 @@
+package slots
+
+import "github.com/fairfeed/fairfeed/internal/schedule/queue"
+
+// A borrower that is cut off from a node finishes nothing there, and would hold its slots
+// until its tasks time out. So it asks a quiet node for a sign of life, and tells the home
+// if none comes. That also keeps requests from piling up in front of a frozen node.
+const (
+	// quietTicks is how long tasks may go without one finishing before their node is probed.
+	quietTicks = 2
+	// cutOffTicks is how long a node must answer others, but not a borrower, before that
+	// borrower's slots are lent again. It lets the others find out for themselves first.
+	cutOffTicks = 5
+)
+
+// probe is what a borrower knows of whether a node hears it.
+type probe struct {
+	ticks      int
+	pending    bool
+	unanswered bool
+}
+
+// nextProbes advances every node's probe by a tick, and returns the nodes to probe now.
+func (b *borrower) nextProbes() (nodes []uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, n := range b.nodes {
+		p := &n.probe
+		switch p.ticks++; {
+		case p.pending:
+			n.setUnanswered(true)
+		case p.ticks < quietTicks:
+		case p.unanswered:
+			// By now a node that woke has worked off what was sent to it meanwhile.
+			n.setUnanswered(false)
+			p.ticks = 0
+		case n.busy():
+			p.pending, nodes = true, append(nodes, n.id)
+		default:
+			p.ticks = 0
+		}
+	}
+	return nodes
+}
+
+// unansweredNodes lists the nodes whose tasks get no grants.
+func (b *borrower) unansweredNodes() (nodes []uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, n := range b.nodes {
+		if n.probe.unanswered {
+			nodes = append(nodes, n.id)
+		}
+	}
+	return nodes
+}
+
+// probed ends a probe. A refusal will do for an answer, since tasks then fail quickly too.
+func (b *borrower) probed(node uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p := &b.nodes[node].probe
+	p.pending, p.ticks = false, 0
+}
+
+// finished notes that a task has ended, which is usually the node's doing.
+func (p *probe) finished() {
+	if !p.unanswered {
+		p.ticks = 0
+	}
+}
+
+func (n *backlog) setUnanswered(unanswered bool) {
+	if n.probe.unanswered != unanswered {
+		n.probe.unanswered = unanswered
+		n.touch(queue.Lane{})
+	}
+}
+
+// busy reports whether the borrower holds or wants any of the home's slots.
+func (n *backlog) busy() bool {
+	return n.borrowed != [queue.Classes]uint32{} || n.waiting.InTurn() != nil
+}

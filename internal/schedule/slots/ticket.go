@@ -1,0 +1,56 @@
+package slots
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// Task is work that needs a slot on one storage node.
+type Task struct {
+	Node  uint64
+	Class queue.Class
+	// Owner is whom the task takes turns for, usually a subscription's id.
+	Owner uint64
+	// Since is when the wait began, and Due when the task becomes urgent. The
+	// zero time means now. Tasks of one owner and class start in order of Due,
+	// then of submission.
+	Since, Due time.Time
+	// Start is called once the task has a slot, from the broker's goroutine
+	// with no lock held. It must not block for long and may race with Release.
+	Start func(*Ticket)
+}
+
+// Ticket is a submitted task. A cold start holds millions, so it is kept small.
+type Ticket struct {
+	task     queue.Task[*Ticket]
+	node     *backlog
+	start    func(*Ticket)
+	grantEnd time.Duration
+	released atomic.Bool
+}
+
+// Release cancels a waiting task or frees a started one's slot. The broker has no
+// timeout of its own, so every started task must be released. Release is
+// idempotent, never blocks and never calls a Start.
+func (t *Ticket) Release() {
+	if !t.released.Swap(true) {
+		t.node.borrower.release(t)
+	}
+}
+
+// Reclassify gives a task that is still waiting another class and due time. It never blocks.
+func (b *Broker) Reclassify(t *Ticket, class queue.Class, due time.Time) {
+	b.borrower.mu.Lock()
+	defer b.borrower.mu.Unlock()
+	if !t.task.Waiting() {
+		return
+	}
+	n := t.node
+	n.waiting.Remove(&t.task)
+	n.touch(t.task.Lane)
+	t.task.Class, t.task.Due = class, b.offset(due)
+	n.waiting.Add(&t.task)
+	n.touch(t.task.Lane)
+}

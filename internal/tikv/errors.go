@@ -1,0 +1,82 @@
+package tikv
+
+import (
+	"fmt"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+)
+
+// Reason is why a storage node refused or ended work on a shard.
+type Reason string
+
+// The reasons, named as in the protocol.
+const (
+	NotLeader       Reason = "not_leader"
+	EpochNotMatch   Reason = "epoch_not_match"
+	ShardNotFound   Reason = "region_not_found"
+	Busy            Reason = "server_is_busy"
+	Congested       Reason = "congested"
+	Duplicate       Reason = "duplicate_request"
+	Incompatible    Reason = "compatibility"
+	ClusterMismatch Reason = "cluster_id_mismatch"
+)
+
+// ShardError is a storage node's refusal, with any hint that came with it.
+type ShardError struct {
+	Reason Reason
+	// LeaderNode and LeaderPeer, unless 0, name the new leader.
+	LeaderNode, LeaderPeer uint64
+	// Regions is the shards that a split made, as the node describes them.
+	Regions []*metapb.Region
+}
+
+// Current returns the shards that a split made, as they would be routed if node led them.
+func (e *ShardError) Current(node uint64) []Route {
+	var routes []Route
+	for _, region := range e.Regions {
+		for _, peer := range region.Peers {
+			if route, err := newRoute(region, peer); err == nil && route.Node == node {
+				routes = append(routes, route)
+			}
+		}
+	}
+	return routes
+}
+
+func (e *ShardError) Error() string { return string(e.Reason) }
+
+func feedError(e *cdcpb.Error) *ShardError {
+	switch {
+	case e.Congested != nil:
+		return &ShardError{Reason: Congested}
+	case e.DuplicateRequest != nil:
+		return &ShardError{Reason: Duplicate}
+	case e.Compatibility != nil:
+		return &ShardError{Reason: Incompatible}
+	case e.ClusterIdMismatch != nil:
+		return &ShardError{Reason: ClusterMismatch}
+	}
+	return regionError(&errorpb.Error{NotLeader: e.NotLeader, EpochNotMatch: e.EpochNotMatch, ServerIsBusy: e.ServerIsBusy})
+}
+
+func regionError(e *errorpb.Error) *ShardError {
+	switch {
+	case e.NotLeader != nil:
+		leader := e.NotLeader.GetLeader()
+		return &ShardError{Reason: NotLeader, LeaderNode: leader.GetStoreId(), LeaderPeer: leader.GetId()}
+	case e.EpochNotMatch != nil:
+		return &ShardError{Reason: EpochNotMatch, Regions: e.EpochNotMatch.CurrentRegions}
+	case e.ServerIsBusy != nil:
+		return &ShardError{Reason: Busy}
+	}
+	return &ShardError{Reason: ShardNotFound}
+}
+
+// OpenTransactionError means that a read must wait for a transaction to end.
+type OpenTransactionError struct{ StartTS uint64 }
+
+func (e *OpenTransactionError) Error() string {
+	return fmt.Sprintf("transaction %d is open", e.StartTS)
+}

@@ -1,0 +1,181 @@
+package tikv
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/meta_storagepb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const fakeClusterID = 7
+
+var fakeHeader = &pdpb.ResponseHeader{ClusterId: fakeClusterID}
+
+// fakeStore is a placement server and storage node 1 on one port. Tests fill in what they need.
+type fakeStore struct {
+	pdpb.UnimplementedPDServer
+	tikvpb.UnimplementedTikvServer
+	cdcpb.UnimplementedChangeDataServer
+	meta_storagepb.UnimplementedMetaStorageServer
+
+	address string
+	// nodeAddress, if set, is where the node is said to be instead.
+	nodeAddress string
+	regions     []*metapb.Region
+	safepoint   *pdpb.GetGCSafePointResponse
+	scan        func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
+	feed        func(cdcpb.ChangeData_EventFeedV2Server) error
+	// locks belong to dead transactions, except that of aliveTS.
+	locks   []*kvrpcpb.LockInfo
+	aliveTS uint64
+	// splitInto is what the one shard has become, which only the node knows.
+	splitInto []*metapb.Region
+
+	mu         sync.Mutex
+	clock      int64
+	judgedAt   uint64
+	rolledBack []uint64
+	resolvedIn []uint64
+}
+
+func connect(t *testing.T, fake *fakeStore) *Store {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fake.address = listener.Addr().String()
+	server := grpc.NewServer()
+	pdpb.RegisterPDServer(server, fake)
+	tikvpb.RegisterTikvServer(server, fake)
+	cdcpb.RegisterChangeDataServer(server, fake)
+	meta_storagepb.RegisterMetaStorageServer(server, fake)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+
+	store, err := Connect(t.Context(), Config{PD: []string{fake.address}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(store.Close)
+	return store
+}
+
+func span(start, end string) keys.Range { return keys.NewRange([]byte(start), []byte(end)) }
+
+// region has peer 100*id+n on node n.
+func region(id uint64, start, end string) *metapb.Region {
+	r := &metapb.Region{Id: id, RegionEpoch: &metapb.RegionEpoch{Version: 3, ConfVer: 4}}
+	for node := uint64(1); node <= 3; node++ {
+		r.Peers = append(r.Peers, &metapb.Peer{Id: 100*id + node, StoreId: node})
+	}
+	if start != "" {
+		r.StartKey = encodeKey(start)
+	}
+	if end != "" {
+		r.EndKey = encodeKey(end)
+	}
+	return r
+}
+
+// wholeRoute is the route of region(1, "", "").
+var wholeRoute = Route{Range: keys.Everything, Shard: 1, Version: 3, ConfVersion: 4, Node: 1, Peer: 101}
+
+func (f *fakeStore) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+	m := &pdpb.Member{MemberId: 1, ClientUrls: []string{"http://" + f.address}}
+	return &pdpb.GetMembersResponse{Header: fakeHeader, Members: []*pdpb.Member{m}, Leader: m, EtcdLeader: m}, nil
+}
+
+func (f *fakeStore) Get(context.Context, *meta_storagepb.GetRequest) (*meta_storagepb.GetResponse, error) {
+	return &meta_storagepb.GetResponse{Header: &meta_storagepb.ResponseHeader{ClusterId: fakeClusterID}}, nil
+}
+
+func (f *fakeStore) Tso(stream pdpb.PD_TsoServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		f.mu.Lock()
+		f.clock++
+		last := &pdpb.Timestamp{Physical: f.clock, Logical: int64(request.Count)}
+		f.mu.Unlock()
+		if err := stream.Send(&pdpb.TsoResponse{Header: fakeHeader, Count: request.Count, Timestamp: last}); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *fakeStore) GetGCSafePoint(context.Context, *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
+	return f.safepoint, nil
+}
+
+func (f *fakeStore) GetStore(_ context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
+	store := &metapb.Store{Id: r.StoreId, Address: cmp.Or(f.nodeAddress, f.address), NodeState: metapb.NodeState_Serving}
+	if r.StoreId > 3 {
+		store.NodeState = metapb.NodeState_Removed
+	}
+	return &pdpb.GetStoreResponse{Header: fakeHeader, Store: store}, nil
+}
+
+func (f *fakeStore) GetRegion(context.Context, *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	whole := region(1, "", "")
+	return &pdpb.GetRegionResponse{Header: fakeHeader, Region: whole, Leader: whole.Peers[0]}, nil
+}
+
+func (f *fakeStore) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+	before := func(start, end []byte) bool { return len(end) == 0 || bytes.Compare(start, end) < 0 }
+	response := &pdpb.BatchScanRegionsResponse{Header: fakeHeader}
+	for _, region := range f.regions {
+		if len(response.Regions) < int(r.Limit) && slices.ContainsFunc(r.Ranges, func(asked *pdpb.KeyRange) bool {
+			return before(region.StartKey, asked.EndKey) && before(asked.StartKey, region.EndKey)
+		}) {
+			response.Regions = append(response.Regions, &pdpb.Region{Region: region, Leader: region.Peers[0]})
+		}
+	}
+	return response, nil
+}
+
+func (f *fakeStore) EventFeedV2(stream cdcpb.ChangeData_EventFeedV2Server) error {
+	return f.feed(stream)
+}
+
+func (f *fakeStore) KvScan(_ context.Context, r *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
+	return f.scan(r), nil
+}
+
+func (f *fakeStore) KvScanLock(context.Context, *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+	return &kvrpcpb.ScanLockResponse{Locks: f.locks}, nil
+}
+
+func (f *fakeStore) KvCheckTxnStatus(_ context.Context, r *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.judgedAt = r.CurrentTs; r.LockTs == f.aliveTS {
+		return &kvrpcpb.CheckTxnStatusResponse{LockTtl: 20_000, LockInfo: &kvrpcpb.LockInfo{LockVersion: r.LockTs}}, nil
+	}
+	return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}, nil
+}
+
+func (f *fakeStore) KvResolveLock(_ context.Context, r *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.splitInto != nil && r.Context.RegionId == wholeRoute.Shard {
+		return &kvrpcpb.ResolveLockResponse{RegionError: &errorpb.Error{EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: f.splitInto}}}, nil
+	}
+	f.rolledBack, f.resolvedIn = append(f.rolledBack, r.StartVersion), append(f.resolvedIn, r.Context.RegionId)
+	return new(kvrpcpb.ResolveLockResponse), nil
+}

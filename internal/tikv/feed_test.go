@@ -1,0 +1,152 @@
+package tikv
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/util/codec"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// answerWith is a node that answers a registration with messages, and then keeps the stream open.
+func answerWith(messages ...*cdcpb.ChangeDataEvent) *fakeStore {
+	return &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+		_, err := stream.Recv()
+		for _, message := range messages {
+			err = errors.Join(err, stream.Send(message))
+		}
+		<-stream.Context().Done()
+		return err
+	}}
+}
+
+func errorMessage(failure *cdcpb.Error) *cdcpb.ChangeDataEvent {
+	return &cdcpb.ChangeDataEvent{Events: []*cdcpb.Event{{RegionId: 1, RequestId: 1, Event: &cdcpb.Event_Error{Error: failure}}}}
+}
+
+func register(t *testing.T, fake *fakeStore, request Request) *Stream {
+	stream, err := connect(t, fake).OpenStream(t.Context(), request.Route.Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := stream.Send(request); err != nil {
+		t.Fatal(err)
+	}
+	return stream
+}
+
+// TiKV accepts a request that gets any of this wrong, and then sends too much or no resolved timestamps.
+func TestRegistrationIsWrittenAsTiKVReadsIt(t *testing.T) {
+	requests := make(chan *cdcpb.ChangeDataRequest, 1)
+	register(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+		if features := metadata.ValueFromIncomingContext(stream.Context(), "features"); !slices.Equal(features, []string{"stream-multiplexing"}) {
+			t.Errorf("the features are %q", features)
+		}
+		request, err := stream.Recv()
+		requests <- request
+		return err
+	}}, Request{Group: 5, Route: wholeRoute, Checkpoint: 100})
+
+	r := <-requests
+	if r.Header.ClusterId != fakeClusterID || r.Header.TicdcVersion != "8.5.0" || r.KvApi != cdcpb.ChangeDataRequest_TiDB ||
+		r.RequestId != 5 || r.RegionId != 1 || r.RegionEpoch.Version != 3 || r.CheckpointTs != 100 {
+		t.Errorf("the request is %v", r)
+	}
+	_, start, startErr := codec.DecodeBytes(r.StartKey, nil)
+	_, end, endErr := codec.DecodeBytes(r.EndKey, nil)
+	if err := errors.Join(startErr, endErr); err != nil || len(start) != 0 || string(end) != keys.Infinity {
+		t.Errorf("the bounds of an unbounded range are %q and %d bytes, error %v", start, len(end), err)
+	}
+}
+
+func TestEveryErrorHasItsReason(t *testing.T) {
+	for want, failure := range map[Reason]*cdcpb.Error{
+		NotLeader:       {NotLeader: new(errorpb.NotLeader)},
+		EpochNotMatch:   {EpochNotMatch: new(errorpb.EpochNotMatch)},
+		ShardNotFound:   {RegionNotFound: new(errorpb.RegionNotFound)},
+		Busy:            {ServerIsBusy: new(errorpb.ServerIsBusy)},
+		Congested:       {Congested: new(cdcpb.Congested)},
+		Duplicate:       {DuplicateRequest: new(cdcpb.DuplicateRequest)},
+		Incompatible:    {Compatibility: new(cdcpb.Compatibility)},
+		ClusterMismatch: {ClusterIdMismatch: new(cdcpb.ClusterIDMismatch)},
+	} {
+		var b Batch
+		if err := b.decode(encode(t, errorMessage(failure))); err != nil || b.Events[0].Err.Reason != want {
+			t.Errorf("%v was read as %v, error %v", failure, b.Events[0].Err, err)
+		}
+	}
+}
+
+func TestLeaderHintIsKept(t *testing.T) {
+	var b Batch
+	hint := &errorpb.NotLeader{Leader: &metapb.Peer{Id: 102, StoreId: 2}}
+	if err := b.decode(encode(t, errorMessage(&cdcpb.Error{NotLeader: hint}))); err != nil {
+		t.Fatal(err)
+	}
+	if failure := b.Events[0].Err; failure.LeaderNode != 2 || failure.LeaderPeer != 102 {
+		t.Fatalf("the hint was read as %+v", *failure)
+	}
+}
+
+// A node refuses reads that name another shard's peer, although its feed takes no notice.
+func TestSplitChildrenHaveTheirOwnPeers(t *testing.T) {
+	children := []*metapb.Region{region(2, "", "m"), region(1, "m", "")}
+	fake := answerWith(errorMessage(&cdcpb.Error{EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: children}}))
+	batch, err := register(t, fake, Request{Group: 1, Route: wholeRoute}).Recv()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := batch.Events[0].Err.Current(2); len(got) != 2 || got[0].Range != span("", "m") || got[0].Peer != 202 || got[1].Peer != 102 {
+		t.Fatalf("the children are %+v", got)
+	}
+}
+
+func TestRemovedNodeIsNotDialled(t *testing.T) {
+	if _, err := connect(t, answerWith()).OpenStream(t.Context(), 4); err == nil || !strings.Contains(err.Error(), "removed") {
+		t.Fatalf("got error %v", err)
+	}
+}
+
+func TestHistoryIsTheScanBetweenItsTimestamps(t *testing.T) {
+	scan := rowsMessage(
+		&cdcpb.Event_Row{Type: Prewrite, StartTs: 150}, &cdcpb.Event_Row{Type: Committed, CommitTs: 201},
+		&cdcpb.Event_Row{Type: Committed, CommitTs: 200}, &cdcpb.Event_Row{Type: Commit, CommitTs: 190},
+		&cdcpb.Event_Row{Type: Committed, CommitTs: 101}, &cdcpb.Event_Row{Type: Committed, CommitTs: 100},
+	)
+	for name, test := range map[string]struct {
+		last  *cdcpb.ChangeDataEvent
+		fails bool
+	}{
+		"whole":     {rowsMessage(&cdcpb.Event_Row{Type: Initialized}), false},
+		"cut short": {errorMessage(&cdcpb.Error{Congested: new(cdcpb.Congested)}), true},
+	} {
+		var visited []uint64
+		err := connect(t, answerWith(scan, test.last)).History(t.Context(), someHistory, func(row *Row) bool {
+			visited = append(visited, row.CommitTS)
+			return true
+		})
+		if (err != nil) != test.fails || !slices.Equal(visited, []uint64{200, 101}) {
+			t.Errorf("%s: visited %v, error %v", name, visited, err)
+		}
+	}
+}
+
+// Locks on these keys do not hold the resolved timestamp, so the scan is not the last word on them.
+func TestHistoryOfUnfedKeysWaitsForOpenTransactions(t *testing.T) {
+	for startTS, waits := range map[uint64]bool{200: true, 201: false} {
+		scan := rowsMessage(&cdcpb.Event_Row{Type: Prewrite, Key: []byte("refunds/1"), StartTs: startTS}, &cdcpb.Event_Row{Type: Initialized})
+		err := connect(t, answerWith(scan)).History(t.Context(), someHistory, func(*Row) bool { return true })
+		if _, open := errors.AsType[*OpenTransactionError](err); open != waits {
+			t.Errorf("a lock from %d gave error %v", startTS, err)
+		}
+	}
+}
+
+var someHistory = HistoryRequest{Route: wholeRoute, Span: span("a", "z"), From: 100, To: 200, Heard: func() {}}

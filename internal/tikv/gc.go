@@ -1,0 +1,93 @@
+package tikv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+)
+
+// safepointSpacing bounds the calls to the placement server, however many readers ask.
+const safepointSpacing = 10 * time.Millisecond
+
+// Hold keeps history above ts for ttl; a ttl of 0 releases it. A hold that is
+// too old is ignored without an error: it took only if lowestHold <= ts.
+func (s *Store) Hold(ctx context.Context, id string, ts uint64, ttl time.Duration) (lowestHold uint64, err error) {
+	lowestHold, err = s.pd.UpdateServiceGCSafePoint(ctx, id, int64((ttl+time.Second-1)/time.Second), ts)
+	if err != nil {
+		return 0, fmt.Errorf("holding history at the placement server: %w", err)
+	}
+	return lowestHold, nil
+}
+
+// Safepoint returns the GC safepoint as of some moment after the call began.
+// The store silently omits what it has collected, so a read as of ts is
+// trustworthy only if a safepoint taken after it is at or below ts.
+func (s *Store) Safepoint(ctx context.Context) (uint64, error) {
+	round := s.safepoints.join()
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-round.done:
+	}
+	if round.err != nil {
+		return 0, fmt.Errorf("asking the placement server for the GC safepoint: %w", round.err)
+	}
+	return round.ts, nil
+}
+
+// readSafepoint makes the one call that the placement client has no method for.
+func (s *Store) readSafepoint(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	discovery := s.pd.GetServiceDiscovery()
+	conn := discovery.GetServingEndpointClientConn()
+	if conn == nil {
+		return 0, errors.New("it has no leader")
+	}
+	response, err := pdpb.NewPDClient(conn).GetGCSafePoint(ctx, &pdpb.GetGCSafePointRequest{Header: &pdpb.RequestHeader{ClusterId: s.clusterID}})
+	if refusal := response.GetHeader().GetError(); refusal != nil {
+		err = errors.New(refusal.String())
+	}
+	if err != nil {
+		discovery.ScheduleCheckMemberChanged()
+	}
+	return response.GetSafePoint(), err
+}
+
+// safepointReader lets callers share a read that has not begun yet. Sharing one
+// in flight, as singleflight does, could return an answer older than the call.
+type safepointReader struct {
+	read func() (uint64, error)
+
+	mu        sync.Mutex
+	next      *safepointRound
+	lastStart time.Time
+}
+
+type safepointRound struct {
+	done chan struct{}
+	ts   uint64
+	err  error
+}
+
+func (r *safepointReader) join() *safepointRound {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.next != nil {
+		return r.next
+	}
+	round := &safepointRound{done: make(chan struct{})}
+	r.next = round
+	time.AfterFunc(safepointSpacing-time.Since(r.lastStart), func() {
+		r.mu.Lock()
+		r.next, r.lastStart = nil, time.Now()
+		r.mu.Unlock()
+		round.ts, round.err = r.read()
+		close(round.done)
+	})
+	return round
+}

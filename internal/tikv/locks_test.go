@@ -1,0 +1,74 @@
+package tikv
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/config"
+)
+
+func TestResolveLocks(t *testing.T) {
+	// The fake serves single requests only.
+	t.Cleanup(config.UpdateGlobal(func(c *config.Config) { c.TiKVClient.MaxBatchSize = 0 }))
+	const aliveTS, deadTS = 10, 20
+	lock := func(kind kvrpcpb.Op, startTS uint64) *kvrpcpb.LockInfo {
+		return &kvrpcpb.LockInfo{Key: []byte("secondary"), PrimaryLock: []byte("primary"), LockType: kind, LockVersion: startTS, LockTtl: 3000}
+	}
+	for name, test := range map[string]struct {
+		before *kvrpcpb.LockInfo
+		ts     uint64
+		alive  bool
+	}{
+		"asked about a later one": {lock(kvrpcpb.Op_Del, aliveTS), deadTS + 1, true},
+		"behind a live write":     {lock(kvrpcpb.Op_Del, aliveTS), deadTS, false},
+		// These two do not hold a feed, so they must not speak for the one that does.
+		"behind a live pessimistic lock": {lock(kvrpcpb.Op_PessimisticLock, aliveTS), deadTS, false},
+		"behind a shared lock":           {lock(kvrpcpb.Op_SharedLock, 0), deadTS, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fake := &fakeStore{locks: []*kvrpcpb.LockInfo{test.before, lock(kvrpcpb.Op_Put, deadTS)}, aliveTS: aliveTS}
+			alive, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, test.ts)
+			fake.mu.Lock()
+			defer fake.mu.Unlock()
+			if err != nil || (alive > 0) != test.alive || !slices.Equal(slices.Compact(fake.rolledBack), []uint64{deadTS}) {
+				t.Fatalf("rolled back %v, alive for %v, error %v", fake.rolledBack, alive, err)
+			}
+		})
+	}
+}
+
+// Encoded, the boundary sorts after the lock's key.
+func TestLockJustAfterANewBoundaryIsResolvedInItsOwnShard(t *testing.T) {
+	const deadTS, boundary = 20, "order/12"
+	left, right := region(2, "", boundary), region(3, boundary, "")
+	left.RegionEpoch.Version, right.RegionEpoch.Version = 4, 4
+	lock := &kvrpcpb.LockInfo{Key: []byte(boundary + "3"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: deadTS, TxnSize: 10_000}
+	fake := &fakeStore{locks: []*kvrpcpb.LockInfo{lock}, splitInto: []*metapb.Region{left, right}}
+
+	_, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, deadTS)
+	fake.mu.Lock()
+	defer fake.mu.Unlock()
+	if err != nil || !slices.Equal(fake.resolvedIn, []uint64{right.Id}) {
+		t.Fatalf("resolved in shards %v, with error %v; want shard %d", fake.resolvedIn, err, right.Id)
+	}
+}
+
+func TestExpiryIsJudgedByAFreshTimestamp(t *testing.T) {
+	const deadTS = 20
+	fake := &fakeStore{locks: []*kvrpcpb.LockInfo{{Key: []byte("b"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: deadTS, LockTtl: 3000}}}
+	store := connect(t, fake)
+	if _, err := store.transactional(); err != nil {
+		t.Fatal(err)
+	}
+	before, err := store.Now(t.Context())
+	if err == nil {
+		_, err = store.ResolveLocks(t.Context(), wholeRoute, deadTS)
+	}
+	fake.mu.Lock()
+	defer fake.mu.Unlock()
+	if err != nil || fake.judgedAt <= before {
+		t.Fatalf("judged at %d, with error %v; want after %d", fake.judgedAt, err, before)
+	}
+}

@@ -1,0 +1,126 @@
+package tikv
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// maxMessageBytes fits the store's largest batch of rows with their old values.
+	maxMessageBytes = 256 << 20
+	// windowBytes bounds what one stream buffers unread.
+	windowBytes = 1 << 20
+	// These bound what one connection has on the wire. Large pages come from many
+	// nodes at once, and would fill the network's queues ahead of the live feeds.
+	feedInFlightBytes, readsInFlightBytes = 16 << 20, 128 << 10
+	// readGrace allows for a feed that is silent only because its packets were lost.
+	// Reads that the node is still serving would give up their slots too early.
+	readGrace = time.Second
+)
+
+// Node is a storage node.
+type Node struct {
+	ID      uint64
+	Address string
+}
+
+// Nodes lists the storage nodes.
+func (s *Store) Nodes(ctx context.Context) ([]Node, error) {
+	stores, err := s.pd.GetAllStores(ctx, opt.WithExcludeTombstone())
+	if err != nil {
+		return nil, fmt.Errorf("listing storage nodes: %w", err)
+	}
+	nodes := make([]Node, len(stores))
+	for i, store := range stores {
+		nodes[i] = Node{ID: store.GetId(), Address: store.GetAddress()}
+	}
+	return nodes, nil
+}
+
+// nodeClient is guarded by Store.mu.
+type nodeClient struct {
+	address string
+	// reads carries pages and old history. The live feed has a connection of
+	// its own, so that it never queues behind them.
+	reads *grpc.ClientConn
+}
+
+func (n *nodeClient) disconnect() {
+	if n.reads != nil {
+		_ = n.reads.Close()
+		n.reads = nil
+	}
+}
+
+// Address returns the node's last known address, or "".
+func (s *Store) Address(node uint64) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.mu.nodes[node]; n != nil {
+		return n.address
+	}
+	return ""
+}
+
+// Disconnect fails the reads in flight on a node that has stopped answering, unless they end within readGrace.
+func (s *Store) Disconnect(node uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.mu.nodes[node]; n != nil && n.reads != nil {
+		reads := n.reads
+		n.reads = nil
+		time.AfterFunc(readGrace, func() { _ = reads.Close() })
+	}
+}
+
+// locate asks for the node's address, since nodes move. While the placement
+// server is away the last known one serves.
+func (s *Store) locate(ctx context.Context, node uint64) (string, error) {
+	store, err := s.pd.GetStore(ctx, node)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.mu.nodes[node]
+	switch {
+	case err != nil && n != nil:
+	case err != nil:
+		return "", fmt.Errorf("looking up storage node %d: %w", node, err)
+	case store == nil:
+		return "", fmt.Errorf("storage node %d has been removed", node)
+	case n == nil:
+		n = &nodeClient{address: store.GetAddress()}
+		s.mu.nodes[node] = n
+	case n.address != store.GetAddress():
+		n.disconnect()
+		n.address = store.GetAddress()
+	}
+	return n.address, nil
+}
+
+func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, error) {
+	if s.Address(node) == "" {
+		if _, err := s.locate(ctx, node); err != nil {
+			return nil, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.mu.nodes[node]
+	var err error
+	if n.reads == nil {
+		n.reads, err = s.dial(n.address, readsInFlightBytes)
+	}
+	return n.reads, err
+}
+
+func (s *Store) dial(address string, inFlightBytes int32) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address, Reconnect,
+		grpc.WithTransportCredentials(s.credentials),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(inFlightBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+}

@@ -1,0 +1,63 @@
+package tikv
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+
+	"golang.org/x/net/http2"
+)
+
+// Hundreds of large pages on the wire would silence the live feeds behind them.
+func TestPagesGetASmallWindowAndFeedsALargeOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		call func(context.Context, *Store)
+		want uint32
+	}{
+		"page":    {func(ctx context.Context, s *Store) { _, _ = s.ReadPage(ctx, PageRequest{Route: wholeRoute}) }, 128 << 10},
+		"history": {func(ctx context.Context, s *Store) { _ = s.History(ctx, someHistory, nil) }, 128 << 10},
+		"long history": {func(ctx context.Context, s *Store) {
+			_ = s.History(ctx, HistoryRequest{Route: wholeRoute, Long: true}, nil)
+		}, 16 << 20},
+		"feed": {func(ctx context.Context, s *Store) { _, _ = s.OpenStream(ctx, wholeRoute.Node) }, 16 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = node.Close() }()
+			go test.call(t.Context(), connect(t, &fakeStore{nodeAddress: node.Addr().String()}))
+			if got := offeredWindow(t, node); got != test.want {
+				t.Errorf("the node may send %d bytes unanswered, want %d", got, test.want)
+			}
+		})
+	}
+}
+
+// offeredWindow accepts a connection, and returns its HTTP/2 window as of its first request.
+func offeredWindow(t *testing.T, node net.Listener) uint32 {
+	conn, err := node.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = conn.Close() }()
+	frames := http2.NewFramer(conn, conn)
+	if err = frames.WriteSettings(); err == nil {
+		_, err = io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+	}
+	window := uint32(1<<16 - 1) // the protocol's default
+	for err == nil {
+		var frame http2.Frame
+		frame, err = frames.ReadFrame()
+		switch frame := frame.(type) {
+		case *http2.WindowUpdateFrame:
+			window += frame.Increment
+		case *http2.HeadersFrame:
+			return window
+		}
+	}
+	t.Fatal(err)
+	return 0
+}

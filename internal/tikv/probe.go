@@ -1,0 +1,35 @@
+package tikv
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+// refusalWithin is how soon a call fails if the node is down rather than out of reach.
+const refusalWithin = 100 * time.Millisecond
+
+// Probe returns once the node has answered anything, or at once if it refuses connections.
+// It shares the connection of pages, and so meets whatever holds them up.
+func (s *Store) Probe(ctx context.Context, node uint64) {
+	began := time.Now()
+	for patient := false; ctx.Err() == nil; patient = true {
+		conn, err := s.readConn(ctx, node)
+		if err != nil {
+			return
+		}
+		_, err = healthv1.NewHealthClient(conn).Check(ctx, &healthv1.HealthCheckRequest{}, grpc.WaitForReady(patient))
+		// A connection that timed out, or that Disconnect closed, is no sign of life.
+		code := status.Code(err)
+		if code != codes.Canceled && (code != codes.Unavailable || time.Since(began) < refusalWithin) {
+			return
+		}
+		wait.Sleep(ctx, refusalWithin)
+	}
+}

@@ -1,0 +1,134 @@
+package tikv
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/util/codec"
+	"github.com/tikv/pd/client/clients/router"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// MaxLookup is the most routes that one look-up returns.
+const MaxLookup = 2048
+
+// Route says where a shard was last known to be led. It may be stale.
+type Route struct {
+	Range keys.Range
+	Shard uint64
+	// Version rises with each split and merge: of two routes that overlap, the lower is stale.
+	Version     uint64
+	ConfVersion uint64
+	// Node is 0 while the shard has no leader.
+	Node uint64
+	Peer uint64
+}
+
+// Lookup returns, in key order, the routes of the first limit shards that
+// overlap set, and the keys that it did not get to. There may be holes.
+func (s *Store) Lookup(ctx context.Context, set keys.Set, limit int) (routes []Route, rest keys.Set, err error) {
+	limit = min(limit, MaxLookup)
+	asked := set[:min(len(set), MaxLookup)]
+	if len(asked) == 0 {
+		return nil, nil, nil
+	}
+	ranges := make([]router.KeyRange, len(asked))
+	for i, r := range asked {
+		ranges[i].StartKey, ranges[i].EndKey = encodeRange(r)
+	}
+	regions, err := s.pd.BatchScanRegions(ctx, ranges, limit)
+	if err != nil {
+		return nil, set, fmt.Errorf("looking up shards at the placement server: %w", err)
+	}
+	routes = make([]Route, 0, len(regions))
+	var previous Route
+	for _, region := range regions {
+		route, err := newRoute(region.Meta, region.Leader)
+		if err != nil {
+			return nil, set, err
+		}
+		switch {
+		case len(routes) > 0 && route.Range.Start < previous.Range.End:
+			continue // listed again for another range
+		case route.Range.Start == previous.Range.End:
+			route.Range.Start = previous.Range.End // share the bytes
+		}
+		routes, previous = append(routes, route), route
+	}
+	reached := max(previous.Range.End, asked.Span().End)
+	if len(regions) >= limit {
+		reached = previous.Range.End
+	}
+	return routes, set.After(reached), nil
+}
+
+// Routes yields the routes of every shard that overlaps set, in key order. It ends after an error.
+func (s *Store) Routes(ctx context.Context, set keys.Set) iter.Seq2[Route, error] {
+	return func(yield func(Route, error) bool) {
+		for rest := set; len(rest) > 0; {
+			routes, after, err := s.Lookup(ctx, rest, MaxLookup)
+			if err != nil {
+				yield(Route{}, err)
+				return
+			}
+			for _, route := range routes {
+				if !yield(route, nil) {
+					return
+				}
+			}
+			rest = after
+		}
+	}
+}
+
+func newRoute(region *metapb.Region, leader *metapb.Peer) (Route, error) {
+	start, err := decodeKey(region.GetStartKey())
+	if err != nil {
+		return Route{}, err
+	}
+	end, err := decodeKey(region.GetEndKey())
+	if err != nil {
+		return Route{}, err
+	}
+	return Route{
+		Range:       keys.NewRange(start, end),
+		Shard:       region.GetId(),
+		Version:     region.GetRegionEpoch().GetVersion(),
+		ConfVersion: region.GetRegionEpoch().GetConfVer(),
+		Node:        leader.GetStoreId(),
+		Peer:        leader.GetId(),
+	}, nil
+}
+
+func (r Route) epoch() *metapb.RegionEpoch {
+	return &metapb.RegionEpoch{Version: r.Version, ConfVer: r.ConfVersion}
+}
+
+func (r Route) context() *kvrpcpb.Context {
+	return &kvrpcpb.Context{RegionId: r.Shard, RegionEpoch: r.epoch(), Peer: &metapb.Peer{Id: r.Peer, StoreId: r.Node}}
+}
+
+// encodeRange writes r as shard boundaries are written.
+func encodeRange(r keys.Range) (start, end []byte) {
+	if r.End != keys.Infinity {
+		end = encodeKey(r.End)
+	}
+	return encodeKey(r.Start), end
+}
+
+func encodeKey(key string) []byte { return codec.EncodeBytes(nil, []byte(key)) }
+
+func decodeKey(boundary []byte) ([]byte, error) {
+	if len(boundary) == 0 {
+		return nil, nil
+	}
+	_, key, err := codec.DecodeBytes(boundary, nil)
+	if err != nil {
+		return nil, fmt.Errorf("shard boundary %x is not a transactional key: %w", boundary, err)
+	}
+	return key, nil
+}

@@ -1,0 +1,64 @@
+package tikv
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func TestLookupSaysHowFarItGot(t *testing.T) {
+	// The placement server has not heard of ["f", "m").
+	store := connect(t, &fakeStore{regions: []*metapb.Region{region(1, "", "c"), region(2, "c", "f"), region(3, "m", "t"), region(4, "t", "")}})
+	for name, test := range map[string]struct {
+		set    keys.Set
+		limit  int
+		shards []uint64
+		rest   keys.Set
+	}{
+		"everything":          {keys.Set{keys.Everything}, 10, []uint64{1, 2, 3, 4}, nil},
+		"up to the limit":     {keys.Set{span("a", "x")}, 2, []uint64{1, 2}, keys.Set{span("f", "x")}},
+		"ranges of one shard": {keys.Set{span("n", "o"), span("p", "q"), span("u", "v")}, 1, []uint64{3}, keys.Set{span("u", "v")}},
+		"a hole":              {keys.Set{span("g", "h")}, 10, nil, nil},
+	} {
+		routes, rest, err := store.Lookup(t.Context(), test.set, test.limit)
+		var shards []uint64
+		for _, route := range routes {
+			shards = append(shards, route.Shard)
+		}
+		if err != nil || !slices.Equal(shards, test.shards) || !slices.Equal(rest, test.rest) {
+			t.Errorf("%s: got shards %v, rest %v and error %v, want %v and %v", name, shards, rest, err, test.shards, test.rest)
+		}
+	}
+}
+
+func TestRoutesPagesThroughEveryShard(t *testing.T) {
+	fake := new(fakeStore)
+	key := func(n uint64) string { return fmt.Sprintf("%05d", n) }
+	for n := range uint64(2*MaxLookup + 1) {
+		fake.regions = append(fake.regions, region(n, key(n), key(n+1)))
+	}
+	n := uint64(0)
+	for route, err := range connect(t, fake).Routes(t.Context(), keys.Set{keys.Everything}) {
+		want := Route{Range: span(key(n), key(n+1)), Shard: n, Version: 3, ConfVersion: 4, Node: 1, Peer: 100*n + 1}
+		if n++; err != nil || route != want {
+			t.Fatalf("got %+v and error %v, want %+v", route, err, want)
+		}
+	}
+	if n != uint64(len(fake.regions)) {
+		t.Fatalf("got %d routes of %d", n, len(fake.regions))
+	}
+}
+
+func TestLookupNamesABoundaryThatIsNotEncoded(t *testing.T) {
+	raw := region(1, "", "")
+	raw.EndKey = []byte("raw")
+	_, _, err := connect(t, &fakeStore{regions: []*metapb.Region{raw}}).Lookup(t.Context(), keys.Set{keys.Everything}, 10)
+	if err == nil || !strings.Contains(err.Error(), "726177 is not a transactional key") {
+		t.Fatalf("got error %v", err)
+	}
+}

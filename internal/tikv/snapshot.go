@@ -1,0 +1,166 @@
+package tikv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// ErrPageTooLarge means that a page exceeded its MaxBytes and was not read.
+var ErrPageTooLarge = errors.New("the page is larger than the memory set aside for it")
+
+// PageRequest asks for the first rows of Span, which lies in one shard, as of TS.
+type PageRequest struct {
+	Route             Route
+	Span              keys.Range
+	TS                uint64
+	MaxRows, MaxBytes int
+	// Bypass is what ResolveForRead learned of earlier pages' locks.
+	Bypass Bypass
+}
+
+// Page is the rows from the start of the span up to End.
+type Page struct {
+	Rows []*kvrpcpb.KvPair
+	End  string
+	// Locks, if any, begin at End, and must be resolved before reading on.
+	Locks []*kvrpcpb.LockInfo
+
+	space *pageSpace
+}
+
+// Recycle lets a later page use the memory of Rows. It is optional.
+func (p Page) Recycle() {
+	if p.space != nil {
+		bufpool.Put(p.space.encoded)
+		p.space.encoded = nil
+		clear(p.space.pairs)
+		sparePages.Put(p.space)
+	}
+}
+
+// pageSpace is what a page's rows point into.
+type pageSpace struct {
+	encoded []byte
+	pairs   []kvrpcpb.KvPair
+	rows    []*kvrpcpb.KvPair
+}
+
+var sparePages = sync.Pool{New: func() any { return new(pageSpace) }}
+
+// ReadPage reads one page of a snapshot. It does not check the GC safepoint.
+func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
+	conn, err := s.readConn(ctx, r.Route.Node)
+	if err != nil {
+		return Page{}, err
+	}
+	request := &kvrpcpb.ScanRequest{
+		Context: r.Route.context(), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
+		Limit: uint32(r.MaxRows), Version: r.TS,
+	}
+	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
+	request.Context.NotFillCache = true
+	codec := new(pageCodec)
+	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
+	switch {
+	case status.Code(err) == codes.ResourceExhausted:
+		return Page{}, ErrPageTooLarge
+	case err != nil:
+		return Page{}, err
+	case response.RegionError != nil:
+		return Page{}, regionError(response.RegionError)
+	case response.Error != nil:
+		return lockedPage(r.Span, []*kvrpcpb.KvPair{{Error: response.Error}})
+	}
+	pairs := response.Pairs
+	if slices.ContainsFunc(pairs, isLocked) {
+		return lockedPage(r.Span, pairs)
+	}
+	page := Page{Rows: pairs, End: r.Span.End, space: codec.space}
+	if len(pairs) >= r.MaxRows {
+		page.End = keys.Next(string(pairs[len(pairs)-1].Key))
+	}
+	return page, nil
+}
+
+func isLocked(pair *kvrpcpb.KvPair) bool { return pair.Error != nil }
+
+// lockedPage keeps the rows before the first lock.
+func lockedPage(span keys.Range, pairs []*kvrpcpb.KvPair) (Page, error) {
+	first := slices.IndexFunc(pairs, isLocked)
+	page := Page{Rows: pairs[:first], End: span.Start}
+	if first > 0 {
+		page.End = keys.Next(string(pairs[first-1].Key))
+	}
+	for _, pair := range pairs[first:] {
+		switch {
+		case pair.Error.GetLocked() != nil:
+			page.Locks = append(page.Locks, pair.Error.Locked)
+		case isLocked(pair):
+			return Page{}, fmt.Errorf("the store refused a snapshot read: %s", pair.Error.GetAbort()+pair.Error.GetRetryable())
+		}
+	}
+	return page, nil
+}
+
+// pageCodec decodes one page's rows in place. The generated code allocates three times for each.
+type pageCodec struct {
+	feedCodec
+	space *pageSpace
+}
+
+func (c *pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	response, space := v.(*kvrpcpb.ScanResponse), sparePages.Get().(*pageSpace)
+	c.space, space.encoded = space, bufpool.Get(data.Len())[:data.Len()]
+	data.CopyTo(space.encoded)
+	const pairsField = 2
+	count := 0
+	for f := (fields{message: space.encoded}); f.next(); count++ {
+		if f.number != pairsField {
+			return response.Unmarshal(space.encoded) // it has an error
+		}
+	}
+	space.pairs, space.rows = slices.Grow(space.pairs[:0], count)[:count], slices.Grow(space.rows[:0], count)
+	f := fields{message: space.encoded}
+	for f.next() {
+		pair := &space.pairs[len(space.rows)]
+		space.rows = append(space.rows, pair)
+		f.check(decodePair(pair, f.bytes()))
+	}
+	response.Pairs = space.rows
+	return f.err
+}
+
+func decodePair(pair *kvrpcpb.KvPair, encoded []byte) error {
+	f := fields{message: encoded}
+	for f.next() {
+		switch f.number {
+		case 1:
+			*pair = kvrpcpb.KvPair{}
+			return pair.Unmarshal(encoded) // it has an error
+		case 2:
+			pair.Key = f.bytes()
+		case 3:
+			pair.Value = f.bytes()
+		}
+	}
+	return f.err
+}
+
+// Pair is a key and its value, as a scan returns them.
+type Pair = kvrpcpb.KvPair
+
+// Lock is a transaction's lock, as a scan reports it.
+type Lock = kvrpcpb.LockInfo

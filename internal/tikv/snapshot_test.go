@@ -1,0 +1,65 @@
+package tikv
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+func TestReadPage(t *testing.T) {
+	row := func(key string) *kvrpcpb.KvPair { return &kvrpcpb.KvPair{Key: []byte(key), Value: []byte("v")} }
+	locked := &kvrpcpb.KvPair{Error: &kvrpcpb.KeyError{Locked: &kvrpcpb.LockInfo{Key: []byte("c")}}}
+	pairs := func(pairs ...*kvrpcpb.KvPair) *kvrpcpb.ScanResponse { return &kvrpcpb.ScanResponse{Pairs: pairs} }
+	for name, test := range map[string]struct {
+		response    *kvrpcpb.ScanResponse
+		rows, locks int
+		end         string
+		fails       bool
+	}{
+		"short":          {response: pairs(row("b")), rows: 1, end: "z"},
+		"full":           {response: pairs(row("b"), row("c"), row("d")), rows: 3, end: "d\x00"},
+		"locked midway":  {response: pairs(row("b"), locked, row("d")), rows: 1, locks: 1, end: "b\x00"},
+		"locked first":   {response: pairs(locked), locks: 1, end: "a"},
+		"lock in memory": {response: &kvrpcpb.ScanResponse{Error: locked.Error, Pairs: []*kvrpcpb.KvPair{locked}}, locks: 1, end: "a"},
+		"aborted":        {response: &kvrpcpb.ScanResponse{Error: &kvrpcpb.KeyError{Abort: "no"}}, fails: true},
+		"stale route":    {response: &kvrpcpb.ScanResponse{RegionError: &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)}}, fails: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := connect(t, &fakeStore{scan: func(r *kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+				if string(r.StartKey) != "a" || string(r.EndKey) != "z" || r.Version != 100 || r.Limit != 3 || r.Context.Peer.Id != wholeRoute.Peer {
+					t.Errorf("the node was asked %v", r)
+				}
+				return test.response
+			}})
+			page, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), TS: 100, MaxRows: 3, MaxBytes: 1 << 10})
+			if (err != nil) != test.fails || len(page.Rows) != test.rows || len(page.Locks) != test.locks || page.End != test.end {
+				t.Fatalf("got %+v and error %v", page, err)
+			}
+		})
+	}
+}
+
+func TestPageBeyondItsMemoryIsNotRead(t *testing.T) {
+	store := connect(t, &fakeStore{scan: func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+		return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b"), Value: make([]byte, 2<<10)}}}
+	}})
+	_, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 1, MaxBytes: 1 << 10})
+	if !errors.Is(err, ErrPageTooLarge) {
+		t.Fatalf("got error %v", err)
+	}
+}
+
+func TestAPageThatTheNodeIsServingOutlastsADisconnect(t *testing.T) {
+	stores := make(chan *Store, 1)
+	store := connect(t, &fakeStore{scan: func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+		(<-stores).Disconnect(wholeRoute.Node)
+		return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b")}}}
+	}})
+	stores <- store
+	page, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 2, MaxBytes: 1 << 10})
+	if err != nil || len(page.Rows) != 1 {
+		t.Fatalf("got %+v and error %v", page, err)
+	}
+}

@@ -1,0 +1,136 @@
+// Package tikv is the only package that speaks the store's protocol, which
+// is TiKV's: routes, timestamps and GC holds from the placement server, and
+// change feeds, snapshot pages and lock resolution on the storage nodes.
+package tikv
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
+	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	placementTimeout = 2 * time.Second
+	connectAttempts  = 2
+)
+
+// Reconnect replaces gRPC's default, which backs off for up to two minutes.
+var Reconnect = grpc.WithConnectParams(grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+	MinConnectTimeout: 2 * time.Second,
+})
+
+// TLSFiles names the PEM files for reaching the store and etcd. Without CA, connections are plain text.
+type TLSFiles struct{ CA, Cert, Key string }
+
+func (f TLSFiles) security() config.Security {
+	return config.Security{ClusterSSLCA: f.CA, ClusterSSLCert: f.Cert, ClusterSSLKey: f.Key}
+}
+
+// Load returns nil for plain text. The certificate is read again for each connection.
+func (f TLSFiles) Load() (*tls.Config, error) {
+	security := f.security()
+	return security.ToTLSConfig()
+}
+
+// Config says where the store is.
+type Config struct {
+	PD  []string
+	TLS TLSFiles
+}
+
+// Store is a client of one store. It is safe for concurrent use.
+type Store struct {
+	config      Config
+	pd          pd.Client
+	clusterID   uint64
+	credentials credentials.TransportCredentials
+	safepoints  safepointReader
+	stop        context.CancelFunc
+
+	mu struct {
+		sync.Mutex
+		nodes map[uint64]*nodeClient
+	}
+	locks struct {
+		sync.Mutex
+		client *tikv.KVStore
+	}
+}
+
+// Connect fails if the placement server does not answer within a few seconds.
+func Connect(ctx context.Context, cfg Config) (*Store, error) {
+	s := &Store{config: cfg, credentials: insecure.NewCredentials()}
+	tlsConfig, err := cfg.TLS.Load()
+	if err != nil {
+		return nil, fmt.Errorf("loading the store's TLS files: %w", err)
+	}
+	if tlsConfig != nil {
+		s.credentials = credentials.NewTLS(tlsConfig)
+	}
+
+	// The placement client lives as long as its context, which must outlast ctx.
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, stop)()
+	s.pd, err = pd.NewClientWithContext(life, cfg.PD,
+		pd.SecurityOption{CAPath: cfg.TLS.CA, CertPath: cfg.TLS.Cert, KeyPath: cfg.TLS.Key},
+		opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(connectAttempts), opt.WithCustomTimeoutOption(placementTimeout),
+		opt.WithGRPCDialOptions(Reconnect, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes))))
+	if err != nil {
+		stop()
+		return nil, fmt.Errorf("cannot reach the store's placement server at %s: %w", strings.Join(cfg.PD, ","), err)
+	}
+	s.stop = stop
+	s.clusterID = s.pd.GetClusterID(ctx)
+	s.mu.nodes = make(map[uint64]*nodeClient)
+	s.safepoints.read = func() (uint64, error) { return s.readSafepoint(life) }
+	return s, nil
+}
+
+// Close ends every connection.
+func (s *Store) Close() {
+	s.stop()
+	defer s.pd.Close()
+	s.locks.Lock()
+	if s.locks.client != nil {
+		_ = s.locks.client.Close()
+	}
+	s.locks.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.mu.nodes {
+		n.disconnect()
+	}
+}
+
+// ClusterID identifies the store.
+func (s *Store) ClusterID() uint64 { return s.clusterID }
+
+// Now returns a timestamp above every one issued before the call.
+func (s *Store) Now(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	physical, logical, err := s.pd.GetTS(ctx)
+	if err == nil && physical == 0 {
+		// The client library has answered so under overload.
+		err = errors.New("the request was dropped")
+	}
+	if err != nil {
+		return 0, fmt.Errorf("asking the placement server for a timestamp: %w", err)
+	}
+	return oracle.ComposeTS(physical, logical), nil
+}
