@@ -33,6 +33,9 @@ const (
 	SubscriptionSpec_NOW SubscriptionSpec_Start = 1
 	// Changes committed after start_ts.
 	SubscriptionSpec_TIMESTAMP SubscriptionSpec_Start = 2
+	// Every change committed after creation, and beside them each existing row as of some
+	// later time, unless a change has replaced it. The copy is whole at the first watermark.
+	SubscriptionSpec_ROLLING SubscriptionSpec_Start = 3
 )
 
 // Enum value maps for SubscriptionSpec_Start.
@@ -41,11 +44,13 @@ var (
 		0: "SNAPSHOT",
 		1: "NOW",
 		2: "TIMESTAMP",
+		3: "ROLLING",
 	}
 	SubscriptionSpec_Start_value = map[string]int32{
 		"SNAPSHOT":  0,
 		"NOW":       1,
 		"TIMESTAMP": 2,
+		"ROLLING":   3,
 	}
 )
 
@@ -1155,7 +1160,9 @@ type SeekSubscriptionRequest struct {
 	// 0 means now.
 	Ts uint64 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Whether to deliver the rows as of ts first.
-	Snapshot      bool `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot bool `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Whether to deliver a rolling snapshot beside the changes after ts.
+	Rolling       bool `protobuf:"varint,4,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1214,13 @@ func (x *SeekSubscriptionRequest) GetTs() uint64 {
 func (x *SeekSubscriptionRequest) GetSnapshot() bool {
 	if x != nil {
 		return x.Snapshot
+	}
+	return false
+}
+
+func (x *SeekSubscriptionRequest) GetRolling() bool {
+	if x != nil {
+		return x.Rolling
 	}
 	return false
 }
@@ -1397,7 +1411,9 @@ type ExportedSubscription struct {
 	Paused     bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
 	Parts      []*ExportedPart        `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Whether this generation began with a snapshot.
-	Snapshot      bool `protobuf:"varint,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot bool `protobuf:"varint,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Whether that snapshot is a rolling one.
+	Rolling       bool `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1500,13 @@ func (x *ExportedSubscription) GetParts() []*ExportedPart {
 func (x *ExportedSubscription) GetSnapshot() bool {
 	if x != nil {
 		return x.Snapshot
+	}
+	return false
+}
+
+func (x *ExportedSubscription) GetRolling() bool {
+	if x != nil {
+		return x.Rolling
 	}
 	return false
 }
@@ -2796,7 +2819,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1afairfeed/v1/fairfeed.proto\x12\vfairfeed.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xe6\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xf3\x02\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -2805,11 +2828,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bstart_ts\x18\x05 \x01(\x04R\astartTs\x12'\n" +
 	"\x0fprevious_values\x18\x06 \x01(\bR\x0epreviousValues\x12\x14\n" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12/\n" +
-	"\x14scan_rows_per_second\x18\b \x01(\x04R\x11scanRowsPerSecond\"-\n" +
+	"\x14scan_rows_per_second\x18\b \x01(\x04R\x11scanRowsPerSecond\":\n" +
 	"\x05Start\x12\f\n" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
-	"\tTIMESTAMP\x10\x02\"\x82\x06\n" +
+	"\tTIMESTAMP\x10\x02\x12\v\n" +
+	"\aROLLING\x10\x03\"\x82\x06\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -2890,11 +2914,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
 	"\x14scan_rows_per_second\x18\x03 \x01(\x04H\x01R\x11scanRowsPerSecond\x88\x01\x01B\t\n" +
 	"\a_pausedB\x17\n" +
-	"\x15_scan_rows_per_second\"Y\n" +
+	"\x15_scan_rows_per_second\"s\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\"/\n" +
+	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x18\n" +
+	"\arolling\x18\x04 \x01(\bR\arolling\"/\n" +
 	"\x19DeleteSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1c\n" +
 	"\x1aDeleteSubscriptionResponse\"\x1c\n" +
@@ -2903,7 +2928,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
-	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xb6\x02\n" +
+	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xd0\x02\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -2915,7 +2940,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12/\n" +
 	"\x05parts\x18\a \x03(\v2\x19.fairfeed.v1.ExportedPartR\x05parts\x12\x1a\n" +
-	"\bsnapshot\x18\b \x01(\bR\bsnapshot\"\xb1\x01\n" +
+	"\bsnapshot\x18\b \x01(\bR\bsnapshot\x12\x18\n" +
+	"\arolling\x18\t \x01(\bR\arolling\"\xb1\x01\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +

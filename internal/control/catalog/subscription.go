@@ -22,7 +22,9 @@ type Subscription struct {
 	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
 	StartTS                          uint64
 	Snapshot, PreviousValues, Paused bool
-	ScanRowsPerSecond                uint64
+	// Rolling says that the snapshot's pages are read at recent timestamps, beside the changes.
+	Rolling           bool
+	ScanRowsPerSecond uint64
 	// Failure says why the acknowledged position is unusable, if it is.
 	Failure    string
 	CreateTime time.Time
@@ -64,7 +66,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 	}
 	return &Subscription{
 		ID: head.Id, Generation: head.Generation, Name: name, Ranges: shape.ranges, Parts: parts,
-		StartTS: head.StartTs, Snapshot: head.Snapshot, PreviousValues: head.Spec.PreviousValues,
+		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
 		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
 		head: head, shape: shape, revision: revision, outdated: make(chan struct{}),

@@ -143,7 +143,9 @@ type Head struct {
 	Shape       []byte `protobuf:"bytes,12,opt,name=shape,proto3" json:"shape,omitempty"`
 	ShapeChunks uint32 `protobuf:"varint,13,opt,name=shape_chunks,json=shapeChunks,proto3" json:"shape_chunks,omitempty"`
 	// When a consumer first took over in this generation, by that puller's clock.
-	OpenUnixMs    int64 `protobuf:"varint,14,opt,name=open_unix_ms,json=openUnixMs,proto3" json:"open_unix_ms,omitempty"`
+	OpenUnixMs int64 `protobuf:"varint,14,opt,name=open_unix_ms,json=openUnixMs,proto3" json:"open_unix_ms,omitempty"`
+	// Whether this generation's snapshot is a rolling one.
+	Rolling       bool `protobuf:"varint,15,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Head) GetOpenUnixMs() int64 {
 		return x.OpenUnixMs
 	}
 	return 0
+}
+
+func (x *Head) GetRolling() bool {
+	if x != nil {
+		return x.Rolling
+	}
+	return false
 }
 
 // What does not change within a generation, and may be large.
@@ -531,7 +540,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbd\x03\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd7\x03\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -550,7 +559,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05shape\x18\f \x01(\fR\x05shape\x12!\n" +
 	"\fshape_chunks\x18\r \x01(\rR\vshapeChunks\x12 \n" +
 	"\fopen_unix_ms\x18\x0e \x01(\x03R\n" +
-	"openUnixMs\"\x7f\n" +
+	"openUnixMs\x12\x18\n" +
+	"\arolling\x18\x0f \x01(\bR\arolling\"\x7f\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
