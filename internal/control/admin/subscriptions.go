@@ -42,10 +42,12 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	sub, err := s.cfg.Catalog.Refresh(ctx, req.GetName())
 	var census admission.Census
-	if err == nil && req.Snapshot {
+	if err == nil && (req.Snapshot || req.Rolling) {
 		census, err = s.admit(ctx, sub.Name, sub.Ranges)
 	}
-	if err == nil {
+	if err == nil && req.Rolling {
+		sub, err = s.cfg.Catalog.SeekRolling(ctx, sub, req.Ts, census)
+	} else if err == nil {
 		sub, err = s.cfg.Catalog.Seek(ctx, sub, req.Ts, req.Snapshot, census)
 	}
 	if err != nil {

@@ -46,6 +46,7 @@ func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census
 		Spec:              spec.Options,
 		StartTs:           spec.Options.StartTs,
 		Snapshot:          spec.Snapshot(),
+		Rolling:           spec.Rolling(),
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
@@ -74,6 +75,15 @@ func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*S
 // Seek starts a new generation of sub at ts, or now if ts is 0. The census is
 // for the snapshot, if one is wanted.
 func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
+	return c.seek(ctx, sub, ts, snapshot, false, census)
+}
+
+// SeekRolling is Seek with a rolling snapshot.
+func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64, census admission.Census) (*Subscription, error) {
+	return c.seek(ctx, sub, ts, true, true, census)
+}
+
+func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
 	shape := *sub.shape
 	shape.census = census
 	staged := &catalogv1.Head{Id: sub.ID, StartTs: ts}
@@ -92,6 +102,7 @@ func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 		}
 		head.AcceptTs, head.StartTs, head.Snapshot, head.Failure = staged.AcceptTs, staged.StartTs, snapshot, ""
 		head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.Shape, staged.ShapeChunks, 0
+		head.Rolling = rolling
 		a.head = head
 		if sought, err := c.publish(ctx, a, sub); sought != nil || err != nil {
 			return sought, err

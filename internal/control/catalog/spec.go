@@ -43,7 +43,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	}
 	switch _, known := fairfeedv1.SubscriptionSpec_Start_name[int32(spec.Start)]; {
 	case !known:
-		return Spec{}, invalid("start %d is not SNAPSHOT, NOW or TIMESTAMP", spec.Start)
+		return Spec{}, invalid("start %d is not SNAPSHOT, ROLLING, NOW or TIMESTAMP", spec.Start)
 	case spec.Start == fairfeedv1.SubscriptionSpec_NOW && spec.StartTs != 0:
 		return Spec{}, invalid("start NOW takes no start_ts; use TIMESTAMP")
 	case spec.Start == fairfeedv1.SubscriptionSpec_TIMESTAMP && spec.StartTs == 0:
@@ -67,8 +67,13 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	}}, nil
 }
 
-// Snapshot reports whether the subscription starts with one.
-func (s Spec) Snapshot() bool { return s.Options.Start == fairfeedv1.SubscriptionSpec_SNAPSHOT }
+// Snapshot reports whether the subscription starts with one, exact or rolling.
+func (s Spec) Snapshot() bool {
+	return s.Options.Start == fairfeedv1.SubscriptionSpec_SNAPSHOT || s.Rolling()
+}
+
+// Rolling reports whether the subscription starts with a rolling snapshot.
+func (s Spec) Rolling() bool { return s.Options.Start == fairfeedv1.SubscriptionSpec_ROLLING }
 
 func checkName(name string) error {
 	switch {

@@ -44,7 +44,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	sub := e.sub
 	out := &fairfeedv1.ExportedSubscription{
 		Spec: sub.Options(), Id: sub.ID, CreateTime: timestamppb.New(sub.CreateTime),
-		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot,
+		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot, Rolling: sub.Rolling,
 	}
 	out.Spec.Ranges = sub.Ranges.Proto()
 	for i, part := range sub.Parts {
@@ -175,6 +175,8 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, err
 	case exported.Id == 0 || exported.Generation == 0 || exported.StartTs == 0:
 		return nil, invalid("it needs an id, a generation and a start_ts")
+	case exported.Rolling && !exported.Snapshot:
+		return nil, invalid("it is rolling, but there is no snapshot")
 	case len(exported.Parts) != int(spec.Options.Parts):
 		return nil, invalid("it lists %d parts, but its spec has %d", len(exported.Parts), spec.Options.Parts)
 	}
@@ -184,7 +186,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	}
 	in := &imported{acceptance: acceptance{name: spec.Name, head: &catalogv1.Head{
 		Id: exported.Id, Generation: exported.Generation, CreateUnixMs: created.UnixMilli(), Spec: spec.Options,
-		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Paused: exported.Paused,
+		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Rolling: exported.Rolling, Paused: exported.Paused,
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 	}}}
 	var (
