@@ -58,6 +58,7 @@ type Config struct {
 	// Etcd, if empty, is the one inside the placement server.
 	PD, Etcd                    []string
 	StoreTLS                    tikv.TLSFiles
+	ResourceGroup               string
 	Advertise, DataDir, Version string
 	// ScanCap applies until the cluster's is set.
 	ScanCap                int
@@ -129,7 +130,7 @@ func (p *Puller) memoryShare(sixteenths int64) int64 {
 
 func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 	config := &p.config
-	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS}); err != nil {
+	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup}); err != nil {
 		return 0, err
 	}
 	etcd := clientv3.Config{

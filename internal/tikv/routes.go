@@ -16,6 +16,9 @@ import (
 // MaxLookup is the most routes that one look-up returns.
 const MaxLookup = 2048
 
+// requestSource labels our reads in the store's metrics, in the form ORIGIN_TYPE that it expects.
+const requestSource = "external_fairfeed"
+
 // Route says where a shard was last known to be led. It may be stale.
 type Route struct {
 	Range keys.Range
@@ -109,7 +112,9 @@ func (r Route) epoch() *metapb.RegionEpoch {
 }
 
 func (r Route) context() *kvrpcpb.Context {
-	return &kvrpcpb.Context{RegionId: r.Shard, RegionEpoch: r.epoch(), Peer: &metapb.Peer{Id: r.Peer, StoreId: r.Node}}
+	return &kvrpcpb.Context{
+		RegionId: r.Shard, RegionEpoch: r.epoch(), Peer: &metapb.Peer{Id: r.Peer, StoreId: r.Node}, RequestSource: requestSource,
+	}
 }
 
 // encodeRange writes r as shard boundaries are written.

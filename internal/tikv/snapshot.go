@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -17,6 +19,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
+
+// busyThreshold has a node refuse a page, as busy, while its reads queue for longer than this.
+const busyThreshold = time.Second
 
 // ErrPageTooLarge means that a page exceeded its MaxBytes and was not read.
 var ErrPageTooLarge = errors.New("the page is larger than the memory set aside for it")
@@ -71,12 +76,14 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		Limit: uint32(r.MaxRows), Version: r.TS,
 	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
-	request.Context.NotFillCache = true
+	s.giveWayToTransactions(request.Context)
 	codec := new(pageCodec)
 	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
 	switch {
-	case status.Code(err) == codes.ResourceExhausted:
+	case isOverReceiveLimit(err):
 		return Page{}, ErrPageTooLarge
+	case status.Code(err) == codes.ResourceExhausted:
+		return Page{}, &ShardError{Reason: Busy}
 	case err != nil:
 		return Page{}, err
 	case response.RegionError != nil:
@@ -93,6 +100,23 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		page.End = keys.Next(string(pairs[len(pairs)-1].Key))
 	}
 	return page, nil
+}
+
+// giveWayToTransactions marks a read as bulk work, which the database's own reads go before.
+func (s *Store) giveWayToTransactions(read *kvrpcpb.Context) {
+	read.Priority, read.NotFillCache = kvrpcpb.CommandPri_Low, true
+	read.BusyThresholdMs = uint32(busyThreshold.Milliseconds())
+	if group := s.config.ResourceGroup; group != "" {
+		read.ResourceControlContext = &kvrpcpb.ResourceControlContext{ResourceGroupName: group}
+	}
+}
+
+// isOverReceiveLimit tells this client's refusal of a reply from a node's refusal of
+// the request. gRPC gives both one code, and only its wording sets them apart.
+func isOverReceiveLimit(err error) bool {
+	refusal := status.Convert(err)
+	return refusal.Code() == codes.ResourceExhausted &&
+		strings.HasPrefix(refusal.Message(), "grpc: ") && strings.Contains(refusal.Message(), "larger than max")
 }
 
 func isLocked(pair *kvrpcpb.KvPair) bool { return pair.Error != nil }

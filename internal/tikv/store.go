@@ -51,6 +51,8 @@ func (f TLSFiles) Load() (*tls.Config, error) {
 type Config struct {
 	PD  []string
 	TLS TLSFiles
+	// ResourceGroup, if set, is the store's resource group that snapshot pages are charged to.
+	ResourceGroup string
 }
 
 // Store is a client of one store. It is safe for concurrent use.
