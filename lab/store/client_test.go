@@ -140,23 +140,6 @@ func TestAnyKeyButAComputedOneCanBeWritten(t *testing.T) {
 	}
 }
 
-func TestFeedMissesKeysThatLookRaw(t *testing.T) {
-	c := newCluster(t, "store.nodes=1", "writes.0.changes_per_s=0")
-	from := c.now()
-	f := c.follow(from)
-	f.catchUp()
-	key := []byte("refund")
-	kv, where := c.kv(c.regionAt(23))
-	request := &kvrpcpb.PrewriteRequest{Context: where, Mutations: []*kvrpcpb.Mutation{{Key: key}}, PrimaryLock: key, StartVersion: c.now(), LockTtl: 600_000}
-	if reply := must(kv.KvPrewrite(c.ctx, request)); reply.RegionError != nil || len(reply.Errors) > 0 {
-		t.Fatal(reply)
-	}
-	f.verify(from) // the watermark passes the open lock
-	if f.kinds[cdcpb.Event_PREWRITE] > 0 {
-		t.Error("the prewrite was sent")
-	}
-}
-
 func TestAbandonedLocksStayUntilResolved(t *testing.T) {
 	c := newCluster(t, "timeline=[{at_s: 0, do: transaction, range: [3, 9], rows: 40, open_s: 0.3, outcome: abandon}]")
 	client, from := c.client(), c.now()

@@ -27,14 +27,19 @@ func (s Span) Contains(row Row) bool { return s.Lo <= row && row < s.Hi }
 func (s Span) Intersect(t Span) Span { return Span{max(s.Lo, t.Lo), min(s.Hi, t.Hi)} }
 
 // Layout maps scenario positions, rows and keys to each other. A row's key is
-// "k<initial shard>.<row in shard>", both zero-padded, as in "k0042.007".
+// "k<initial shard>.<row in shard>", both zero-padded, as in "k0042.007". The
+// letter is r for the rows of store.r_keys, and s for those after them.
 type Layout struct {
+	raw         Span
 	segments    []segment
 	shards      int64
 	rows        Row
 	shardDigits int
 	keyLen      int
 }
+
+// RawLetter begins the keys that TiKV's feed mistakes for RawKV's.
+const RawLetter = 'r'
 
 // segment is one entry of store.data.
 type segment struct {
@@ -54,7 +59,21 @@ func NewLayout(s *scenario.Scenario) *Layout {
 		l.rows += Row(int64(d.Range.Width()) * perShard)
 		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
 	}
+	l.raw = Span{math.MaxInt64, math.MaxInt64}
 	return l
+}
+
+// Raw returns the rows whose keys begin with RawLetter. If there are none, it lies past every row.
+func (l *Layout) Raw() Span { return l.raw }
+
+func (l *Layout) letter(row Row) byte {
+	switch {
+	case row < l.raw.Lo:
+		return 'k'
+	case row < l.raw.Hi:
+		return RawLetter
+	}
+	return RawLetter + 1
 }
 
 // Rows returns the number of rows, which is also the row just past the last.
@@ -80,7 +99,14 @@ func (l *Layout) RowAt(position float64) Row {
 func (l *Layout) Span(r scenario.Range) Span { return Span{l.RowAt(r[0]), l.RowAt(r[1])} }
 
 // KeyAt returns the key at a position. Both ends of a scenario's range map through it.
-func (l *Layout) KeyAt(position float64) []byte { return l.Key(l.RowAt(position)) }
+// Where the letter changes it is that letter alone, so a neighbour of the r keys spans none.
+func (l *Layout) KeyAt(position float64) []byte {
+	row := l.RowAt(position)
+	if row == l.raw.Lo || row == l.raw.Hi {
+		return []byte{l.letter(row)}
+	}
+	return l.Key(row)
+}
 
 // Shard returns the initial shard that holds row.
 func (l *Layout) Shard(row Row) int {
@@ -95,7 +121,7 @@ func (l *Layout) Key(row Row) []byte { return l.AppendKey(make([]byte, 0, l.keyL
 func (l *Layout) AppendKey(dst []byte, row Row) []byte {
 	s := l.segmentOfRow(row)
 	n := int64(row - s.firstRow)
-	dst = appendDigits(append(dst, 'k'), s.firstShard+n/s.perShard, l.shardDigits)
+	dst = appendDigits(append(dst, l.letter(row)), s.firstShard+n/s.perShard, l.shardDigits)
 	return appendDigits(append(dst, '.'), n%s.perShard, l.keyLen-l.shardDigits-len("k."))
 }
 
@@ -164,7 +190,7 @@ func (l *Layout) Bytes(s Span) (total float64) {
 // parse returns the row whose key is a prefix of key.
 func (l *Layout) parse(key []byte) (Row, bool) {
 	dot := 1 + l.shardDigits
-	if len(key) < l.keyLen || key[0] != 'k' || key[dot] != '.' {
+	if len(key) < l.keyLen || key[dot] != '.' {
 		return 0, false
 	}
 	shard, n := parseDigits(key[1:dot]), parseDigits(key[dot+1:l.keyLen])
@@ -172,7 +198,8 @@ func (l *Layout) parse(key []byte) (Row, bool) {
 		return 0, false
 	}
 	s := l.segmentOfShard(shard)
-	return s.firstRow + Row((shard-s.firstShard)*s.perShard+n), n < s.perShard
+	row := s.firstRow + Row((shard-s.firstShard)*s.perShard+n)
+	return row, n < s.perShard && key[0] == l.letter(row)
 }
 
 func appendDigits(dst []byte, n int64, width int) []byte {

@@ -89,6 +89,8 @@ type Record struct {
 	OpenWaits   []Wait
 	// Congested counts the times that a node's send quota ended a shard's registrations.
 	Congested int64
+	// RawFailures counts the times that a write to a key beginning with r did.
+	RawFailures int64
 	// LateChanges counts background changes that a node applied over a second
 	// late for want of CPU. The store did not achieve those.
 	LateChanges int64

@@ -174,6 +174,10 @@ func (n *node) emitStepLocked(s *shard, h *workload.History, kind workload.StepK
 	if len(s.registrations) == 0 {
 		return
 	}
+	if n.layout.Raw().Contains(h.Row) {
+		n.rawWriteLocked(s, kind, v.StartTS)
+		return
+	}
 	var key [64]byte
 	r := row{kind: logTypes[kind], key: h.AppendKey(key[:0]), change: computedChange(v)}
 	if r.hasOldValue() {
@@ -229,12 +233,6 @@ func (n *node) emitRunLocked(kind workload.StepKind, keys mvcc.Stretch) {
 	}
 }
 
-// feedSees reports whether a live write is sent, and its lock tracked. TiKV
-// takes one to a key that starts with 'r' for a raw write.
-func feedSees(key []byte, op kvrpcpb.Op) bool {
-	return op != kvrpcpb.Op_Lock && (len(key) == 0 || key[0] != 'r')
-}
-
 // writeLocked applies the writes of one client command, which are all in one shard.
 func (n *node) writeLocked(writes []mvcc.Write) {
 	if len(writes) == 0 {
@@ -245,7 +243,11 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 	for _, w := range slices.Backward(writes) {
 		before := n.data.Get(w.Key)
 		n.data.Apply(w)
-		if !feedSees(w.Key, w.Lock.Op) {
+		if looksRaw(w.Key) {
+			n.rawWriteLocked(s, w.Kind, w.Lock.StartTS)
+			continue
+		}
+		if w.Lock.Op == kvrpcpb.Op_Lock {
 			continue
 		}
 		r := row{kind: logTypes[w.Kind], key: w.Key, change: storedChange(w.Lock.Version)}

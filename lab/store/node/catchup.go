@@ -15,13 +15,17 @@ import (
 func (n *node) startCatchUpLocked(reg *registration) {
 	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
 	ctx, cancel := context.WithCancel(context.Background())
-	reg.phase, reg.cancelScan = scanning, cancel
+	snap := n.snapshotLocked()
 	keys, _ := n.keysOf(reg.shard, nil, nil)
+	if !reg.shard.observed() {
+		reg.shard.pinned = snap.rawLocks(keys)
+	}
+	reg.phase, reg.cancelScan = scanning, cancel
 	if reg.keys != nil {
 		keys = *reg.keys
 	}
 	c := &catchUp{registration: reg, pace: n.pace(n.config.CatchupSetup.Duration())}
-	go c.run(ctx, n.snapshotLocked(), keys)
+	go c.run(ctx, snap, keys)
 }
 
 // initialized frees the slot just before INITIALIZED is sent, so a client that

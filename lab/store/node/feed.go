@@ -58,17 +58,22 @@ func (r keyRange) contains(key []byte) bool {
 	return bytes.Compare(r.start, key) <= 0 && (len(r.end) == 0 || bytes.Compare(key, r.end) < 0)
 }
 
+func (r keyRange) intersect(other keyRange) keyRange {
+	if bytes.Compare(other.start, r.start) > 0 {
+		r.start = other.start
+	}
+	if len(other.end) > 0 && (len(r.end) == 0 || bytes.Compare(other.end, r.end) < 0) {
+		r.end = other.end
+	}
+	return r
+}
+
 // keysOf returns the part of a shard that is in [start, end).
 func (n *node) keysOf(s *shard, start, end []byte) (keys keyRange, whole bool) {
-	keys.start, keys.end = n.layout.Bounds(s.Span)
-	whole = true
-	if bytes.Compare(start, keys.start) > 0 {
-		keys.start, whole = start, false
-	}
-	if len(end) > 0 && (len(keys.end) == 0 || bytes.Compare(end, keys.end) < 0) {
-		keys.end, whole = end, false
-	}
-	return keys, whole
+	var all keyRange
+	all.start, all.end = n.layout.Bounds(s.Span)
+	keys = all.intersect(keyRange{start, end})
+	return keys, bytes.Equal(keys.start, all.start) && bytes.Equal(keys.end, all.end)
 }
 
 // clientVersion is major, minor and patch. Anything but bare semver counts as 0.0.0.
@@ -214,6 +219,7 @@ func (n *node) withdrawLocked(reg *registration) {
 	s := reg.shard
 	n.endLocked(reg)
 	if s.registrations = slices.DeleteFunc(s.registrations, func(r *registration) bool { return r == reg }); len(s.registrations) == 0 {
+		s.pinned = nil
 		n.noteLocked(link.Unwatched, s, reg.stream.endpoint)
 	}
 }
@@ -224,7 +230,7 @@ func (n *node) failAllLocked(s *shard, err *cdcpb.Error) {
 		reg.stream.addError(reg.identity, err)
 	}
 	clear(s.registrations)
-	s.registrations, s.blocked = s.registrations[:0], nil
+	s.registrations, s.blocked, s.pinned = s.registrations[:0], nil, nil
 }
 
 func (n *node) endLocked(reg *registration) {

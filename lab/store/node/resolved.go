@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -62,7 +63,7 @@ type storedLock struct {
 func (n *node) holdsLocked(start, end []byte) holds {
 	h := holds{node: n}
 	for key, lock := range n.data.Locks(start, end) {
-		if feedSees(key, lock.Op) {
+		if lock.Op != kvrpcpb.Op_Lock && !looksRaw(key) {
 			if h.stored == nil {
 				h.stored = map[*shard][]storedLock{}
 			}
@@ -83,25 +84,39 @@ func (h *holds) oldest(s *shard, keys *keyRange) uint64 {
 	n, ts := h.node, uint64(workload.Never)
 	var key [48]byte
 	for _, l := range s.locks {
-		if keys == nil || keys.contains(n.layout.AppendKey(key[:0], l.row)) {
+		if !n.layout.Raw().Contains(l.row) && (keys == nil || keys.contains(n.layout.AppendKey(key[:0], l.row))) {
 			ts = min(ts, l.startTS)
 		}
 	}
 	if s.inversion != nil {
 		ts = min(ts, s.inversion.version.StartTS)
 	}
-	for _, l := range h.stored[s] {
-		if keys == nil || keys.contains(l.key) {
-			ts = min(ts, l.startTS)
-		}
+	if len(h.stored)+len(s.pinned) > 0 {
+		ts = min(ts, oldestOf(h.stored[s], keys), oldestOf(s.pinned, keys))
 	}
 	for _, run := range h.runs {
 		lo, hi := run.Over(s.Span)
 		if lo < hi && keys != nil {
 			lo, hi = run.Within(keys.start, keys.end)
 		}
-		if !n.data.Cleared.Covers(mvcc.Stretch{Run: run.Number, Lo: max(lo, run.Finished(n.frontier)), Hi: min(hi, run.Prewritten(n.frontier))}) {
+		lo, hi = max(lo, run.Finished(n.frontier)), min(hi, run.Prewritten(n.frontier))
+		if lo >= hi {
+			continue
+		}
+		rawLo, rawHi := run.Over(n.layout.Raw())
+		before, after := mvcc.Stretch{Run: run.Number, Lo: lo, Hi: min(hi, rawLo)}, mvcc.Stretch{Run: run.Number, Lo: max(lo, rawHi), Hi: hi}
+		if !n.data.Cleared.Covers(before) || !n.data.Cleared.Covers(after) {
 			ts = min(ts, run.StartTS)
+		}
+	}
+	return ts
+}
+
+func oldestOf(locks []storedLock, keys *keyRange) uint64 {
+	ts := uint64(workload.Never)
+	for _, l := range locks {
+		if keys == nil || keys.contains(l.key) {
+			ts = min(ts, l.startTS)
 		}
 	}
 	return ts

@@ -71,6 +71,7 @@ func (r *record) add(report *report, shards *topology.Table) {
 		r.pages[ts] = append(r.pages[ts], pages...)
 	}
 	r.Congested += report.Congested
+	r.RawFailures += report.RawFailures
 	r.LateChanges += report.Late
 	for _, e := range report.Events {
 		switch e.Kind {
