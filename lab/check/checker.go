@@ -23,9 +23,10 @@ import (
 type Config struct {
 	Workload *workload.Workload
 	// Ranges are sorted and disjoint.
-	Ranges   []*fairfeedv1.KeyRange
-	StartTS  uint64
-	Snapshot bool
+	Ranges  []*fairfeedv1.KeyRange
+	StartTS uint64
+	// Snapshot is whether one was asked for, and Rolling whether its rows may be as of any time since the start.
+	Snapshot, Rolling bool
 	// FirstReceipt is told of each change when it first arrives.
 	FirstReceipt func(commitTS, receivedTS uint64)
 }
@@ -57,6 +58,9 @@ func (t *Tally) Violate(format string, args ...any) {
 // concurrent use; the other methods take events one at a time, in order.
 type Checker struct {
 	Tally
+	// PageTimestamps holds those of the snapshot rows received.
+	PageTimestamps map[uint64]bool
+
 	config Config
 	rows   *backgroundRows
 	ledger *ledger
@@ -70,7 +74,7 @@ type Checker struct {
 
 // New returns a checker for a consumer that has received nothing.
 func New(config Config) *Checker {
-	c := &Checker{config: config, rows: newBackgroundRows(config.Workload, config.Ranges)}
+	c := &Checker{PageTimestamps: map[uint64]bool{}, config: config, rows: newBackgroundRows(config.Workload, config.Ranges)}
 	c.ledger = newLedger(c.rows, &c.config, &c.Tally)
 	if !config.Snapshot {
 		// Scattered changes would otherwise fault in every page during the first measured seconds.
@@ -82,11 +86,12 @@ func New(config Config) *Checker {
 // Batch is the rows of one event, verified but not yet in order.
 type Batch struct {
 	// Rows counts all of them.
-	Rows       int
-	receivedTS uint64
-	background []delivery
-	written    []Write
-	faults     []string
+	Rows           int
+	receivedTS     uint64
+	background     []delivery
+	written        []writtenRow
+	pageTimestamps []uint64
+	faults         []string
 }
 
 // Verify checks all that can be said of each row alone. SizeHint is a guess at their number.
@@ -106,19 +111,24 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	switch {
 	case snapshot && !c.config.Snapshot:
 		return "a snapshot row, but no snapshot was asked for"
-	case snapshot && change.CommitTS != start:
+	case snapshot && c.config.Rolling && (change.CommitTS < start || change.CommitTS > b.receivedTS+clockSkew):
+		return fmt.Sprintf("a snapshot row that is not from between the start, %d, and the present", start)
+	case snapshot && !c.config.Rolling && change.CommitTS != start:
 		return fmt.Sprintf("a snapshot row without the snapshot's timestamp, %d", start)
 	case !snapshot && change.Op != client.Put && change.Op != client.Delete:
 		return "unknown operation"
 	case !snapshot && change.CommitTS <= start:
 		return fmt.Sprintf("not after the subscription's start, %d", start)
 	}
+	if last := len(b.pageTimestamps) - 1; snapshot && (last < 0 || b.pageTimestamps[last] != change.CommitTS) {
+		b.pageTimestamps = append(b.pageTimestamps, change.CommitTS)
+	}
 	history, computed := c.config.Workload.Find(change.Key)
 	if !computed || !history.Background() {
 		if !c.inRange(change.Key) {
 			return outOfRange
 		}
-		b.written = append(b.written, NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS))
+		b.written = append(b.written, writtenRow{NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS), snapshot})
 		return ""
 	}
 	slot, ok := c.rows.slot(history.Row)
@@ -127,17 +137,26 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	}
 	base := history.At(start)
 	var version workload.Version
-	if snapshot {
+	switch {
+	case change.CommitTS == start:
 		version = history.Value(base)
-	} else if version, ok = history.Change(change.CommitTS); !ok {
+	case snapshot:
+		version = history.Value(history.At(change.CommitTS))
+	default:
+		version, ok = history.Change(change.CommitTS)
+	}
+	if !ok {
 		return neverCommitted
 	}
-	b.background = append(b.background, delivery{slot: slot, number: uint32(version.N - base), ts: change.CommitTS})
+	b.background = append(b.background, newDelivery(slot, uint32(version.N-base), change.CommitTS, snapshot))
 	if version.Delete != (change.Op == client.Delete) || !version.HasValue(change.Value) {
 		return wrongValue
 	}
 	return ""
 }
+
+// clockSkew is how far a consumer's clock may trail the store's.
+const clockSkew = workload.Second
 
 const (
 	outOfRange     = "outside the subscription's ranges"
@@ -156,6 +175,9 @@ func (c *Checker) Receive(b *Batch) {
 	c.Rows += int64(b.Rows)
 	for _, fault := range b.faults {
 		c.Violate("%s", fault)
+	}
+	for _, ts := range b.pageTimestamps {
+		c.PageTimestamps[ts] = true
 	}
 	c.ledger.receive(b.background, b.receivedTS)
 	c.diary.addRows(b.written, b.receivedTS)
@@ -193,7 +215,7 @@ func (c *Checker) Checkpoint(resumeTS, watermark uint64) {
 	}
 	c.watermark = max(c.watermark, watermark)
 	floor, wholeSnapshot := max(resumeTS, c.watermark), c.finished || c.watermark != 0
-	c.enter(true, func(l *ledger) { l.checkpoint(floor, wholeSnapshot) })
+	c.enter(true, func(l *ledger) { l.checkpoint(floor, wholeSnapshot, watermark != 0) })
 }
 
 func (c *Checker) enter(checkpoint bool, event func(*ledger)) {

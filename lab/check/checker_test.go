@@ -91,7 +91,9 @@ func (w *world) open() *session {
 	return s
 }
 
-func (s *session) send(rows []client.Change) { s.Receive(s.Verify(slices.Values(rows), start, 0)) }
+func (s *session) send(rows []client.Change) {
+	s.Receive(s.Verify(slices.Values(rows), start+steps*step, 0))
+}
 
 func (s *session) mark(at uint64) { s.Checkpoint(start+at*step, start+at*step) }
 

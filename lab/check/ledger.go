@@ -21,9 +21,16 @@ type keySet interface {
 // delivery is a verified row.
 type delivery struct {
 	slot uint32
-	// number counts the key's changes since the start. The snapshot row is number 0.
-	number uint32
-	ts     uint64
+	// version counts the key's changes from the start up to ts, and has hasSnapshot set for a snapshot row.
+	version mark
+	ts      uint64
+}
+
+func newDelivery(slot, number uint32, ts uint64, snapshot bool) delivery {
+	if snapshot {
+		return delivery{slot, hasSnapshot.withNumber(number), ts}
+	}
+	return delivery{slot, mark(number), ts}
 }
 
 // mark is what the consumer holds of a key: the number of its last change,
@@ -36,7 +43,7 @@ func (m mark) number() uint32 { return uint32(m &^ hasSnapshot) }
 
 func (m mark) withNumber(number uint32) mark { return m&hasSnapshot | mark(number) }
 
-// undoBatch can take back the changes of one batch. In its deliveries, number is the one held before.
+// undoBatch can take back the changes of one batch. In its deliveries, version is the one held before.
 type undoBatch struct {
 	deliveries []delivery
 	highestTS  uint64
@@ -64,10 +71,21 @@ type ledger struct {
 	unsaved []uint32
 	// snapshotOver holds for this stream, and snapshotSaved for all later ones.
 	snapshotOver, snapshotSaved bool
+
+	// The rest is for a rolling snapshot, in which a change may stand in for a row.
+	rowStamps stamps
+	// watermarked is whether a watermark has said that the copy is whole.
+	watermarked bool
+	// owed holds the keys that a replay has since left with neither row nor
+	// change. They must have one again by the next watermark.
+	owed map[uint32]bool
 }
 
 func newLedger(keys keySet, config *Config, tally *Tally) *ledger {
-	return &ledger{keys: keys, config: config, tally: tally, marks: make([]mark, keys.len()), gaps: map[uint32]uint64{}, floor: config.StartTS}
+	return &ledger{
+		keys: keys, config: config, tally: tally, marks: make([]mark, keys.len()),
+		gaps: map[uint32]uint64{}, owed: map[uint32]bool{}, floor: config.StartTS,
+	}
 }
 
 func (l *ledger) violate(slot uint32, ts uint64, format string, args ...any) {
@@ -78,10 +96,14 @@ func (l *ledger) violate(slot uint32, ts uint64, format string, args ...any) {
 func (l *ledger) receive(deliveries []delivery, receivedTS uint64) {
 	undo := undoBatch{deliveries: deliveries[:0]}
 	for _, d := range deliveries {
-		if d.number == 0 {
+		if rowTS := l.rowStamps.above(d.slot, d.ts); rowTS != 0 {
+			l.violate(d.slot, d.ts, "out of order, after the key's snapshot row at %d", rowTS)
+		}
+		before := l.marks[d.slot].number()
+		if d.version&hasSnapshot != 0 {
 			l.receiveSnapshotRow(d)
-		} else if before := l.marks[d.slot].number(); l.receiveChange(d, before, receivedTS) {
-			undo.deliveries = append(undo.deliveries, delivery{d.slot, before, d.ts})
+		} else if l.receiveChange(d, before, receivedTS) {
+			undo.deliveries = append(undo.deliveries, delivery{d.slot, mark(before), d.ts})
 			undo.highestTS = max(undo.highestTS, d.ts)
 		}
 	}
@@ -97,8 +119,11 @@ func (l *ledger) receiveSnapshotRow(d delivery) {
 	held := l.marks[d.slot]
 	if l.snapshotOver {
 		l.violate(d.slot, d.ts, "a snapshot row after the snapshot's end")
-	} else if held.number() > 0 {
-		l.violate(d.slot, d.ts, "a snapshot row after a change to its key")
+	} else if held.number() > d.version.number() {
+		l.violate(d.slot, d.ts, "a snapshot row after a newer change to its key")
+	}
+	if l.config.Rolling {
+		l.rowStamps.set(d.slot, d.ts)
 	}
 	if held&hasSnapshot == 0 {
 		l.marks[d.slot] |= hasSnapshot
@@ -114,23 +139,37 @@ func (l *ledger) receiveSnapshotRow(d delivery) {
 
 // receiveChange reports whether the change moved its key forward.
 func (l *ledger) receiveChange(d delivery, held uint32, receivedTS uint64) bool {
+	if l.watermarked && held == 0 {
+		l.demandRow(d.slot)
+	}
+	number := d.version.number()
 	switch {
-	case d.number <= held && d.ts <= l.replayFloor:
+	case number <= held && d.ts <= l.replayFloor:
 		l.violate(d.slot, d.ts, "replayed, though at or below the saved position %d", l.replayFloor)
-	case d.number < held:
+	case number < held:
 		l.violate(d.slot, d.ts, "out of order, after the key's change at %d", l.keys.commitTS(d.slot, l.config.StartTS, held))
-	case d.number > held && d.ts <= l.floor:
+	case number > held && d.ts <= l.floor:
 		l.violate(d.slot, d.ts, "first came after the watermark %d", l.floor)
-	case d.number > held+1 && l.gaps[d.slot] == 0:
+	case number > held+1 && l.gaps[d.slot] == 0:
 		l.gaps[d.slot] = l.keys.commitTS(d.slot, l.config.StartTS, held+1)
 	}
-	if d.number <= max(held, l.forgottenOf(d.slot).number()) {
+	if number <= max(held, l.forgottenOf(d.slot).number()) {
 		l.tally.Duplicates++
 	} else {
 		l.config.FirstReceipt(d.ts, receivedTS)
 	}
-	l.marks[d.slot] = l.marks[d.slot].withNumber(max(d.number, held))
-	return d.number > held
+	l.marks[d.slot] = l.marks[d.slot].withNumber(max(number, held))
+	return number > held
+}
+
+// demandRow is for a key as it stood at a watermark: if the store had a row, the consumer needed that or a change.
+func (l *ledger) demandRow(slot uint32) {
+	if l.marks[slot] != 0 || l.owed[slot] {
+		return
+	}
+	if exists, _ := l.keys.between(slot, l.config.StartTS, l.config.StartTS); exists {
+		l.violate(slot, l.config.StartTS, "missing from the snapshot, and no change stood in for it")
+	}
 }
 
 func (l *ledger) forgottenOf(slot uint32) mark {
@@ -145,14 +184,24 @@ func (l *ledger) takeBack(slot uint32, to mark) {
 	if l.forgotten == nil {
 		l.forgotten = make([]mark, len(l.marks))
 	}
+	if l.watermarked && to == 0 {
+		l.owed[slot] = true
+	}
 	held, old := l.marks[slot], l.forgotten[slot]
 	l.marks[slot], l.forgotten[slot] = to, (held | old).withNumber(max(held.number(), old.number()))
 }
 
-func (l *ledger) checkpoint(floor uint64, wholeSnapshot bool) {
+func (l *ledger) checkpoint(floor uint64, wholeSnapshot, watermark bool) {
 	l.unsaved = l.unsaved[:0]
 	if wholeSnapshot {
 		l.snapshotOver, l.snapshotSaved = true, true
+	}
+	if watermark && l.config.Rolling {
+		l.watermarked = true
+		for slot := range l.owed {
+			delete(l.owed, slot)
+			l.demandRow(slot)
+		}
 	}
 	if floor <= l.floor {
 		return
@@ -179,12 +228,13 @@ func (l *ledger) reopen() {
 func (l *ledger) rewind(ranges []*fairfeedv1.KeyRange, ts uint64) {
 	l.replayFloor, ts = l.floor, max(ts, l.floor)
 	slots := slotsIn(l.keys, ranges)
+	l.rowStamps.erase(slots)
 	for i := len(l.undo) - 1; i >= 0; i-- {
 		for j := len(l.undo[i].deliveries) - 1; j >= 0; j-- {
 			if d := &l.undo[i].deliveries[j]; d.ts > ts && slots.contains(d.slot) {
-				l.takeBack(d.slot, l.marks[d.slot].withNumber(d.number))
+				l.takeBack(d.slot, l.marks[d.slot].withNumber(d.version.number()))
 				d.ts = 0 // never to be undone again
-				l.forgiveGap(d.slot, d.number)
+				l.forgiveGap(d.slot, d.version.number())
 			}
 		}
 	}
@@ -209,7 +259,9 @@ func (l *ledger) sweep() {
 		}
 		if exists && l.config.Snapshot {
 			l.tally.SnapshotSize++
-			if l.snapshotSaved && held&hasSnapshot == 0 {
+			if l.watermarked {
+				l.demandRow(slot)
+			} else if l.snapshotSaved && !l.config.Rolling && held&hasSnapshot == 0 {
 				l.violate(slot, start, "missing from the snapshot")
 			}
 		}

@@ -85,20 +85,26 @@ func (k writtenKeys) commitTS(slot uint32, from uint64, number uint32) uint64 {
 	return k[slot][k.count(slot, from)+number-1].CommitTS
 }
 
-// verify is the counterpart of Checker.verify. A row at the start timestamp is a snapshot row.
-func (k writtenKeys) verify(got Write, start uint64) (d delivery, fault string) {
+// writtenRow is a change or a snapshot row, as received.
+type writtenRow struct {
+	Write
+	snapshot bool
+}
+
+// verify is the counterpart of Checker.verify.
+func (k writtenKeys) verify(got writtenRow, start uint64) (d delivery, fault string) {
 	slot := k.ceil([]byte(got.Key))
 	if slot == k.len() || k[slot][0].Key != got.Key || k.count(slot, got.CommitTS) == 0 {
 		return d, neverCommitted
 	}
 	n := k.count(slot, got.CommitTS)
 	switch want := k[slot][n-1]; {
-	case got.CommitTS != start && got.CommitTS != want.CommitTS:
+	case !got.snapshot && got.CommitTS != want.CommitTS:
 		return d, neverCommitted
 	case got.Delete != want.Delete || got.Sum != want.Sum:
 		return d, wrongValue
 	}
-	return delivery{slot: slot, number: n - k.count(slot, start), ts: got.CommitTS}, ""
+	return newDelivery(slot, n-k.count(slot, start), got.CommitTS, got.snapshot), ""
 }
 
 // diary is a stream as far as written keys are concerned.
@@ -106,13 +112,13 @@ type diary []diaryEntry
 
 // diaryEntry holds rows or another event.
 type diaryEntry struct {
-	rows       []Write
+	rows       []writtenRow
 	receivedTS uint64
 	event      func(*ledger)
 	checkpoint bool
 }
 
-func (d *diary) addRows(rows []Write, receivedTS uint64) {
+func (d *diary) addRows(rows []writtenRow, receivedTS uint64) {
 	if len(rows) > 0 {
 		*d = append(*d, diaryEntry{rows: rows, receivedTS: receivedTS})
 	}

@@ -31,7 +31,9 @@ type Config struct {
 
 // Progress is what a consumer has processed.
 type Progress struct {
-	Watermark uint64
+	Watermark, ResumeTS uint64
+	// SnapshotOver is whether a stream has announced the snapshot's end.
+	SnapshotOver bool
 	// Rows and SnapshotRows leave out duplicates.
 	Rows, SnapshotRows int64
 	// WaitingFor is what the last event said, if it was a heartbeat.
@@ -215,6 +217,10 @@ func (c *Consumer) process(ctx context.Context, s source, a arrival) {
 	}
 	c.update(func(p *Progress) {
 		p.Watermark, p.Rows, p.SnapshotRows, p.WaitingFor = c.saved.Watermark, checker.Rows-checker.Duplicates, checker.SnapshotRows, a.WaitingFor
+		p.SnapshotOver = p.SnapshotOver || a.Kind == client.SnapshotFinished
+		if a.Kind == client.Checkpoint {
+			p.ResumeTS = a.TS
+		}
 	})
 }
 

@@ -44,6 +44,9 @@ func (t *Trace) scanned(s Sample) float64 {
 	if s.Watermark != 0 {
 		return 1
 	}
+	if t.Rolling { // it also brings keys that were inserted since the start
+		return share(min(s.SnapshotRows, t.Tally.SnapshotSize-1), t.Tally.SnapshotSize)
+	}
 	return share(s.SnapshotRows, t.Tally.SnapshotSize)
 }
 
@@ -111,7 +114,7 @@ func (j *judge) servedOrError(c scenario.Check) report.Check {
 			return finding{absent: true}
 		}
 		told := t.ErrorAt <= by && slices.ContainsFunc(clearErrors, func(code string) bool { return strings.HasPrefix(t.Error, code) && t.Error != code })
-		recent := t.within(Window{by - liveLag, by})
+		recent := t.within(Window{by - LiveLag, by})
 		advancing := len(recent) > 0 && recent[len(recent)-1].Watermark > recent[0].Watermark
 		if t.Tally.Violations == 0 && (told || advancing) {
 			return finding{}

@@ -60,6 +60,8 @@ type Store struct {
 	TransactionRows   int64
 	// Outages are the times when a puller was out of reach for a reason outside the run.
 	Outages []Window
+	// HoldAge is how far the oldest GC hold was behind the present, whenever there was one.
+	HoldAge [][2]float64
 	// BareReader is the CPU time of that process, if there was one.
 	BareReader [][2]float64
 }
@@ -79,9 +81,11 @@ type Puller struct {
 type Trace struct {
 	scenario.Member
 	// Serial tells apart subscriptions that reuse an id.
-	Serial, Part       int
-	Standing, Snapshot bool
-	Spans              []workload.Span
+	Serial, Part int
+	Standing     bool
+	// Snapshot is set for a Rolling one too.
+	Snapshot, Rolling bool
+	Spans             []workload.Span
 
 	// Answered is Requested's counterpart; Ended is its deletion or the run's end.
 	Requested, Answered, Ended float64
@@ -116,13 +120,15 @@ type Sample struct {
 	Watermark     uint64
 	// Rows and SnapshotRows are the distinct ones so far.
 	Rows, SnapshotRows int64
+	// LacksOnlyRows marks an unfinished rolling snapshot whose changes are fresh. More changes are then no progress.
+	LacksOnlyRows bool
 }
 
-// liveLag is the lag under which a subscription is fresh.
-const liveLag = 5
+// LiveLag is the lag under which a subscription is fresh.
+const LiveLag = 5
 
 // Live reports whether the snapshot is whole, as any watermark says, and the lag small.
-func (s Sample) Live() bool { return s.Watermark != 0 && s.Lag < liveLag }
+func (s Sample) Live() bool { return s.Watermark != 0 && s.Lag < LiveLag }
 
 // Status is what the product said of a subscription that was not yet live.
 type Status struct {

@@ -64,7 +64,7 @@ func (j *judge) rowLatency(c scenario.Check) report.Check {
 }
 
 func (j *judge) recovered(c scenario.Check) report.Check {
-	c.Window, c.Stat, c.UnderS = [2]scenario.Seconds{c.By, c.By + RecoveredFor}, "max", liveLag
+	c.Window, c.Stat, c.UnderS = [2]scenario.Seconds{c.By, c.By + RecoveredFor}, "max", LiveLag
 	return j.lag(c)
 }
 

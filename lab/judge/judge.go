@@ -37,6 +37,7 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"admission":          (*judge).admission,
 	"retry_rate":         (*judge).retryRate,
 	"rescan_share":       (*judge).rescanShare,
+	"gc_hold":            (*judge).gcHold,
 	"released":           (*judge).released,
 	"drained":            (*judge).drained,
 	"puller_limits":      (*judge).pullerLimits,

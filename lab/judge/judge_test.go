@@ -33,7 +33,7 @@ timeline:
 
 // healthy is a run in which "old" is half a second behind throughout, and "new" scans from 1 s to 11 s.
 func healthy() Evidence {
-	store := &Store{Zero: zero, End: 35, LastCommit: 30, Planned: 1e6, Computed: 1e6}
+	store := &Store{Zero: zero, End: 35, LastCommit: 30, Planned: 1e6, Computed: 1e6, HoldAge: [][2]float64{{5, 3}}}
 	member := func(id string) scenario.Member { return scenario.Member{ID: id, Group: id, Parts: 1} }
 	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {0.01, 0.2}}}
 	fresh := Trace{Member: member("new"), Serial: 1, Snapshot: true, Accepted: true, Requested: 1, Answered: 1, Ended: 35, ScanFloorS: 9}
@@ -72,7 +72,7 @@ func change(t *Trace, w Window, edit func(*Sample)) {
 }
 
 func stall(e *Evidence) {
-	change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.Rows = 0 })
+	change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.Rows, s.SnapshotRows = 0, 0 })
 	e.Traces[1].Statuses = []Status{{At: 3, Reason: "waiting for a scan slot"}, {At: 6, Reason: "waiting for a scan slot"}}
 }
 
@@ -114,11 +114,15 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"retry_rate, per_shard_per_s: 5":             func(e *Evidence) { e.Store.WorstRetries.Count = 26 },
 		"rescan_share, subs: [new], max_share: 0.05": func(e *Evidence) { e.Traces[1].Tally.SnapshotRepeats = 6 },
 		"released, window_s: [10, 12]":               fillSlots,
-		"drained":                                    func(e *Evidence) { e.Store.LastCommit = 34.9 },
-		"puller_limits":                              func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
-		"flat, under: 1.2":                           func(e *Evidence) { leak(e.Pullers[0].LiveHeap, 0.5e6) },
-		"flat, under: 1.3":                           func(e *Evidence) { leak(e.Pullers[0].RSS, 5e6) },
-		"flat, under: 1.1":                           func(e *Evidence) { leak(e.Pullers[0].Goroutines, 2) },
+		"gc_hold, under_s: 4":                        func(e *Evidence) { e.Store.HoldAge[0][1] = 5 },
+		"no_silent_stall, within_s: 6": func(e *Evidence) {
+			change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.SnapshotRows, s.LacksOnlyRows = 0, true })
+		},
+		"drained":          func(e *Evidence) { e.Store.LastCommit = 34.9 },
+		"puller_limits":    func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
+		"flat, under: 1.2": func(e *Evidence) { leak(e.Pullers[0].LiveHeap, 0.5e6) },
+		"flat, under: 1.3": func(e *Evidence) { leak(e.Pullers[0].RSS, 5e6) },
+		"flat, under: 1.1": func(e *Evidence) { leak(e.Pullers[0].Goroutines, 2) },
 	} {
 		s, evidence := parse(t, check), healthy()
 		tested[s.Pass[0].Check] = true

@@ -100,6 +100,19 @@ func (j *judge) released(c scenario.Check) report.Check {
 	return verdict
 }
 
+func (j *judge) gcHold(c scenario.Check) report.Check {
+	verdict := report.Check{Bound: float64(c.UnderS), Passed: true, Detail: "s; nothing held GC back"}
+	for _, point := range j.Store.HoldAge {
+		if at, age := point[0], point[1]; WindowOf(c.Window).Contains(at) && age > verdict.Value {
+			verdict.Value, verdict.Passed, verdict.Detail = age, age <= verdict.Bound, fmt.Sprintf("s behind the present, at %.1f s", at)
+		}
+	}
+	if j.Store.HoldAge == nil {
+		return report.Check{NotRun: "placement keeps no record of the holds"}
+	}
+	return verdict
+}
+
 // cause is something that a status may blame, and when the lab knows it to have been true.
 type cause struct {
 	words *regexp.Regexp
@@ -158,7 +171,7 @@ func (j *judge) noSilentStall(c scenario.Check) report.Check {
 				silent += s.At - previous.At
 			}
 			longest = max(longest, silent)
-			news := s.Rows > previous.Rows || s.Watermark > previous.Watermark
+			news := s.Rows > previous.Rows && !s.LacksOnlyRows || s.SnapshotRows > previous.SnapshotRows || s.Watermark > previous.Watermark
 			for ; len(statuses) > 0 && statuses[0].At <= s.At; statuses = statuses[1:] {
 				news = news || slices.ContainsFunc(causes, func(c cause) bool {
 					return c.words.MatchString(statuses[0].Reason) && c.when.contains(statuses[0].At)

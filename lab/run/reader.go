@@ -52,7 +52,10 @@ func (c *reader) ifReading(f func()) action {
 
 func (c *reader) sample(now uint64) judge.Sample {
 	p := c.consumer.Progress()
-	return judge.Sample{Lag: float32(clock.Seconds(cmp.Or(p.Watermark, c.startTS), now)), Watermark: p.Watermark, Rows: p.Rows, SnapshotRows: p.SnapshotRows}
+	return judge.Sample{
+		Lag: float32(clock.Seconds(cmp.Or(p.Watermark, c.startTS), now)), Watermark: p.Watermark, Rows: p.Rows, SnapshotRows: p.SnapshotRows,
+		LacksOnlyRows: c.trace.Rolling && p.Watermark == 0 && !p.SnapshotOver && clock.Seconds(cmp.Or(p.ResumeTS, c.startTS), now) < judge.LiveLag,
+	}
 }
 
 func describe(err error) string {

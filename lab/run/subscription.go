@@ -38,14 +38,20 @@ type subscription struct {
 
 func (s *subscription) lane() string { return "subscription " + s.ID }
 
-func (s *subscription) snapshot() bool { return s.creation != nil && s.creation.Start == "snapshot" }
+func (s *subscription) snapshot() bool {
+	return s.creation != nil && s.creation.Start != scenario.StartPast
+}
+
+func (s *subscription) rolling() bool {
+	return s.creation != nil && s.creation.Start == scenario.StartRolling
+}
 
 // deal adds a subscription and takes this machine's share of its parts.
 func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *subscription {
 	s := &subscription{Member: member, creation: creation}
 	for part := range member.Parts {
 		if r.dealt%r.Of == r.Index {
-			trace := judge.Trace{Member: member, Serial: len(r.subscriptions), Part: part, Standing: creation == nil, Snapshot: s.snapshot()}
+			trace := judge.Trace{Member: member, Serial: len(r.subscriptions), Part: part, Standing: creation == nil, Snapshot: s.snapshot(), Rolling: s.rolling()}
 			s.readers = append(s.readers, &reader{trace: trace, number: r.dealt})
 		}
 		r.dealt++
@@ -62,9 +68,12 @@ func (r *consumerRole) spec(s *subscription) *fairfeedv1.SubscriptionSpec {
 			spec.Ranges = append(spec.Ranges, &fairfeedv1.KeyRange{Start: r.workload.KeyAt(piece[0]), End: r.workload.KeyAt(piece[1])})
 		}
 	}
-	if s.snapshot() {
+	switch {
+	case s.rolling():
+		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
+	case s.snapshot():
 		spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
-	} else if s.creation != nil {
+	case s.creation != nil:
 		spec.Start, spec.StartTs = fairfeedv1.SubscriptionSpec_TIMESTAMP, r.timestamp(s.creation.At-s.creation.Ago)
 	}
 	return spec
@@ -142,7 +151,9 @@ func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv
 func (r *consumerRole) open(c *reader, ranges []*fairfeedv1.KeyRange, created *fairfeedv1.Subscription, violation string) {
 	c.startTS, c.trace.Spans = created.StartTs, check.Spans(r.workload.Layout, ranges)
 	c.latencies = r.newLatencies(&c.trace)
-	c.checker = check.New(check.Config{Workload: r.workload, Ranges: ranges, StartTS: c.startTS, Snapshot: c.trace.Snapshot, FirstReceipt: c.latencies.record})
+	c.checker = check.New(check.Config{
+		Workload: r.workload, Ranges: ranges, StartTS: c.startTS, Snapshot: c.trace.Snapshot, Rolling: c.trace.Rolling, FirstReceipt: c.latencies.record,
+	})
 	if violation != "" {
 		c.checker.Violate("%s", violation)
 	}

@@ -79,6 +79,13 @@ const (
 	SetConsumerRate    = "set_consumer_rate"
 )
 
+// The values of Event.Start.
+const (
+	StartSnapshot = "snapshot"
+	StartRolling  = "rolling"
+	StartPast     = "past"
+)
+
 // eventFields lists what each event takes beside at_s, do, over_s, every_s and times.
 var eventFields = map[string]fields{
 	CreateSubscription: {"id range", "count stride max_rows_per_s pieces cover parts via start ago_s for_s"},

@@ -244,7 +244,7 @@ func (s *Scenario) complete() {
 		e.Times = cmp.Or(e.Times, 1)
 		switch e.Do {
 		case CreateSubscription:
-			e.Start, e.Cover = cmp.Or(e.Start, "snapshot"), cmp.Or(e.Cover, 1)
+			e.Start, e.Cover = cmp.Or(e.Start, StartSnapshot), cmp.Or(e.Cover, 1)
 		case Transaction:
 			e.Outcome = cmp.Or(e.Outcome, "commit")
 		case Split, Merge:

@@ -153,6 +153,7 @@ var checkFields = map[string]fields{
 	"admission":          {"within_s", "subs window_s min_accepted"},
 	"retry_rate":         {"per_shard_per_s", ""},
 	"rescan_share":       {"max_share", "subs"},
+	"gc_hold":            {"under_s", "window_s"},
 	"released":           {"", "window_s"},
 	"drained":            {"", "subs"},
 	"puller_limits":      {"", ""},
