@@ -64,6 +64,7 @@ type Store struct {
 	Handoff          Millis  `yaml:"handoff_ms"`
 	Failover         Seconds `yaml:"failover_s"`
 	RoutingStale     Millis  `yaml:"routing_stale_ms"`
+	Quirks           `yaml:",inline"`
 }
 
 // Placement confines the leaders of a key range to a group of nodes.
@@ -103,6 +104,7 @@ type Write struct {
 	TxnOpen       Millis  `yaml:"txn_ms"`
 	RollbackShare float64 `yaml:"rollback_share"`
 	Clients       int     `yaml:"clients"`
+	Flushes       int     `yaml:"flushes"`
 	Line          int     `yaml:"-"`
 }
 

@@ -60,6 +60,7 @@ func (s *Scenario) validate() error {
 	v.require(s.Pullers.MemoryGiB > 0 && s.Pullers.DiskGiB > 0, "memory_gib and disk_gib must be positive")
 	v.store()
 	v.writes()
+	v.quirks()
 	for _, sub := range s.Subscriptions {
 		v.place = where(sub.Line)
 		v.require(!v.names[sub.ID], "the id %q is taken", sub.ID)
@@ -105,13 +106,12 @@ func (v *validator) store() {
 		v.require(d.Range[0] == end, "range %v should start at %v: the ranges must cover each shard once", d.Range, end)
 		end = d.Range[1]
 		v.require(end == math.Trunc(end), "range %v ends inside a shard", d.Range)
-		v.require(d.RowsPerShard > 0, "rows_per_shard must be positive")
 		total := 0.0
 		for _, size := range d.ValueBytes {
-			v.require(size[0] >= 1 && size[0] <= maxValueBytes, "a value has from 1 to %d bytes, not %v", maxValueBytes, size[0])
+			v.require(size[0] <= maxValueBytes, "a value has at most %d bytes, not %v", maxValueBytes, size[0])
 			total += size[1]
 		}
-		v.require(math.Abs(total-1) < 1e-3, "the probabilities of value_bytes add up to %v, not 1", total)
+		v.require(math.Abs(total-1) < 1e-3 || d.RowsPerShard+len(d.ValueBytes) == 0, "the probabilities of value_bytes add up to %v, not 1", total)
 	}
 	v.require(end >= float64(st.Shards), "the ranges end at %v, but the store has %d shards", end, st.Shards)
 }

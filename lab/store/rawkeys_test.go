@@ -7,6 +7,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
 // quietNode is a store of one node with no background writes.
@@ -89,5 +92,70 @@ func TestWritesToRawLookingKeysAreMissedOrEndTheShard(t *testing.T) {
 	}
 	if _, rows := c.register(region, from); len(rows) != missed+fatal {
 		t.Errorf("the catch-up has %d of %d commits", len(rows), missed+fatal)
+	}
+}
+
+func TestRawLookingLockPinsOnlyIfTheFirstRegistrationFindsIt(t *testing.T) {
+	c := newCluster(t, append(quietNode, "store.r_key_writes=missed")...)
+	region := c.regionAt(23)
+	found := c.lock(region, "refund")
+	first, rows := c.register(region, c.now())
+	if len(rows) != 1 || rows[0].Type != cdcpb.Event_PREWRITE {
+		t.Fatalf("the catch-up has %v", rows)
+	}
+	c.commit(region, "refund", found)
+	c.lock(region, "review")
+	neighbour, _ := c.register(region, c.now(), "order/", "order0")
+	other, _ := c.register(region, c.now(), "review", "review0")
+	_, _ = readTo(neighbour, c.now())
+	_, _ = readTo(other, c.now())
+	second, _ := c.register(region, c.now())
+	if ts := next(second, isResolved).ResolvedTs.Ts; ts != found {
+		t.Errorf("the shard resolved %d, though a lock from %d was never removed", ts, found)
+	}
+	for _, stream := range []feed{first, neighbour, other, second} {
+		must(0, stream.CloseSend())
+	}
+	c.until("nobody is registered", func() bool { return must(c.control.Status(c.ctx)).Registrations == 0 })
+	c.until("a fresh registration passes the lock", func() bool {
+		fresh, _ := c.register(region, c.now())
+		defer func() { _ = fresh.CloseSend() }()
+		return next(fresh, isResolved).ResolvedTs.Ts > found
+	})
+}
+
+func isResolved(m *cdcpb.ChangeDataEvent) bool { return m.ResolvedTs != nil }
+
+func TestComputedRowsCanLookRaw(t *testing.T) {
+	for _, mode := range []string{scenario.Missed, scenario.Fatal} {
+		t.Run(mode, func(t *testing.T) {
+			c := newCluster(t, "store.r_keys=[3.5, 6]", "store.r_key_writes="+mode, "store.failover_s=60", "writes.0.range=[3, 4]",
+				"timeline=[{at_s: 0, do: transaction, range: [3.5, 4], rows: 3, open_s: 300}]")
+			shared, from := c.regionAt(3), c.now()
+			stream := must(c.openFeed(c.ctx, shared))
+			must(0, stream.Send(c.registration(shared, from)))
+			if mode == scenario.Fatal {
+				if err := nextError(stream); err.RegionNotFound == nil {
+					t.Errorf("got %v", err)
+				}
+				c.until("the record has the failure", func() bool { return c.record().RawFailures == 1 })
+				return
+			}
+			next(stream, isResolved)
+			c.start()
+			c.until("the transaction has its locks", func() bool { return c.now() > c.truth.Zero()+workload.Second/10 })
+			// A background lock that the registration found would pin the whole shard.
+			below, _ := c.register(shared, from, "a", "r")
+			_, _ = readTo(below, c.now())
+			_, rows := c.register(shared, from, "r", "s")
+			if !slices.ContainsFunc(rows, func(r *cdcpb.Event_Row) bool { return r.Type == cdcpb.Event_COMMITTED && r.Key[0] == 'r' }) {
+				t.Errorf("the catch-up has %v", rows)
+			}
+			for range 20 {
+				if rows := rowsOf(must(stream.Recv())); slices.ContainsFunc(rows, func(r *cdcpb.Event_Row) bool { return r.Key[0] == 'r' }) {
+					t.Fatalf("%v was sent live", rows)
+				}
+			}
+		})
 	}
 }

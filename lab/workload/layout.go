@@ -60,6 +60,9 @@ func NewLayout(s *scenario.Scenario) *Layout {
 		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
 	}
 	l.raw = Span{math.MaxInt64, math.MaxInt64}
+	if raw := s.Store.RKeys; raw.Width() > 0 {
+		l.raw = l.Span(raw)
+	}
 	return l
 }
 

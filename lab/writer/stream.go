@@ -24,6 +24,8 @@ import (
 // maxOpenPerClient bounds the transactions that pile up during an outage. Further ones are skipped.
 const maxOpenPerClient = 64
 
+const draftDeleteShare = 0.25
+
 // Stream is a write stream with clients. They share its keys, so they conflict.
 type Stream struct {
 	spec    scenario.Write
@@ -43,7 +45,9 @@ type row struct{ key, value []byte }
 
 // plan is a transaction that is yet to be made.
 type plan struct {
-	rows               []row
+	rows []row
+	// drafts holds what a pipelined transaction writes to the same keys before it settles on rows.
+	drafts             [][]row
 	onePhase, rollBack bool
 }
 
@@ -113,6 +117,7 @@ func (s *Stream) draw(noise *rand.ChaCha8) plan {
 	size := uint64(span.Hi - span.Lo)
 	p := plan{rollBack: random.Float64()*(1+s.spec.RollbackShare) > 1}
 	p.onePhase = !p.rollBack && s.spec.TxnOpen == 0 && random.IntN(4) == 0
+	p.drafts = make([][]row, max(s.spec.Flushes-1, 0))
 	taken := map[uint64]bool{}
 	for range min(uint64(s.spec.TxnRows), size) {
 		offset := workload.Hash(s.seed, s.drawRank(random, float64(size))) % size
@@ -120,14 +125,23 @@ func (s *Stream) draw(noise *rand.ChaCha8) plan {
 			offset = (offset + 1) % size
 		}
 		taken[offset] = true
-		r := row{key: s.layout.ClientKey(span.Lo+workload.Row(offset), s.spec.ID)}
-		if random.Float64() >= s.spec.DeleteShare {
-			r.value = make([]byte, s.layout.ValueSize(span.Lo+workload.Row(offset), random.Uint64()))
-			_, _ = noise.Read(r.value) // never fails
+		at := span.Lo + workload.Row(offset)
+		p.rows = append(p.rows, s.drawRow(noise, at, s.spec.DeleteShare))
+		for i := range p.drafts {
+			p.drafts[i] = append(p.drafts[i], s.drawRow(noise, at, draftDeleteShare))
 		}
-		p.rows = append(p.rows, r)
 	}
 	return p
+}
+
+func (s *Stream) drawRow(noise *rand.ChaCha8, at workload.Row, deleteShare float64) row {
+	random, r := rand.New(noise), row{key: s.layout.ClientKey(at, s.spec.ID)}
+	if random.Float64() >= deleteShare {
+		// The client refuses an empty value.
+		r.value = make([]byte, max(s.layout.ValueSize(at, random.Uint64()), 1))
+		_, _ = noise.Read(r.value) // never fails
+	}
+	return r
 }
 
 // drawRank inverts the continuous form of Zipf's law, since math/rand's needs an exponent above 1.
@@ -142,27 +156,39 @@ func (s *Stream) drawRank(random *rand.Rand, rows float64) uint64 {
 	return uint64(s.spec.HotKeys) + uint64(rank) - 1
 }
 
-func (s *Stream) transact(ctx context.Context, client *txnkv.Client, p plan) {
-	txn, err := client.Begin()
-	if err != nil {
-		return
-	}
-	for _, r := range p.rows {
+func write(txn *txnkv.KVTxn, rows []row) (err error) {
+	for _, r := range rows {
 		if r.value == nil {
 			err = txn.Delete(r.key)
 		} else {
 			err = txn.Set(r.key, r.value)
 		}
 		if err != nil {
-			return
+			return err
 		}
+	}
+	return nil
+}
+
+func (s *Stream) transact(ctx context.Context, client *txnkv.Client, p plan) {
+	if s.spec.Flushes > 0 {
+		s.transactPipelined(ctx, client, p)
+		return
+	}
+	txn, err := client.Begin()
+	if err != nil || write(txn, p.rows) != nil {
+		return
 	}
 	txn.SetEnable1PC(p.onePhase)
 	// This check comes after the prewrite, so refusing it rolls back real locks.
 	txn.SetCommitTSUpperBoundCheck(func(uint64) bool { return !p.rollBack })
 	txn.SetRPCInterceptor(holdLocks(ctx, s.spec.TxnOpen.Duration()))
 	commitTS, err := commit(ctx, txn)
+	s.tell(ctx, txn, p, commitTS, err)
+}
 
+// tell remembers how a transaction ended, if the store said.
+func (s *Stream) tell(ctx context.Context, txn *txnkv.KVTxn, p plan, commitTS uint64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {

@@ -51,7 +51,7 @@ func Delete(ctx context.Context, pd string, key []byte) (uint64, error) {
 	return commitOne(ctx, pd, func(txn *txnkv.KVTxn) error { return txn.Delete(key) })
 }
 
-func commitOne(ctx context.Context, pd string, write func(*txnkv.KVTxn) error) (uint64, error) {
+func commitOne(ctx context.Context, pd string, change func(*txnkv.KVTxn) error) (uint64, error) {
 	client, err := connect(ctx, pd)
 	if err != nil {
 		return 0, err
@@ -61,7 +61,7 @@ func commitOne(ctx context.Context, pd string, write func(*txnkv.KVTxn) error) (
 	if err != nil {
 		return 0, err
 	}
-	if err := write(txn); err != nil {
+	if err := change(txn); err != nil {
 		return 0, err
 	}
 	return commit(ctx, txn)

@@ -22,6 +22,7 @@ const (
 	RecordMethod     rpc.Method[rpc.None, Record]                = "Record"
 	OfferedMethod    rpc.Method[OfferedQuery, []uint64]          = "Offered"
 	FirstPagesMethod rpc.Method[uint64, []Page]                  = "FirstPages"
+	PagesSinceMethod rpc.Method[uint64, map[uint64][]Page]       = "PagesSince"
 	ScanFloorMethod  rpc.Method[[]scenario.Range, time.Duration] = "ScanFloor"
 	CommitsMethod    rpc.Method[int, []Commit]                   = "Commits"
 )
@@ -155,6 +156,12 @@ func (c *Client) Offered(ctx context.Context, ranges []scenario.Range, at []uint
 // snapshot at ts. Spans are disjoint: shards that were split or merged meanwhile come in pieces.
 func (c *Client) FirstPages(ctx context.Context, ts uint64) ([]Page, error) {
 	return FirstPagesMethod.Call(ctx, c.conn, ts)
+}
+
+// PagesSince returns the first pages at every read timestamp from ts on, by that
+// timestamp. They are in no order and may overlap, which Earliest cures.
+func (c *Client) PagesSince(ctx context.Context, ts uint64) (map[uint64][]Page, error) {
+	return PagesSinceMethod.Call(ctx, c.conn, ts)
 }
 
 // ScanFloor returns the busiest node's slot time for a snapshot of the sorted

@@ -52,6 +52,8 @@ type Load struct {
 	PagesServed int
 	// Registrations adds up each node's peak.
 	Registrations int
+	// OldestHold is the timestamp of the oldest GC hold, as it was asked for, or 0 if there was none.
+	OldestHold uint64
 }
 
 // Wait is the time from an error on a registered shard to the next
@@ -76,6 +78,9 @@ type Record struct {
 	// Load has one entry for each Bucket since the origin.
 	Load              []Load
 	RegistrationsPeak int
+	Usage
+	// HoldsPeak is the most GC holds that there were at once.
+	HoldsPeak int
 	// Rejected counts the pullers' registrations and pages that were refused on arrival.
 	Rejected int64
 	// WorstRetries is the most rejected requests in any 5 s.

@@ -254,7 +254,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 		if len(before.Versions) > 0 {
 			r.old.stored = before.Versions[len(before.Versions)-1].Value
 		}
-		if w.Kind == workload.Prewrite && before.Lock != nil && r.value.size() > maxShortValue {
+		if w.Kind == workload.Prewrite && before.Lock != nil && before.Lock.Generation == w.Lock.Generation && r.value.size() > maxShortValue {
 			r.value = value{} // a heartbeat rewrites only the lock
 		}
 		n.emitLocked(s, &r)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 )
@@ -71,13 +72,27 @@ func (n *node) submit(c *kvrpcpb.Context, body []byte, keys [][]byte) (<-chan []
 	return answered, nil
 }
 
-func (k *kv) KvPrewrite(ctx context.Context, r *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
-	keys := make([][]byte, len(r.Mutations))
-	for i, m := range r.Mutations {
+func keysOf(mutations []*kvrpcpb.Mutation) [][]byte {
+	keys := make([][]byte, len(mutations))
+	for i, m := range mutations {
 		keys[i] = m.Key
 	}
-	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: r}}, keys...)
+	return keys
+}
+
+func (k *kv) KvPrewrite(ctx context.Context, r *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
+	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: r}}, keysOf(r.Mutations)...)
 	return cmp.Or(a.GetPrewrite(), &kvrpcpb.PrewriteResponse{RegionError: regionErr}), err
+}
+
+func (k *kv) KvFlush(ctx context.Context, r *kvrpcpb.FlushRequest) (*kvrpcpb.FlushResponse, error) {
+	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_Flush{Flush: r}}, keysOf(r.Mutations)...)
+	return cmp.Or(a.GetFlush(), &kvrpcpb.FlushResponse{RegionError: regionErr}), err
+}
+
+// BroadcastTxnStatus fills a cache in TiKV, which this store does without.
+func (k *kv) BroadcastTxnStatus(context.Context, *kvrpcpb.BroadcastTxnStatusRequest) (*kvrpcpb.BroadcastTxnStatusResponse, error) {
+	return &kvrpcpb.BroadcastTxnStatusResponse{}, nil
 }
 
 func (k *kv) KvCommit(ctx context.Context, r *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
@@ -96,6 +111,7 @@ func (k *kv) KvTxnHeartBeat(ctx context.Context, r *kvrpcpb.TxnHeartBeatRequest)
 }
 
 func (k *kv) KvCheckTxnStatus(ctx context.Context, r *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	k.charge(ctx, control.Usage{StatusChecks: 1})
 	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_CheckTxnStatus{CheckTxnStatus: r}}, r.PrimaryKey)
 	return cmp.Or(a.GetCheckTxnStatus(), &kvrpcpb.CheckTxnStatusResponse{RegionError: regionErr}), err
 }
@@ -160,6 +176,15 @@ func (k *kv) dispatch(ctx context.Context, cmd *command) (*answer, error) {
 	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
 		reply, err := k.KvPrewrite(ctx, c.Prewrite)
 		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_Prewrite{Prewrite: reply}}, err
+	case *tikvpb.BatchCommandsRequest_Request_Flush:
+		reply, err := k.KvFlush(ctx, c.Flush)
+		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_Flush{Flush: reply}}, err
+	case *tikvpb.BatchCommandsRequest_Request_BufferBatchGet:
+		reply, err := k.KvBufferBatchGet(ctx, c.BufferBatchGet)
+		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_BufferBatchGet{BufferBatchGet: reply}}, err
+	case *tikvpb.BatchCommandsRequest_Request_BroadcastTxnStatus:
+		reply, err := k.BroadcastTxnStatus(ctx, c.BroadcastTxnStatus)
+		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_BroadcastTxnStatus{BroadcastTxnStatus: reply}}, err
 	case *tikvpb.BatchCommandsRequest_Request_Commit:
 		reply, err := k.KvCommit(ctx, c.Commit)
 		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_Commit{Commit: reply}}, err

@@ -39,6 +39,8 @@ type node struct {
 	number   topology.Node
 	// unsent counts the bytes of live rows queued on all streams.
 	unsent atomic.Int64
+	// feedBytes and catchupBytes count what pullers were sent since the last beat.
+	feedBytes, catchupBytes atomic.Int64
 	// wantTick asks for a beat ahead of time.
 	wantTick chan struct{}
 

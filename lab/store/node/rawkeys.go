@@ -5,6 +5,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -17,7 +18,8 @@ func looksRaw(key []byte) bool { return len(key) > 0 && key[0] == workload.RawLe
 // fails for everybody. The record's last byte decides there, and a hash here,
 // so that both outcomes are common.
 func (n *node) rawWriteLocked(s *shard, kind workload.StepKind, startTS uint64) {
-	parses := workload.Hash(startTS, uint64(kind))%2 == 0
+	mode := n.config.RKeyWrites
+	parses := mode == scenario.Missed || mode == scenario.Mixed && workload.Hash(startTS, uint64(kind))%2 == 0
 	if parses || !s.observed() {
 		return
 	}

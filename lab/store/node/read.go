@@ -128,6 +128,21 @@ func (k *kv) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (
 	return reply, nil
 }
 
+// KvBufferBatchGet reads what a pipelined transaction has flushed. A delete has an empty value.
+func (k *kv) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
+	r, err := k.open(ctx, request.Context, request.Version, request.Keys...)
+	reply := &kvrpcpb.BufferBatchGetResponse{RegionError: err}
+	if err != nil {
+		return reply, nil
+	}
+	for _, key := range request.Keys {
+		if e := r.data.Get(key); e.LockedBy(request.Version) && e.Lock.Op != kvrpcpb.Op_Lock {
+			reply.Pairs = append(reply.Pairs, &kvrpcpb.KvPair{Key: key, Value: e.Lock.Value})
+		}
+	}
+	return reply, nil
+}
+
 // get returns one pair or none.
 func (r *reader) get(key []byte, needCommitTS bool) []*kvrpcpb.KvPair {
 	pairs, _ := r.pairs(only(key), 1, false)
@@ -193,6 +208,7 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	k.unlock()
 	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
 	pairs, size := r.pairs(keys, int(request.Limit), request.KeyOnly)
+	k.charge(ctx, pageUsage(request.Context, size))
 	if !pace.read(ctx, size) {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}

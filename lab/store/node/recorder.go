@@ -1,8 +1,13 @@
 package node
 
 import (
+	"context"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
 	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
 )
 
 // recorder gathers the node's part of the store's record.
@@ -85,4 +90,18 @@ func (n *node) rejectedLocked(id uint64, endpoint int) {
 	if n.workload != nil && endpoint > 0 {
 		n.recorder.Events = append(n.recorder.Events, link.Event{Kind: link.Rejected, Shard: id, Puller: endpoint - 1, At: n.clock.now()})
 	}
+}
+
+// charge records the work of a request, if a puller made it.
+func (n *node) charge(ctx context.Context, work control.Usage) {
+	if listen.Index(ctx) > 0 {
+		n.mu.Lock()
+		defer n.unlock()
+		n.recorder.Usage.Add(work)
+	}
+}
+
+func pageUsage(c *kvrpcpb.Context, bytes int) control.Usage {
+	class := control.PageClass{Priority: c.Priority, Source: c.RequestSource, ResourceGroup: c.ResourceControlContext.GetResourceGroupName()}
+	return control.Usage{PageBytes: int64(bytes), LargestPageBytes: int64(bytes), PageClasses: map[control.PageClass]int64{class: 1}}
 }

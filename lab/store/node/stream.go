@@ -137,6 +137,9 @@ func (st *stream) pump(out grpc.ServerStream) error {
 		if message == nil {
 			continue
 		}
+		if st.endpoint > 0 {
+			st.node.feedBytes.Add(int64(message.Len()))
+		}
 		st.blockedSince.Store(st.node.clock.local())
 		if err := out.SendMsg(message); err != nil {
 			return err
@@ -157,6 +160,9 @@ func (st *stream) appendChunk(message []byte, c chunk) []byte {
 	}
 	if reg.silent.Load() {
 		return message
+	}
+	if st.endpoint > 0 {
+		st.node.catchupBytes.Add(int64(len(c.rows)))
 	}
 	return appendEvent(message, reg.identity, tagEntries, c.rows)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -133,6 +134,7 @@ func (u *uplink) beat(reports, publishes bool) *link.Beat {
 	if !reports {
 		return &link.Beat{}
 	}
+	u.recorder.Usage.Add(control.Usage{FeedBytes: u.feedBytes.Swap(0), CatchupBytes: u.catchupBytes.Swap(0)})
 	return u.recorder.beat()
 }
 

@@ -30,6 +30,7 @@ func (s *server) controlService() *grpc.ServiceDesc {
 			control.RecordMethod.Serve(s.summary),
 			control.OfferedMethod.Serve(s.offered),
 			control.FirstPagesMethod.Serve(s.firstPages),
+			control.PagesSinceMethod.Serve(s.pagesSince),
 			control.ScanFloorMethod.Serve(s.scanFloor),
 			control.CommitsMethod.Serve(s.commitsAfter),
 		},

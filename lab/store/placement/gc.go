@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 type collector struct {
 	safePoint atomic.Uint64
 	holds     map[string]*hold
+	// oldest is the lowest hold at the last collection, or 0.
+	oldest uint64
 }
 
 type hold struct {
@@ -33,11 +36,13 @@ func (s *server) collectLocked() {
 	now := s.oracle.now()
 	target := now - min(workload.Ticks(s.config.HistoryRetention.Duration()), now)
 	floor := target - min(workload.Ticks(s.config.HistoryHold.Duration()), target)
+	s.gc.oldest = 0
 	for service, h := range s.gc.holds {
 		if h.Expires < now {
 			delete(s.gc.holds, service)
 		} else {
 			target = min(target, max(h.TS, floor))
+			s.gc.oldest = min(cmp.Or(s.gc.oldest, h.TS), h.TS)
 		}
 	}
 	if target > s.gc.safePoint.Load() {

@@ -64,6 +64,7 @@ type entry struct {
 	Writes    []mvcc.Write
 	Cleared   []mvcc.Stretch
 	Report    *report
+	Gauges    *gauges
 }
 
 // header is the first entry of a store.
@@ -153,6 +154,8 @@ func (s *server) applyLocked(e *entry) {
 		s.members[e.Member.Node].membership = *e.Member
 	case e.Reshape != nil:
 		s.applyReshapeLocked(e.Reshape)
+	case e.Gauges != nil:
+		s.record.measured(e.Gauges)
 	case e.Report != nil:
 		s.members[e.Report.Node].noteReport(e.Report)
 		s.record.add(e.Report, s.shards)
@@ -202,6 +205,7 @@ func (s *server) watch(ctx context.Context) {
 		s.failOverLocked(now)
 		if turn%collectEvery == 0 {
 			s.collectLocked()
+			s.measureLocked()
 		}
 		s.mu.Unlock()
 		select {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -22,6 +23,7 @@ type report struct {
 type record struct {
 	control.Record
 	origin   uint64
+	gauges   gauges         // the latest
 	rounds   [][]link.Round // by node
 	reshapes []*reshape
 	pages    map[uint64][]control.Page
@@ -72,6 +74,7 @@ func (r *record) add(report *report, shards *topology.Table) {
 	}
 	r.Congested += report.Congested
 	r.RawFailures += report.RawFailures
+	r.Add(report.Usage)
 	r.LateChanges += report.Late
 	for _, e := range report.Events {
 		switch e.Kind {
@@ -157,6 +160,7 @@ func (s *server) summary(rpc.None) (control.Record, error) {
 	complete := s.record.bucket(now - 3*control.Bucket).At
 	summary := s.record.Record
 	summary.Load = slices.DeleteFunc(slices.Clone(summary.Load), func(l control.Load) bool { return l.At > complete })
+	summary.PageClasses = maps.Clone(summary.PageClasses)
 	summary.ClientChanges = int64(len(s.commits))
 	for _, wait := range s.record.waits {
 		wait.For = workload.Duration(max(now, wait.Since) - wait.Since)
@@ -169,27 +173,15 @@ func (s *server) firstPages(ts uint64) ([]control.Page, error) {
 	s.mu.Lock()
 	pages := s.record.pages[ts]
 	s.mu.Unlock()
-	return earliest(pages), nil
+	return control.Earliest(pages), nil
 }
 
-// earliest gives each row the first of the pages that cover it. They overlap
-// where a shard was read again, perhaps after a split or a merge.
-func earliest(pages []control.Page) []control.Page {
-	var bounds []workload.Row
-	for _, page := range pages {
-		bounds = append(bounds, page.Span.Lo, page.Span.Hi)
-	}
-	slices.Sort(bounds)
-	bounds = slices.Compact(bounds)
-	first := make([]control.Page, len(bounds))
-	for _, page := range pages {
-		for i, _ := slices.BinarySearch(bounds, page.Span.Lo); bounds[i] < page.Span.Hi; i++ {
-			if first[i].Span.Empty() || page.At < first[i].At {
-				first[i] = control.Page{Span: workload.Span{Lo: bounds[i], Hi: bounds[i+1]}, At: page.At}
-			}
-		}
-	}
-	return slices.DeleteFunc(first, func(page control.Page) bool { return page.Span.Empty() })
+func (s *server) pagesSince(from uint64) (map[uint64][]control.Page, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pages := maps.Clone(s.record.pages)
+	maps.DeleteFunc(pages, func(ts uint64, _ []control.Page) bool { return ts < from })
+	return pages, nil
 }
 
 // spans is sorted and disjoint.

@@ -98,6 +98,7 @@ type Report struct {
 	Events          []Event
 	Pages           map[uint64][]control.Page // by snapshot timestamp
 	Congested, Late int64
+	Usage           control.Usage
 	RawFailures     int64
 	Registrations   int
 }

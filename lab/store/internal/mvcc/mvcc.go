@@ -30,6 +30,8 @@ type Lock struct {
 	TxnSize     uint64
 	Async       bool
 	Secondaries [][]byte
+	// Generation counts a pipelined transaction's flushes. The feed never carries it.
+	Generation uint64
 }
 
 // Info returns the lock in TiKV's protocol.

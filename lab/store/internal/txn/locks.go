@@ -23,8 +23,11 @@ func (d *Decision) heartbeat(r *kvrpcpb.TxnHeartBeatRequest) *kvrpcpb.TxnHeartBe
 		return &kvrpcpb.TxnHeartBeatResponse{Error: notFound(r.PrimaryLock, r.StartVersion)}
 	}
 	lock := *e.Lock
-	if r.AdviseLockTtl > lock.TTLMillis {
-		lock.TTLMillis = r.AdviseLockTtl
+	lock.TTLMillis = max(lock.TTLMillis, r.AdviseLockTtl)
+	if lock.Generation > 0 {
+		lock.MinCommitTS = max(lock.MinCommitTS, r.MinCommitTs)
+	}
+	if lock.TTLMillis != e.Lock.TTLMillis || lock.MinCommitTS != e.Lock.MinCommitTS {
 		d.write(workload.Prewrite, r.PrimaryLock, lock)
 	}
 	return &kvrpcpb.TxnHeartBeatResponse{LockTtl: lock.TTLMillis}

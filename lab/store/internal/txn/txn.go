@@ -1,5 +1,5 @@
 // Package txn holds the rules of TiKV's optimistic transactions: two-phase,
-// one-phase and async commit, and the resolution of locks. It does no I/O and
+// one-phase and async commit, pipelining, and the resolution of locks. It does no I/O and
 // changes nothing; it says what to write and what to answer.
 package txn
 
@@ -33,6 +33,8 @@ func (d *Decision) Decide(request *tikvpb.BatchCommandsRequest_Request) *tikvpb.
 	switch r := request.Cmd.(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Prewrite{Prewrite: d.prewrite(r.Prewrite)}
+	case *tikvpb.BatchCommandsRequest_Request_Flush:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Flush{Flush: &kvrpcpb.FlushResponse{Errors: d.flush(r.Flush)}}
 	case *tikvpb.BatchCommandsRequest_Request_Commit:
 		err := d.finishAll(r.Commit.Keys, r.Commit.StartVersion, r.Commit.CommitVersion)
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Commit{Commit: &kvrpcpb.CommitResponse{Error: err}}
@@ -77,13 +79,10 @@ func (d *Decision) prewrite(r *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteRespons
 			d.Writes = nil
 			return repeatedPrewrite(r, &e, commitTS)
 		}
-		if err := d.conflict(r, m, &e); err != nil {
+		if err := d.conflict(r.StartVersion, r.PrimaryLock, m, &e); err != nil {
 			reply.Errors = append(reply.Errors, err)
 		} else if m.Op != kvrpcpb.Op_CheckNotExists {
-			lock.Version, lock.Secondaries = mvcc.Version{StartTS: r.StartVersion, Op: m.Op, Value: m.Value}, nil
-			if m.Op == kvrpcpb.Op_Insert {
-				lock.Op = kvrpcpb.Op_Put
-			}
+			lock.Version, lock.Secondaries = versionOf(m, r.StartVersion), nil
 			if lock.Async && slices.Equal(m.Key, r.PrimaryLock) {
 				lock.Secondaries = r.Secondaries
 			}
@@ -104,6 +103,14 @@ func (d *Decision) prewrite(r *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteRespons
 	return reply
 }
 
+func versionOf(m *kvrpcpb.Mutation, startTS uint64) mvcc.Version {
+	v := mvcc.Version{StartTS: startTS, Op: m.Op, Value: m.Value}
+	if m.Op == kvrpcpb.Op_Insert {
+		v.Op = kvrpcpb.Op_Put
+	}
+	return v
+}
+
 // repeatedPrewrite answers a retry as the first attempt was answered. After a
 // split a retry covers fewer keys, never others, so one key speaks for all.
 func repeatedPrewrite(r *kvrpcpb.PrewriteRequest, e *mvcc.Entry, commitTS uint64) *kvrpcpb.PrewriteResponse {
@@ -118,20 +125,20 @@ func repeatedPrewrite(r *kvrpcpb.PrewriteRequest, e *mvcc.Entry, commitTS uint64
 	return &kvrpcpb.PrewriteResponse{}
 }
 
-func (d *Decision) conflict(r *kvrpcpb.PrewriteRequest, m *kvrpcpb.Mutation, e *mvcc.Entry) *kvrpcpb.KeyError {
+func (d *Decision) conflict(startTS uint64, primary []byte, m *kvrpcpb.Mutation, e *mvcc.Entry) *kvrpcpb.KeyError {
 	if _, computed := d.Workload.Find(m.Key); computed {
 		return abort("key %q belongs to the lab's computed data; write any other key", m.Key)
 	}
 	if e.Lock != nil {
 		return &kvrpcpb.KeyError{Locked: e.Lock.Info(m.Key)}
 	}
-	conflict := &kvrpcpb.WriteConflict{StartTs: r.StartVersion, Key: m.Key, Primary: r.PrimaryLock, Reason: kvrpcpb.WriteConflict_Optimistic}
-	if _, rolledBack := e.Outcome(r.StartVersion); rolledBack {
-		conflict.ConflictTs, conflict.Reason = r.StartVersion, kvrpcpb.WriteConflict_SelfRolledBack
+	conflict := &kvrpcpb.WriteConflict{StartTs: startTS, Key: m.Key, Primary: primary, Reason: kvrpcpb.WriteConflict_Optimistic}
+	if _, rolledBack := e.Outcome(startTS); rolledBack {
+		conflict.ConflictTs, conflict.Reason = startTS, kvrpcpb.WriteConflict_SelfRolledBack
 		return &kvrpcpb.KeyError{Conflict: conflict}
 	}
-	for _, list := range [][]mvcc.Version{e.Versions[e.At(r.StartVersion):], e.Traces} {
-		if i := slices.IndexFunc(list, func(v mvcc.Version) bool { return v.CommitTS > r.StartVersion }); i >= 0 {
+	for _, list := range [][]mvcc.Version{e.Versions[e.At(startTS):], e.Traces} {
+		if i := slices.IndexFunc(list, func(v mvcc.Version) bool { return v.CommitTS > startTS }); i >= 0 {
 			conflict.ConflictTs, conflict.ConflictCommitTs = list[i].StartTS, list[i].CommitTS
 			return &kvrpcpb.KeyError{Conflict: conflict}
 		}

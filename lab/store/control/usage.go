@@ -1,0 +1,38 @@
+package control
+
+import "github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+// Usage is the work that pullers have had nodes do. It leaves out the first
+// endpoint, where the lab's own clients are.
+type Usage struct {
+	// PageBytes counts the keys and values of snapshot pages. LargestPageBytes
+	// is the most in one that a node built, whether or not its reader waited for it.
+	PageBytes, LargestPageBytes int64
+	// FeedBytes counts all that feed streams carried, and CatchupBytes the part that catch-ups read.
+	FeedBytes, CatchupBytes int64
+	// StatusChecks counts the calls of KvCheckTxnStatus.
+	StatusChecks int64
+	// PageClasses counts snapshot pages by how they were asked for.
+	PageClasses map[PageClass]int64
+}
+
+// PageClass is what lets an operator of TiKV recognize and throttle a read.
+type PageClass struct {
+	Priority              kvrpcpb.CommandPri
+	Source, ResourceGroup string
+}
+
+// Add adds other to u.
+func (u *Usage) Add(other Usage) {
+	u.PageBytes += other.PageBytes
+	u.LargestPageBytes = max(u.LargestPageBytes, other.LargestPageBytes)
+	u.FeedBytes += other.FeedBytes
+	u.CatchupBytes += other.CatchupBytes
+	u.StatusChecks += other.StatusChecks
+	for class, pages := range other.PageClasses {
+		if u.PageClasses == nil {
+			u.PageClasses = map[PageClass]int64{}
+		}
+		u.PageClasses[class] += pages
+	}
+}

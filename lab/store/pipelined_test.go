@@ -1,0 +1,90 @@
+package store_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/tikv/client-go/v2/tikv"
+
+	"github.com/fairfeed/fairfeed/lab/writer"
+)
+
+func outline(rows []*cdcpb.Event_Row) string {
+	var lines []string
+	for _, r := range rows {
+		lines = append(lines, fmt.Sprintf("%v %v %d generation %d", r.Type, r.OpType, len(r.Value), r.Generation))
+	}
+	return strings.Join(lines, "; ")
+}
+
+func TestOfficialClientFlushesOneKeyManyTimes(t *testing.T) {
+	c := newCluster(t, quietNode...)
+	stream, _ := c.register(c.regionAt(23), c.now())
+	txn, key := must(c.client().Begin(tikv.WithPipelinedMemDB())), []byte("order")
+	for _, size := range []int{300, 400} {
+		must(0, txn.Set(key, bytes.Repeat([]byte("v"), size)))
+		must(0, writer.Flush(txn))
+	}
+	if own := must(txn.Get(c.ctx, key)); len(own.Value) != 400 {
+		t.Errorf("the transaction reads %d bytes of its own", len(own.Value))
+	}
+	must(0, txn.Delete(key))
+	must(0, txn.Commit(c.ctx))
+
+	rows, _ := readTo(stream, c.now())
+	// Heartbeats repeat a lock, without its long value.
+	rows = slices.DeleteFunc(rows, func(r *cdcpb.Event_Row) bool { return r.OpType == cdcpb.Event_Row_PUT && len(r.Value) == 0 })
+	rows = slices.CompactFunc(rows, func(a, b *cdcpb.Event_Row) bool { return a.String() == b.String() })
+	const want = "PREWRITE PUT 300 generation 0; PREWRITE PUT 400 generation 0; PREWRITE DELETE 0 generation 0; COMMIT DELETE 0 generation 0"
+	if got := outline(rows); got != want {
+		t.Errorf("the feed has %s", got)
+	}
+	if commits := must(c.control.Commits(c.ctx, 0)); len(commits) != 1 || !commits[0].Delete {
+		t.Errorf("the record has %v", commits)
+	}
+}
+
+// flush locks a key with a value as long as its generation.
+func (c *cluster) flush(r *pdpb.Region, startTS, generation uint64) {
+	kv, where := c.kv(r)
+	key := []byte("order")
+	request := &kvrpcpb.FlushRequest{
+		Context: where, Mutations: []*kvrpcpb.Mutation{{Key: key, Value: make([]byte, generation)}},
+		PrimaryKey: key, StartTs: startTS, Generation: generation, LockTtl: 600_000,
+	}
+	if reply := must(kv.KvFlush(c.ctx, request)); reply.RegionError != nil || len(reply.Errors) > 0 {
+		c.t.Fatal(reply)
+	}
+}
+
+func TestOlderFlushFromTheScanFollowsANewerLiveOne(t *testing.T) {
+	c := newCluster(t, append(quietNode, "store.catchup_setup_ms=300")...)
+	region, startTS := c.regionAt(23), c.now()
+	c.flush(region, startTS, 2)
+	c.flush(region, startTS, 1) // delayed, and so ignored
+	generation := uint64(2)
+	c.until("a flush falls within a catch-up", func() bool {
+		stream := must(c.openFeed(c.ctx, region))
+		defer func() { _ = stream.CloseSend() }()
+		for range 2 {
+			must(0, stream.Send(c.registration(region, startTS)))
+		}
+		nextError(stream) // the duplicate, so the first has its snapshot
+		generation++
+		c.flush(region, startTS, generation)
+		var sizes []uint64
+		next(stream, func(m *cdcpb.ChangeDataEvent) bool {
+			for _, r := range rowsOf(m) {
+				sizes = append(sizes, uint64(len(r.Value)))
+			}
+			return isResolved(m)
+		})
+		return slices.Equal(sizes, []uint64{generation, generation - 1, 0})
+	})
+}
