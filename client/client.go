@@ -34,6 +34,8 @@ type Config struct {
 	TLS *tls.Config
 	// Token is sent with every call.
 	Token string
+	// DialOptions are added to every connection.
+	DialOptions []grpc.DialOption
 }
 
 // Client is safe for concurrent use. Its embedded API calls go to any puller that answers.
@@ -48,7 +50,7 @@ func New(config Config) (*Client, error) {
 	if len(config.Addrs) == 0 || slices.Contains(config.Addrs, "") {
 		return nil, errors.New("client: Config.Addrs must list at least one puller as host:port")
 	}
-	var options []grpc.DialOption
+	options := slices.Clone(config.DialOptions)
 	if config.TLS != nil {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
 	}

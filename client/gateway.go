@@ -19,7 +19,7 @@ const gatewaySilence = 4 * time.Second
 func (c *Client) readGateway(ctx context.Context, plan *pullerv1.Plan, request *fairfeedv1.SubscribeRequest, s *Stream) error {
 	// A position names its generation, so the stream cannot carry on across a seek.
 	unscanned := keys.SetFromProto(plan.Ranges).Outline(keys.SetFromProto(plan.Unscanned))
-	start, err := position.Encode(plan.Reader, position.Position{TS: plan.ResumeTs, Unscanned: unscanned})
+	start, err := position.Encode(plan.Reader, position.Position{TS: plan.ResumeTs, Unscanned: unscanned, Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -20,9 +21,8 @@ const (
 	// callTimeout is how long one puller gets to answer before the next is asked.
 	callTimeout = 3 * time.Second
 	// bufferedEvents lets reading overlap with the consumer's work.
-	bufferedEvents = 16
-	// replayMemoryBytes bounds a stream's record of what it has delivered above its watermark.
-	replayMemoryBytes = 1 << 30
+	bufferedEvents     = 16
+	defaultMemoryBytes = 1 << 30
 )
 
 var errClosed = status.Error(codes.Canceled, "the stream is closed")
@@ -40,6 +40,13 @@ type Options struct {
 	Peek bool
 	// Gateway reads through one of Config.Addrs, for when the other pullers are out of reach.
 	Gateway bool
+	// UnlessConnected fails with ALREADY_EXISTS if the part has a consumer, instead of taking over.
+	UnlessConnected bool
+	// Session, if set, resumes as that consumer instead of taking over, and fails if another has.
+	Session uint64
+	// MemoryBytes bounds the record of rows delivered above the watermark, which hides a change
+	// of puller. Past it, such a change is a Rewind. The default is 1 GiB.
+	MemoryBytes int64
 }
 
 // Stream is one consumer's view of a subscription. One goroutine calls Next; any may call the rest.
@@ -57,6 +64,7 @@ type Stream struct {
 func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
 	request := &fairfeedv1.SubscribeRequest{
 		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
+		UnlessConnected: options.UnlessConnected, Session: options.Session,
 	}
 	plan, err := c.open(ctx, request)
 	if err != nil {
@@ -74,7 +82,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 		if options.Gateway {
 			s.err = c.readGateway(life, plan, request, s)
 		} else {
-			s.err = c.readDirect(life, plan, s)
+			s.err = c.readDirect(life, plan, cmp.Or(options.MemoryBytes, defaultMemoryBytes), s)
 		}
 		if life.Err() != nil {
 			s.err = context.Cause(life)
@@ -97,10 +105,10 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 	}
 }
 
-func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, s *Stream) error {
+func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
 	c.conn.learn(plan.Layout)
 	return merge.Run(ctx, merge.Config{
-		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(replayMemoryBytes),
+		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
 		Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
 		Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
 	})

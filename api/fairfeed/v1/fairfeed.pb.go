@@ -373,7 +373,7 @@ type Subscription struct {
 	Scan          *ScanStatus    `protobuf:"bytes,12,opt,name=scan,proto3" json:"scan,omitempty"`
 	Shards        *ShardCounts   `protobuf:"bytes,13,opt,name=shards,proto3" json:"shards,omitempty"`
 	SlowestShards []*ShardStatus `protobuf:"bytes,14,rep,name=slowest_shards,json=slowestShards,proto3" json:"slowest_shards,omitempty"`
-	// When the history that it needs stops being held, unless it acknowledges.
+	// When the history that it needs stops being held, unless it acknowledges. Unset if it is not held.
 	HoldExpireTime *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=hold_expire_time,json=holdExpireTime,proto3" json:"hold_expire_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1518,8 +1518,11 @@ type ExportedPart struct {
 	CheckpointTs uint64                 `protobuf:"varint,2,opt,name=checkpoint_ts,json=checkpointTs,proto3" json:"checkpoint_ts,omitempty"`
 	// The part of the snapshot that is not yet acknowledged.
 	Unscanned []*KeyRange `protobuf:"bytes,3,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
-	// The consumer that may acknowledge.
-	Session       uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
+	// The last consumer's session. An import displaces it.
+	Session uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
+	// How much of the snapshot is acknowledged.
+	SnapshotRows  uint64 `protobuf:"varint,5,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,6 +1585,20 @@ func (x *ExportedPart) GetSession() uint64 {
 	return 0
 }
 
+func (x *ExportedPart) GetSnapshotRows() uint64 {
+	if x != nil {
+		return x.SnapshotRows
+	}
+	return 0
+}
+
+func (x *ExportedPart) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1592,17 +1609,20 @@ type SubscribeRequest struct {
 	// watermarks are withheld until the stream reaches the present, so that none goes backward.
 	LastWatermark uint64 `protobuf:"varint,4,opt,name=last_watermark,json=lastWatermark,proto3" json:"last_watermark,omitempty"`
 	// From an earlier Opened event: reconnects as that consumer, and fails if
-	// another has taken over. Without it, this consumer takes over. That fences
-	// the old consumer's acknowledgements at once, and ends its stream as soon as
-	// its pullers hear of it: one that is cut off from etcd goes on sending.
+	// another has taken over. Without it, this consumer takes over. That fences the old
+	// consumer's acknowledgements at once. Rows follow when it has stopped, or after 5 s.
 	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
-	// Reads without taking over. Its positions cannot be acknowledged.
+	// Reads without taking over. Its positions serve only to resume a peek.
 	Peek bool `protobuf:"varint,6,opt,name=peek,proto3" json:"peek,omitempty"`
 	// Takes over only from this session, 0 being none, and otherwise fails with ABORTED.
 	// A request that a frozen puller gets to late then cannot fence a later one.
 	ReplacesSession *uint64 `protobuf:"varint,7,opt,name=replaces_session,json=replacesSession,proto3,oneof" json:"replaces_session,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Takes over only if no consumer is connected, and otherwise fails with ALREADY_EXISTS.
+	UnlessConnected bool `protobuf:"varint,8,opt,name=unless_connected,json=unlessConnected,proto3" json:"unless_connected,omitempty"`
+	// For the Go client alone: its version of fairfeed.puller.v1. It holds its own lease.
+	Protocol      uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -1680,6 +1700,20 @@ func (x *SubscribeRequest) GetPeek() bool {
 func (x *SubscribeRequest) GetReplacesSession() uint64 {
 	if x != nil && x.ReplacesSession != nil {
 		return *x.ReplacesSession
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetUnlessConnected() bool {
+	if x != nil {
+		return x.UnlessConnected
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
 	}
 	return 0
 }
@@ -2941,12 +2975,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12/\n" +
 	"\x05parts\x18\a \x03(\v2\x19.fairfeed.v1.ExportedPartR\x05parts\x12\x1a\n" +
 	"\bsnapshot\x18\b \x01(\bR\bsnapshot\x12\x18\n" +
-	"\arolling\x18\t \x01(\bR\arolling\"\xb1\x01\n" +
+	"\arolling\x18\t \x01(\bR\arolling\"\xfd\x01\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
 	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xf0\x01\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\x12#\n" +
+	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"\xb7\x02\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
@@ -2954,7 +2990,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0elast_watermark\x18\x04 \x01(\x04R\rlastWatermark\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x12\n" +
 	"\x04peek\x18\x06 \x01(\bR\x04peek\x12.\n" +
-	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01B\x13\n" +
+	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01\x12)\n" +
+	"\x10unless_connected\x18\b \x01(\bR\x0funlessConnected\x12\x1a\n" +
+	"\bprotocol\x18\t \x01(\rR\bprotocolB\x13\n" +
 	"\x11_replaces_session\"\xed\x02\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +

@@ -16,3 +16,6 @@ func String() string {
 	}
 	return "(devel)"
 }
+
+// Protocol is the version of what pullers say to each other and to the Go client.
+const Protocol = 2

@@ -92,7 +92,7 @@ func (c *Catalog) review(ctx context.Context, name string) error {
 
 // misjudged reports whether e's failure, or lack of one, disagrees with safepoint.
 func (e entry) misjudged(safepoint uint64) bool {
-	return (e.progress.Slowest().TS < safepoint) != (e.sub.Failure != "")
+	return !e.sub.Lost && (e.progress.Slowest().TS < safepoint) != (e.sub.Failure != "")
 }
 
 func historyGone(ts, oldest uint64) string {

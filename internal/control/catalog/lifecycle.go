@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -13,6 +14,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Find returns the subscription that spec has already created, or nil if the
@@ -102,7 +104,7 @@ func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 		}
 		head.AcceptTs, head.StartTs, head.Snapshot, head.Failure = staged.AcceptTs, staged.StartTs, snapshot, ""
 		head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.Shape, staged.ShapeChunks, 0
-		head.Rolling = rolling
+		head.Rolling, head.Lost = rolling, false
 		a.head = head
 		if sought, err := c.publish(ctx, a, sub); sought != nil || err != nil {
 			return sought, err
@@ -213,4 +215,30 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 	next := newSubscription(sub.Name, head, sub.shape, resp.Header.Revision)
 	c.apply(update{revision: next.revision, name: sub.Name, sub: next})
 	return c.cachedAs(next), nil
+}
+
+// FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
+// streams with reason. Only a seek clears that. It spares generations accepted after noticedTS, so it may be repeated.
+func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
+	affected := func(sub *Subscription) bool {
+		return !sub.Lost && sub.head.AcceptTs <= noticedTS && sub.Ranges.Overlaps(lost)
+	}
+	if err := c.Sync(ctx); err != nil {
+		return err
+	}
+	return forEach(ctx, c.All(), func(ctx context.Context, sub *Subscription) error {
+		if !affected(sub) {
+			return nil
+		}
+		_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+			if affected(current) {
+				head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
+			}
+			return nil
+		})
+		if status.Code(err) == codes.NotFound {
+			return nil
+		}
+		return err
+	})
 }

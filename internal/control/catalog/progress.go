@@ -29,6 +29,8 @@ type PartProgress struct {
 	// Owed covers the part's unscanned keys, and may cover keys that are not the
 	// part's. So it is short, however many ranges the part has.
 	Owed keys.Set
+	// Rows and Bytes count the snapshot acknowledged so far.
+	Rows, Bytes uint64
 
 	// advanceTS is when the position last moved.
 	advanceTS uint64
@@ -56,21 +58,26 @@ func (p Progress) Slowest() PartProgress {
 }
 
 func decodeProgress(stored *catalogv1.Progress, revision int64) PartProgress {
-	return PartProgress{TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed), advanceTS: stored.AdvanceTs, revision: revision}
+	return PartProgress{
+		TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed), Rows: stored.SnapshotRows, Bytes: stored.SnapshotBytes,
+		advanceTS: stored.AdvanceTs, revision: revision,
+	}
 }
 
 func (p PartProgress) encode(acceptTS uint64) *catalogv1.Progress {
-	return &catalogv1.Progress{AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS}
+	return &catalogv1.Progress{
+		AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes,
+	}
 }
 
 func (p PartProgress) position(part keys.Set) position.Position {
-	return position.Position{TS: p.TS, Unscanned: part.Intersect(p.Owed)}
+	return position.Position{TS: p.TS, Unscanned: part.Intersect(p.Owed), Rows: p.Rows, Bytes: p.Bytes}
 }
 
 // merge returns p moved forward to include acked, and whether it moved.
 func (p PartProgress) merge(acked position.Position, part keys.Set, census admission.Census) (PartProgress, bool) {
 	next := p
-	next.TS = max(p.TS, acked.TS)
+	next.TS, next.Rows, next.Bytes = max(p.TS, acked.TS), max(p.Rows, acked.Rows), max(p.Bytes, acked.Bytes)
 	next.Owed = summarize(part.Outline(acked.Unscanned.Intersect(p.Owed)), p.Owed, part, census)
 	if keyBytes(next.Owed) > maxOwedBytes {
 		next.Owed = p.Owed

@@ -26,7 +26,9 @@ type Subscription struct {
 	Rolling           bool
 	ScanRowsPerSecond uint64
 	// Failure says why the acknowledged position is unusable, if it is.
-	Failure    string
+	Failure string
+	// Lost says that the store lost some of its data, so that no position is usable.
+	Lost       bool
 	CreateTime time.Time
 	// StartTime is when this generation was accepted.
 	StartTime time.Time
@@ -67,7 +69,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 	return &Subscription{
 		ID: head.Id, Generation: head.Generation, Name: name, Ranges: shape.ranges, Parts: parts,
 		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
-		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure,
+		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
 		head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
 	}

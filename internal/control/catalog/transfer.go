@@ -51,6 +51,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		acked := e.progress[i]
 		out.Parts = append(out.Parts, &fairfeedv1.ExportedPart{
 			Ranges: keys.Set{part.Ranges.Span()}.Proto(), CheckpointTs: acked.TS, Unscanned: acked.Owed.Proto(), Session: part.Session,
+			SnapshotRows: acked.Rows, SnapshotBytes: acked.Bytes,
 		})
 	}
 	return out
@@ -212,7 +213,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 }
 
 func parsePart(part *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription, all keys.Set) (keys.Set, position.Position, error) {
-	acked := position.Position{TS: part.GetCheckpointTs()}
+	acked := position.Position{TS: part.GetCheckpointTs(), Rows: part.GetSnapshotRows(), Bytes: part.GetSnapshotBytes()}
 	spans, err := parseKeys(part.GetRanges(), nil)
 	if err == nil {
 		acked.Unscanned, err = parseKeys(part.GetUnscanned(), nil)

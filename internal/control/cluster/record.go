@@ -24,6 +24,7 @@ type memberRecord struct {
 	Format   int    `json:"format"`
 	Version  string `json:"version"`
 	Draining bool   `json:"draining,omitempty"`
+	Protocol int    `json:"protocol,omitempty"`
 }
 
 // state is what one coordinator leaves to the next.

@@ -14,6 +14,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 var errLeaseLost = errors.New("this puller's lease lapsed")
@@ -99,7 +101,7 @@ func (m *Member) register(ctx context.Context) error {
 func (m *Member) announce(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, m.cfg.timing.etcdCall)
 	defer cancel()
-	value, err := json.Marshal(memberRecord{Format: format, Version: m.cfg.Version, Draining: m.info().Draining})
+	value, err := json.Marshal(memberRecord{Format: format, Version: m.cfg.Version, Draining: m.info().Draining, Protocol: version.Protocol})
 	if err != nil {
 		return err
 	}
@@ -179,7 +181,7 @@ func (stored mirror) members() []Info {
 	for _, kv := range slices.SortedFunc(maps.Values(stored), byAge) {
 		var record memberRecord
 		if addr, ok := strings.CutPrefix(string(kv.Key), memberPrefix); ok && json.Unmarshal(kv.Value, &record) == nil {
-			members = append(members, Info{Address: addr, Version: record.Version, Draining: record.Draining})
+			members = append(members, Info{Address: addr, Version: record.Version, Draining: record.Draining, Outdated: record.Protocol < version.Protocol})
 		}
 	}
 	return members

@@ -88,6 +88,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	ranges := sub.Parts[reader.Part].Ranges
 	return &pullerv1.Plan{
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: at.Unscanned.Intersect(ranges).Proto(),
+		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
 		WatermarkFloor: floor, ScanWindowMs: uint64(window.Milliseconds()), Layout: s.config.Layout(),
 	}, nil
 }
@@ -114,6 +115,8 @@ func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.
 		return nil, status.Errorf(codes.Aborted, "a seek has moved subscription %q; subscribe again without a position", sub.Name)
 	case reader.Session != 0 && sub.Parts[part].Session != reader.Session:
 		return nil, status.Errorf(codes.Aborted, "another consumer has taken over subscription %q, or a seek has moved it", sub.Name)
+	case sub.Lost:
+		return nil, status.Error(codes.FailedPrecondition, sub.Failure)
 	}
 	return sub, nil
 }

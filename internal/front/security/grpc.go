@@ -60,7 +60,7 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 	return err
 }
 
-// guardedStream checks its first request, and again whenever the access file
+// guardedStream checks each request, and the first again whenever the access file
 // changes. What it sends passes through untouched.
 type guardedStream struct {
 	grpc.ServerStream
@@ -77,12 +77,12 @@ func (s *guardedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(request); err != nil {
 		return err
 	}
-	if s.admitted {
-		return context.Cause(s.ctx)
-	}
 	list := s.access.current.Load()
 	if err := list.value.authorize(s.ctx, s.method, request); err != nil {
 		return err
+	}
+	if s.admitted {
+		return context.Cause(s.ctx)
 	}
 	s.admitted = true
 	go s.revokeWhenDenied(list, request)

@@ -36,6 +36,11 @@ var callers = map[string]Role{
 	pullerv1.Puller_Read_FullMethodName:      Admin | Consumer | Peer,
 	pullerv1.Puller_Probe_FullMethodName:     Admin | Consumer | Peer,
 
+	pullerv1.Leases_Hold_FullMethodName:      Admin | Consumer | Peer,
+	pullerv1.Leases_AwaitTurn_FullMethodName: Admin | Consumer | Peer,
+	pullerv1.Leases_Vacate_FullMethodName:    Peer,
+	pullerv1.Leases_Witness_FullMethodName:   Peer,
+
 	peerv1.Peer_Inspect_FullMethodName: Peer,
 	peerv1.Peer_Load_FullMethodName:    Peer,
 	peerv1.Slots_Borrow_FullMethodName: Peer,
@@ -86,6 +91,13 @@ func (g grant) mayName(request any) error {
 	case *pullerv1.GetLayoutRequest,
 		*grpc_reflection_v1.ServerReflectionRequest,
 		*grpc_reflection_v1alpha.ServerReflectionRequest: //nolint:staticcheck // Older tools speak only this version.
+		return nil
+	case *pullerv1.HoldRequest:
+		for _, reader := range r.GetTake() {
+			if err := g.mayName(reader); err != nil {
+				return err
+			}
+		}
 		return nil
 	case *pullerv1.ReadRequest:
 		name = r.GetLeg().GetReader().GetName()

@@ -28,16 +28,21 @@ type Position struct {
 	TS uint64
 	// Unscanned is the keys whose rows as of TS are still owed.
 	Unscanned keys.Set
+	// Rows and Bytes count the snapshot delivered so far.
+	Rows, Bytes uint64
 }
 
 // Merge returns the progress that p and other, of one generation, make together.
 func (p Position) Merge(other Position) Position {
-	return Position{TS: max(p.TS, other.TS), Unscanned: p.Unscanned.Intersect(other.Unscanned)}
+	return Position{
+		TS: max(p.TS, other.TS), Unscanned: p.Unscanned.Intersect(other.Unscanned),
+		Rows: max(p.Rows, other.Rows), Bytes: max(p.Bytes, other.Bytes),
+	}
 }
 
 // Encode returns the token for reader at p.
 func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
-	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto()}
+	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes}
 	token, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerBytes, 64), body)
 	if err != nil {
 		return nil, err
@@ -59,5 +64,5 @@ func Decode(token []byte) (*pullerv1.Reader, Position, error) {
 	if err := proto.Unmarshal(token[headerBytes:], &body); err != nil || body.Reader == nil {
 		return nil, Position{}, errDamaged
 	}
-	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned)}, nil
+	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes}, nil
 }

@@ -127,7 +127,7 @@ type Head struct {
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A timestamp of its own, taken when this generation was accepted or imported.
-	// It names the GC hold and the shape's chunks.
+	// It names the provisional GC hold and the shape's chunks.
 	AcceptTs     uint64 `protobuf:"varint,3,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
 	CreateUnixMs int64  `protobuf:"varint,4,opt,name=create_unix_ms,json=createUnixMs,proto3" json:"create_unix_ms,omitempty"`
 	// As created, without name and keys.
@@ -145,7 +145,11 @@ type Head struct {
 	// When a consumer first took over in this generation, by that puller's clock.
 	OpenUnixMs int64 `protobuf:"varint,14,opt,name=open_unix_ms,json=openUnixMs,proto3" json:"open_unix_ms,omitempty"`
 	// Whether this generation's snapshot is a rolling one.
-	Rolling       bool `protobuf:"varint,15,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	Rolling bool `protobuf:"varint,15,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	// Whether the failure is a loss of the store's data, which only a seek clears.
+	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
+	// When it was imported. Later sessions and generations are numbered from here, above any used before.
+	ImportTs      uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +289,20 @@ func (x *Head) GetRolling() bool {
 	return false
 }
 
+func (x *Head) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Head) GetImportTs() uint64 {
+	if x != nil {
+		return x.ImportTs
+	}
+	return 0
+}
+
 // What does not change within a generation, and may be large.
 type Shape struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -414,8 +432,11 @@ type Progress struct {
 	AcceptTs uint64 `protobuf:"varint,1,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
 	Ts       uint64 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	// The part's keys within these spans are still to be scanned.
-	Owed          []*v1.KeyRange `protobuf:"bytes,3,rep,name=owed,proto3" json:"owed,omitempty"`
-	AdvanceTs     uint64         `protobuf:"varint,4,opt,name=advance_ts,json=advanceTs,proto3" json:"advance_ts,omitempty"`
+	Owed []*v1.KeyRange `protobuf:"bytes,3,rep,name=owed,proto3" json:"owed,omitempty"`
+	// When ts last rose, or the consumer came back.
+	AdvanceTs     uint64 `protobuf:"varint,4,opt,name=advance_ts,json=advanceTs,proto3" json:"advance_ts,omitempty"`
+	SnapshotRows  uint64 `protobuf:"varint,5,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +499,101 @@ func (x *Progress) GetAdvanceTs() uint64 {
 	return 0
 }
 
+func (x *Progress) GetSnapshotRows() uint64 {
+	if x != nil {
+		return x.SnapshotRows
+	}
+	return 0
+}
+
+func (x *Progress) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
+// The cluster's GC hold, as the leading puller last placed it.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the hold. Each leader takes a new one.
+	TermTs uint64 `protobuf:"varint,1,opt,name=term_ts,json=termTs,proto3" json:"term_ts,omitempty"`
+	// History above ts is held until expire_ts; both are 0 until the first hold is placed.
+	Ts       uint64 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	ExpireTs uint64 `protobuf:"varint,3,opt,name=expire_ts,json=expireTs,proto3" json:"expire_ts,omitempty"`
+	// Earlier terms, whose holds go once this one is placed.
+	EarlierTerms []uint64 `protobuf:"varint,4,rep,packed,name=earlier_terms,json=earlierTerms,proto3" json:"earlier_terms,omitempty"`
+	// Whether the holds of format 1, one for each subscription, are gone.
+	Sole          bool `protobuf:"varint,5,opt,name=sole,proto3" json:"sole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Hold) GetTermTs() uint64 {
+	if x != nil {
+		return x.TermTs
+	}
+	return 0
+}
+
+func (x *Hold) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *Hold) GetExpireTs() uint64 {
+	if x != nil {
+		return x.ExpireTs
+	}
+	return 0
+}
+
+func (x *Hold) GetEarlierTerms() []uint64 {
+	if x != nil {
+		return x.EarlierTerms
+	}
+	return nil
+}
+
+func (x *Hold) GetSole() bool {
+	if x != nil {
+		return x.Sole
+	}
+	return false
+}
+
 type Census_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -488,7 +604,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +616,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +656,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd7\x03\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x88\x04\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -560,7 +676,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fshape_chunks\x18\r \x01(\rR\vshapeChunks\x12 \n" +
 	"\fopen_unix_ms\x18\x0e \x01(\x03R\n" +
 	"openUnixMs\x12\x18\n" +
-	"\arolling\x18\x0f \x01(\bR\arolling\"\x7f\n" +
+	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
+	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1b\n" +
+	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\"\x7f\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -574,13 +692,21 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rshards_before\x18\x02 \x01(\x04R\fshardsBefore\x1a?\n" +
 	"\x11ShardsByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12)\n" +
 	"\x04owed\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\x12\x1d\n" +
 	"\n" +
-	"advance_ts\x18\x04 \x01(\x04R\tadvanceTsB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
+	"advance_ts\x18\x04 \x01(\x04R\tadvanceTs\x12#\n" +
+	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"\x85\x01\n" +
+	"\x04Hold\x12\x17\n" +
+	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
+	"\texpire_ts\x18\x03 \x01(\x04R\bexpireTs\x12#\n" +
+	"\rearlier_terms\x18\x04 \x03(\x04R\fearlierTerms\x12\x12\n" +
+	"\x04sole\x18\x05 \x01(\bR\x04soleB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
 	file_fairfeed_catalog_v1_catalog_proto_rawDescOnce sync.Once
@@ -594,7 +720,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Settings)(nil),            // 1: fairfeed.catalog.v1.Settings
@@ -602,23 +728,24 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Shape)(nil),               // 3: fairfeed.catalog.v1.Shape
 	(*Census)(nil),              // 4: fairfeed.catalog.v1.Census
 	(*Progress)(nil),            // 5: fairfeed.catalog.v1.Progress
-	(*Census_Mark)(nil),         // 6: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 7: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*v1.SubscriptionSpec)(nil), // 8: fairfeed.v1.SubscriptionSpec
-	(*v1.KeyRange)(nil),         // 9: fairfeed.v1.KeyRange
+	(*Hold)(nil),                // 6: fairfeed.catalog.v1.Hold
+	(*Census_Mark)(nil),         // 7: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 8: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*v1.SubscriptionSpec)(nil), // 9: fairfeed.v1.SubscriptionSpec
+	(*v1.KeyRange)(nil),         // 10: fairfeed.v1.KeyRange
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	8, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	9, // 1: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	4, // 2: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	7, // 3: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	6, // 4: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	9, // 5: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9,  // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	10, // 1: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	4,  // 2: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	8,  // 3: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	7,  // 4: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	10, // 5: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -632,7 +759,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

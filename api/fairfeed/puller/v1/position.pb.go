@@ -28,6 +28,8 @@ type Token struct {
 	Reader        *Reader                `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
 	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	Unscanned     []*v1.KeyRange         `protobuf:"bytes,3,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
+	SnapshotRows  uint64                 `protobuf:"varint,4,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	SnapshotBytes uint64                 `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,15 +85,31 @@ func (x *Token) GetUnscanned() []*v1.KeyRange {
 	return nil
 }
 
+func (x *Token) GetSnapshotRows() uint64 {
+	if x != nil {
+		return x.SnapshotRows
+	}
+	return 0
+}
+
+func (x *Token) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
 var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\x80\x01\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xcc\x01\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
-	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscannedB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
+	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12#\n" +
+	"\rsnapshot_rows\x18\x04 \x01(\x04R\fsnapshotRows\x12%\n" +
+	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytesB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
 	file_fairfeed_puller_v1_position_proto_rawDescOnce sync.Once

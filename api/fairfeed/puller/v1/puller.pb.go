@@ -33,7 +33,9 @@ type Reader struct {
 	Generation     uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Part           uint32                 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	// 0 for a peek.
-	Session       uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	// The version of this protocol that admitted it.
+	Protocol      uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,13 @@ func (x *Reader) GetSession() uint64 {
 	return 0
 }
 
+func (x *Reader) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 type Plan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reader    *Reader                `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
@@ -115,8 +124,15 @@ type Plan struct {
 	ScanWindowMs   uint64  `protobuf:"varint,6,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
 	Layout         *Layout `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
 	CurrentSession *uint64 `protobuf:"varint,8,opt,name=current_session,json=currentSession,proto3,oneof" json:"current_session,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How much of the snapshot the position covers.
+	SnapshotRows  uint64 `protobuf:"varint,12,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	SnapshotBytes uint64 `protobuf:"varint,13,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// The puller's version of this protocol.
+	Protocol uint32 `protobuf:"varint,14,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// An earlier consumer may be handling rows for up to this long. See Leases.AwaitTurn.
+	TurnWaitMs    uint32 `protobuf:"varint,15,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -201,6 +217,34 @@ func (x *Plan) GetLayout() *Layout {
 func (x *Plan) GetCurrentSession() uint64 {
 	if x != nil && x.CurrentSession != nil {
 		return *x.CurrentSession
+	}
+	return 0
+}
+
+func (x *Plan) GetSnapshotRows() uint64 {
+	if x != nil {
+		return x.SnapshotRows
+	}
+	return 0
+}
+
+func (x *Plan) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Plan) GetTurnWaitMs() uint32 {
+	if x != nil {
+		return x.TurnWaitMs
 	}
 	return 0
 }
@@ -695,7 +739,7 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x93\x01\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xaf\x01\n" +
 	"\x06Reader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1e\n" +
@@ -703,7 +747,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x04R\asession\"\x80\x03\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\x12\x1a\n" +
+	"\bprotocol\x18\x06 \x01(\rR\bprotocol\"\x8a\x04\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -712,7 +757,12 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x0fwatermark_floor\x18\x05 \x01(\x04R\x0ewatermarkFloor\x12$\n" +
 	"\x0escan_window_ms\x18\x06 \x01(\x04R\fscanWindowMs\x122\n" +
 	"\x06layout\x18\a \x01(\v2\x1a.fairfeed.puller.v1.LayoutR\x06layout\x12,\n" +
-	"\x0fcurrent_session\x18\b \x01(\x04H\x00R\x0ecurrentSession\x88\x01\x01B\x12\n" +
+	"\x0fcurrent_session\x18\b \x01(\x04H\x00R\x0ecurrentSession\x88\x01\x01\x12#\n" +
+	"\rsnapshot_rows\x18\f \x01(\x04R\fsnapshotRows\x12%\n" +
+	"\x0esnapshot_bytes\x18\r \x01(\x04R\rsnapshotBytes\x12\x1a\n" +
+	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12 \n" +
+	"\fturn_wait_ms\x18\x0f \x01(\rR\n" +
+	"turnWaitMsB\x12\n" +
 	"\x10_current_session\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
