@@ -17,6 +17,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/consumers"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/history/rig"
 	"github.com/fairfeed/fairfeed/lab/history/verify"
@@ -43,6 +44,7 @@ type Options struct {
 	HeavyBytes int
 	// ChangeRates has operators impose and lift scan rates, which no consumer may notice.
 	ChangeRates bool
+	Extras      extras.Set
 }
 
 // Report is the outcome of a run.
@@ -60,6 +62,7 @@ type Report struct {
 // setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
 func (o Options) setting() rig.Config {
 	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, Shards: o.Shards, Hold: 24 * time.Hour, LongestFault: o.LongestFault}
+	config.RKeys = o.Extras.Has(extras.RKeys)
 	config.ClockOffset = []time.Duration{0, 7 * time.Minute, -7 * time.Minute}[o.Seed%3]
 	if o.Seed%5 == 4 {
 		config.Hold = 4 * time.Second
@@ -80,8 +83,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	defer log.Close()
 	setting := o.setting()
 	r := &run{Options: o, setting: setting, log: slog.New(slog.NewTextHandler(log, nil))}
-	r.report = Report{History: &r.history, Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags)}
+	r.report = Report{History: &r.history, Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s, extras %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags, o.Extras)}
 	r.history.HoldsLapse = setting.HoldsLapse()
+	r.history.Leases = o.Extras.Has(extras.Takeovers)
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
@@ -108,7 +112,7 @@ func (r *run) play(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { r.history.Mishaps = append(r.history.Mishaps, r.rig.Close()...) }()
-	if r.store, err = writers.Open(starting, r.rig.Placement); err != nil {
+	if r.store, err = writers.Open(starting, r.rig.Placement, r.Extras); err != nil {
 		return err
 	}
 	defer r.store.Close()
@@ -128,7 +132,7 @@ func (r *run) load(ctx context.Context) error {
 	faults, endFaults := context.WithTimeout(ctx, r.Duration)
 	defer endFaults()
 	fleet, err := consumers.Start(ctx, faults, consumers.Config{
-		Seed: r.Seed, Subscriptions: r.Subscriptions, Spread: r.Duration * 3 / 4, Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
+		Seed: r.Seed, Subscriptions: r.Subscriptions, Extras: r.Extras, Spread: r.Duration * 3 / 4, Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
 		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
 	})
@@ -140,7 +144,12 @@ func (r *run) load(ctx context.Context) error {
 
 	recovery, cancel := context.WithTimeout(ctx, r.Duration+max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
 	defer cancel()
+	var merging sync.WaitGroup
+	if r.Extras.Has(extras.Merges) {
+		merging.Go(func() { r.rig.MergeAcrossSlices(faults, r.store.Rows, fleet.SliceStarts, r.note) })
+	}
 	r.rig.Disturb(recovery, faults, r.FaultGap, r.note)
+	merging.Wait()
 	r.history.Outages = r.rig.Outages()
 	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/lab/history"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/history/rig"
 	"github.com/fairfeed/fairfeed/lab/history/verify"
@@ -23,7 +24,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		t.Skip("it runs seven processes for half a minute")
 	}
 	o := history.Options{
-		Seed: 2, Duration: 12 * time.Second, FaultGap: time.Second, LongestFault: rig.UsualLongestFault, Shards: 16, Writers: 2, Subscriptions: 9,
+		Seed: 2, Duration: 12 * time.Second, FaultGap: time.Second, LongestFault: rig.UsualLongestFault, Shards: 16, Writers: 2, Subscriptions: 9, Extras: extras.Default(),
 		Dir: t.TempDir(), PullerBin: filepath.Join(t.TempDir(), "fairfeed"),
 	}
 	if output, err := exec.Command("go", "build", "-ldflags=-s", "-o", o.PullerBin, "github.com/fairfeed/fairfeed/cmd/fairfeed").CombinedOutput(); err != nil {

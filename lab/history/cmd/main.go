@@ -1,4 +1,4 @@
-// Command cmd runs the history check for one seed. See docs/history-check.md.
+// Command cmd runs the history check for one seed or a range of them. See docs/history-check.md.
 package main
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -17,12 +18,13 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/lab/history"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/rig"
 )
 
 func main() {
 	rig.ServeIfChild()
-	var o history.Options
+	o := history.Options{Extras: extras.Default()}
 	flag.Uint64Var(&o.Seed, "seed", 1, "the source of every choice")
 	flag.DurationVar(&o.Duration, "duration", 30*time.Second, "how long faults keep starting")
 	flag.DurationVar(&o.FaultGap, "fault-gap", time.Second, "mean time between faults of processes, links and shards")
@@ -33,38 +35,70 @@ func main() {
 	flag.IntVar(&o.Subscriptions, "subscriptions", 12, "subscriptions to create")
 	flag.IntVar(&o.HeavyBytes, "heavy-bytes", 0, "give one hot key values of up to this many `bytes`")
 	flag.BoolVar(&o.ChangeRates, "change-rates", false, "impose and lift scan rates while snapshots are read")
+	flag.Var(&o.Extras, "extras", "workloads to add to the basic one: all, none, or some of these `names`: "+extras.All().String())
 	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")
+	var seeds seedRange
+	flag.Var(&seeds, "seeds", "play the seeds `FIRST-LAST`, and print a line for each")
+	parallel := flag.Int("parallel", 1, "how many of --seeds to play at once")
 	flag.Parse()
-	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.LongestFault <= rig.ShortestFault || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 || o.HeavyBytes < 0 {
-		fmt.Fprintln(os.Stderr, "error: every number must be positive, --shards at least 4, --longest-fault over 100ms, and there are no arguments")
-		os.Exit(2)
+	if flag.NArg() > 0 || o.Duration <= 0 || o.FaultGap <= 0 || o.LongestFault <= rig.ShortestFault || o.Shards < 4 || o.Writers < 1 || o.Subscriptions < 1 || o.HeavyBytes < 0 || *parallel < 1 {
+		refuse("every number must be positive, --shards at least 4, --longest-fault over 100ms, and there are no arguments")
 	}
-	if err := check(o, *keep); err != nil {
-		fmt.Fprintf(os.Stderr, "FAIL seed %d: %v\n", o.Seed, err)
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "seed" && seeds.count > 0 {
+			refuse("give --seed or --seeds, not both")
+		}
+	})
+	if _, err := exec.LookPath(o.PullerBin); err != nil {
+		refuse("--puller-bin: " + err.Error())
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	passed := seeds.count > 0 && checkSeeds(ctx, seeds, *parallel) || seeds.count == 0 && checkSeed(ctx, o, *keep)
+	stop()
+	if !passed {
 		os.Exit(1)
 	}
-	fmt.Printf("PASS seed %d\n", o.Seed)
 }
 
-func check(o history.Options, keep bool) (err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+func refuse(reason string) {
+	fmt.Fprintln(os.Stderr, "error:", reason)
+	os.Exit(2)
+}
+
+// checkSeed ends its output with the verdict, on one line.
+func checkSeed(ctx context.Context, o history.Options, keep bool) (passed bool) {
+	summary, err := check(ctx, o, keep)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "FAIL seed %d: %v\n", o.Seed, err)
+		return false
+	}
+	fmt.Printf("PASS seed %d: %s\n", o.Seed, summary)
+	return true
+}
+
+func check(ctx context.Context, o history.Options, keep bool) (summary string, err error) {
 	if o.Dir, err = os.MkdirTemp("", fmt.Sprintf("history-%d-", o.Seed)); err != nil {
-		return err
+		return "", err
 	}
 	fmt.Printf("logs:     %s\n", o.Dir)
 	report, err := history.Run(ctx, o)
 	if err != nil {
-		return fmt.Errorf("no verdict: %w", err)
+		return "", fmt.Errorf("no verdict: %w; see %s", err, o.Dir)
 	}
-	show(report)
+	fmt.Print(describe(report))
+	summary = fmt.Sprintf("%d transactions, %d rows read, %d faults, fresh %s", report.Counts.Committed, report.Counts.Rows, sum(report.Faults), freshness(report))
+	if len(report.Violations) == 0 && report.Fresh && !keep {
+		return summary, os.RemoveAll(o.Dir)
+	}
+	summary += "; see " + o.Dir
 	if len(report.Violations) > 0 {
-		return errors.Join(errors.New("promises were broken; history.json in the logs holds the record"), save(report, o.Dir))
+		broken := map[string]int{}
+		for _, v := range report.Violations {
+			broken[string(v.Promise)]++
+		}
+		err = fmt.Errorf("broke %s; %s", tally(broken, ", "), summary)
 	}
-	if keep || !report.Fresh {
-		return save(report, o.Dir)
-	}
-	return os.RemoveAll(o.Dir)
+	return summary, errors.Join(err, save(report, o.Dir))
 }
 
 func save(r *history.Report, dir string) error {
@@ -72,27 +106,45 @@ func save(r *history.Report, dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, "history.json"), text, 0o600)
+	return errors.Join(os.WriteFile(filepath.Join(dir, "history.json"), text, 0o600), os.WriteFile(filepath.Join(dir, "report.txt"), []byte(describe(r)), 0o600))
 }
 
-func show(r *history.Report) {
+func describe(r *history.Report) string {
+	var text strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&text, "%-10s%s\n", label+":", fmt.Sprintf(format, args...))
+	}
 	c := r.Counts
-	fmt.Printf("setting:  %s\n", r.Setting)
-	fmt.Printf("written:  %d transactions committed, %d not; %d changes\n", c.Committed, c.Aborted, c.Changes)
-	fmt.Printf("read:     %d rows, %d of them from snapshots; %d watermarks, %d bank totals\n", c.Rows, c.SnapshotRows, c.Watermarks, c.BankTotals)
-	fmt.Printf("streams:  %d in %d generations; %d acknowledgements, %d rewinds, history gone %d times\n", c.Streams, c.Generations, c.Acks, c.Rewinds, c.HistoryGone)
-	var kinds []string
-	total := 0
-	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
-		kinds, total = append(kinds, fmt.Sprintf("%s %d", kind, r.Faults[kind])), total+r.Faults[kind]
-	}
-	fmt.Printf("faults:   %d (%s)\n", total, strings.Join(kinds, "; "))
-	if r.Fresh {
-		fmt.Printf("fresh:    %.1f s after the last fault\n", r.FreshAfter.Seconds())
-	} else {
-		fmt.Printf("fresh:    still not, %.0f s after the last fault\n", r.FreshAfter.Seconds())
-	}
+	line("setting", "%s", r.Setting)
+	line("written", "%d transactions committed, %d not; %d changes", c.Committed, c.Aborted, c.Changes)
+	line("read", "%d rows, %d of them from snapshots (%d rolling); %d watermarks, %d bank totals", c.Rows, c.SnapshotRows, c.RollingRows, c.Watermarks, c.BankTotals)
+	line("streams", "%d in %d generations (%d imported); %d acknowledgements, %d rewinds, %d invalid calls, history gone %d times", c.Streams, c.Generations, c.Imports, c.Acks, c.Rewinds, c.Trials, c.HistoryGone)
+	line("faults", "%d (%s)", sum(r.Faults), tally(r.Faults, "; "))
+	line("fresh", "%s after the last fault", freshness(r))
 	for _, v := range r.Violations {
-		fmt.Printf("broken:   %s\n", v)
+		line("broken", "%s", v)
 	}
+	return text.String()
+}
+
+func freshness(r *history.Report) string {
+	if r.Fresh {
+		return fmt.Sprintf("%.1f s", r.FreshAfter.Seconds())
+	}
+	return fmt.Sprintf("still not, %.0f s", r.FreshAfter.Seconds())
+}
+
+func sum(counts map[string]int) (total int) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+func tally(counts map[string]int, separator string) string {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		kinds = append(kinds, fmt.Sprintf("%s %d", kind, counts[kind]))
+	}
+	return strings.Join(kinds, separator)
 }

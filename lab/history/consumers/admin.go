@@ -12,12 +12,13 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
 // start is where a generation is to begin.
 type start struct {
-	snapshot bool
+	snapshot, rolling bool
 	// ago is 0 to leave "now" to the puller.
 	ago time.Duration
 }
@@ -27,6 +28,9 @@ func (s *subscription) drawStart(kind int) start {
 	from := start{snapshot: kind%2 == 0}
 	if kind%4 >= 2 {
 		from.ago = chance.Between(s.random, time.Millisecond, s.fleet.Retention*5/4)
+	}
+	if s.extra == extras.Rolling || s.extra != "" && s.fleet.Extras.Has(extras.Rolling) && s.random.IntN(3) == 0 {
+		from.snapshot, from.rolling = true, true
 	}
 	return from
 }
@@ -41,10 +45,16 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 			spec.Ranges = append(spec.Ranges, &fairfeedv1.KeyRange{Start: []byte(keys[i]), End: []byte(keys[i+1+s.random.IntN(width)])})
 		}
 	}
-	switch s.index % 5 {
-	case 1:
+	switch kind := s.index % 5; {
+	case s.extra == extras.RKeys:
+		// Only the first two have keys that do not begin with r.
+		other := keys[len(keys)/2][:4]
+		for _, prefix := range [][]string{{other, "refund/"}, {"a", "r", "z"}, {"refund/"}, {"r0", "review/"}, {"r"}}[kind] {
+			spec.Prefixes = append(spec.Prefixes, []byte(prefix))
+		}
+	case kind == 1:
 		add(2, len(keys)/2)
-	case 3:
+	case kind == 3:
 		add(40, len(keys)/60)
 		for range 5 {
 			key := chance.Pick(s.random, keys...)
@@ -53,7 +63,7 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 	default:
 		spec.Ranges = []*fairfeedv1.KeyRange{{}}
 	}
-	if s.random.IntN(2) == 0 {
+	if s.random.IntN(2) == 0 || s.extra == extras.Rolling {
 		spec.ScanRowsPerSecond = s.fleet.drawRate(s.random)
 	}
 	ranges := rangesOf(spec.Ranges)
@@ -87,8 +97,14 @@ func (s *subscription) changeRates(ctx, faults context.Context) {
 func (s *subscription) create(ctx, faults context.Context) error {
 	spec, keys := s.drawSpec()
 	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
-	err := s.establish(ctx, g, s.drawStart(s.index+int(s.fleet.Seed%4)), func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
+	from := s.drawStart(s.index + int(s.fleet.Seed%4))
+	if from.rolling {
+		from.ago = 0 // only a seek can start a rolling snapshot in the past
+	}
+	err := s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
 		switch spec.StartTs = ts; {
+		case g.Rolling:
+			spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
 		case g.Snapshot:
 			spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
 		case ts == 0:
@@ -103,26 +119,23 @@ func (s *subscription) create(ctx, faults context.Context) error {
 	}
 	g.Retried = false // repeating a create changes nothing
 	s.begin(ctx, g)
-	if s.fleet.ChangeRates && spec.ScanRowsPerSecond == 0 {
+	if s.fleet.ChangeRates && spec.ScanRowsPerSecond == 0 && s.extra != extras.Imports {
 		s.fleet.running.Go(func() { s.changeRates(ctx, faults) })
 	}
 	return nil
 }
 
 func (s *subscription) seek(ctx context.Context, from start) error {
-	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "ago", from.ago)
-	for _, c := range s.active() {
-		c.retire()
-	}
-	old := s.current()
-	old.Superseded = record.Now()
+	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "rolling", from.rolling, "ago", from.ago)
+	old := s.supersede()
 	g := &record.Generation{Subscription: s.name, Keys: old.Keys, PreviousValues: old.PreviousValues}
 	err := s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
-		return api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: s.name, Ts: ts, Snapshot: g.Snapshot})
+		return api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: s.name, Ts: ts, Snapshot: g.Snapshot && !g.Rolling, Rolling: g.Rolling})
 	})
 	if err != nil {
 		return fmt.Errorf("seek: %w", err)
 	}
+	old.Replaced = record.Now()
 	s.begin(ctx, g)
 	return nil
 }
@@ -132,8 +145,9 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 	if g.EarliestTS, err = s.fleet.Now(ctx); err != nil {
 		return err
 	}
+	g.Snapshot, g.Rolling = from.snapshot, from.rolling
 	var ts uint64
-	if g.Snapshot = from.snapshot; from.ago != 0 {
+	if from.ago != 0 {
 		ts = max(g.EarliestTS-oracle.ComposeTS(from.ago.Milliseconds(), 0), s.fleet.FirstTS)
 	}
 	var answer *fairfeedv1.Subscription
@@ -146,21 +160,25 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 		if err := s.fleet.refused(ctx, s.name, ts); err != nil {
 			return err
 		}
-		return s.establish(ctx, g, start{snapshot: from.snapshot}, send)
+		return s.establish(ctx, g, start{snapshot: from.snapshot, rolling: from.rolling}, send)
 	}
 	if err != nil {
 		return err
 	}
-	g.Number, g.StartTS = answer.Generation, answer.StartTs
-	for _, part := range answer.Parts {
-		g.Parts = append(g.Parts, rangesOf(part.Ranges))
-	}
+	noteAnswer(g, answer)
 	if ts != 0 {
 		g.EarliestTS, g.LatestTS = ts, ts
 		return nil
 	}
 	g.LatestTS, err = s.fleet.Now(ctx)
 	return err
+}
+
+func noteAnswer(g *record.Generation, answer *fairfeedv1.Subscription) {
+	g.Number, g.StartTS = answer.Generation, answer.StartTs
+	for _, part := range answer.Parts {
+		g.Parts = append(g.Parts, rangesOf(part.Ranges))
+	}
 }
 
 func (s *subscription) setPaused(ctx context.Context, paused bool) error {

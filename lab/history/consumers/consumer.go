@@ -28,10 +28,15 @@ const (
 	peeker habit = "peeker"
 )
 
+// rowTime is what a slow consumer takes for a row while faults last. The basic writers are faster than that.
+const rowTime = 3 * time.Millisecond
+
 // position is a checkpoint, or nothing.
 type position struct {
 	place *record.Place
 	token []byte
+	// inherited says that it is from before an import.
+	inherited bool
 }
 
 // consumer reads one part of one generation, stream after stream.
@@ -52,6 +57,8 @@ type consumer struct {
 	crash     atomic.Pointer[context.CancelFunc]
 	stall     atomic.Int64
 	watermark atomic.Uint64
+	// credentials are those of its last checkpoint.
+	credentials atomic.Pointer[credentials]
 
 	stored, latest position
 	session        uint64
@@ -63,6 +70,10 @@ func (c *consumer) retire() {
 	defer c.opening.Unlock()
 	c.retired.Store(true)
 }
+
+func (c *consumer) note(kind string) { c.fleet.Note(kind, "target", c.name, "consumer", c.id) }
+
+func (c *consumer) slow() bool { return c.generation.SharedReplica && c.habit != peeker }
 
 func (c *consumer) run(ctx context.Context) {
 	defer c.exited.Store(true)
@@ -105,9 +116,10 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	if c.via == record.GRPC {
 		f, err = openPlain(ctx, c.fleet.plain, c.random, request)
 	} else {
-		f, err = openClient(ctx, c.fleet.client, request, c.via == record.Gateway)
+		f, err = openClient(ctx, c.fleet.client, request, c.via == record.Gateway, c.slow())
 	}
 	if err == nil {
+		defer f.close()
 		err = c.consume(ctx, f, stream, index, func() { c.crash.Store(&crash); opened() })
 	}
 	stream.Ended, stream.Lingered = record.Now(), run.Err() != nil && c.retired.Load()
@@ -117,14 +129,14 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	if stream.Code == codes.OutOfRange {
 		stream.SafePoint, _ = c.fleet.awaitSafePoint(run)
 	}
-	if stream.Code == codes.Aborted && f != nil && c.latest.place != nil && c.habit != amnesiac {
+	if stream.Code == codes.Aborted && f != nil && c.latest.place != nil && !c.latest.inherited && c.habit != amnesiac {
 		c.acknowledge(ctx, f, true) // this must be refused
 	}
 	return stream.Code, true
 }
 
 func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.SubscribeRequest) {
-	stream := &record.Stream{Consumer: c.id, Part: c.part, Via: c.via, Peek: c.habit == peeker, Reconnect: c.session != 0, From: c.latest.place}
+	stream := &record.Stream{Consumer: c.id, Part: c.part, Via: c.via, Peek: c.habit == peeker, Reconnect: c.session != 0, From: c.latest.place, Inherited: c.latest.inherited}
 	if c.habit != amnesiac && (stream.Reconnect || c.random.IntN(3) > 0) {
 		stream.LastWatermark = c.watermark.Load()
 	}
@@ -139,11 +151,12 @@ func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.Subscribe
 
 func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, index int, opened func()) error {
 	for nextAck := record.Now(); ; {
+		asked := record.Now()
 		e, err := f.next()
 		if err != nil {
 			return err
 		}
-		e.At = record.Now()
+		e.Asked, e.At = asked, record.Now()
 		stream.Events = append(stream.Events, e.Event)
 		opened()
 		switch e.Kind {
@@ -151,8 +164,13 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 			if !stream.Peek {
 				c.session = e.session
 			}
+		case record.Rows:
+			if c.slow() && !c.calm.Load() {
+				chance.Sleep(ctx, rowTime)
+			}
 		case record.Checkpoint:
-			c.latest = position{&record.Place{Stream: index, Event: len(stream.Events) - 1}, e.position}
+			c.latest = position{place: &record.Place{Stream: index, Event: len(stream.Events) - 1}, token: e.position}
+			c.credentials.Store(&credentials{c.part, c.latest.place, e.position, e.TS, c.session})
 			c.watermark.Store(max(c.watermark.Load(), e.Watermark))
 			if e.At > nextAck && c.habit != amnesiac {
 				// A peeker's position is tried too, through the API whose refusal does not end the stream.

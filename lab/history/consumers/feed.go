@@ -29,21 +29,26 @@ type feed interface {
 	next() (event, error)
 	// ack reports whether the position is known to be durable. It need not find out unless asked to wait.
 	ack(ctx context.Context, position []byte, wait bool) (confirmed bool)
+	close()
 }
 
 // clientFeed reads through the Go client.
 type clientFeed struct {
 	ctx    context.Context
 	stream *client.Stream
+	// singly makes an event of each row, which the client is asked for only when the consumer wants it.
+	singly   bool
+	nextRow  func() (client.Change, bool)
+	stopRows func()
 }
 
-func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway bool) (feed, error) {
+func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway, singly bool) (feed, error) {
 	stream, err := c.Subscribe(ctx, r.Name, client.Options{Part: r.Part, Position: r.Position, LastWatermark: r.LastWatermark, Peek: r.Peek, Gateway: gateway})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, stream.Close)
-	return &clientFeed{ctx, stream}, nil
+	return &clientFeed{ctx: ctx, stream: stream, singly: singly}, nil
 }
 
 var clientKinds = map[client.Kind]record.Kind{
@@ -52,10 +57,32 @@ var clientKinds = map[client.Kind]record.Kind{
 }
 
 func (f *clientFeed) next() (event, error) {
+	if err := f.ctx.Err(); err != nil {
+		return event{}, err
+	}
+	if f.nextRow != nil {
+		if c, more := f.nextRow(); more {
+			return event{Event: record.Event{Kind: record.Rows, Rows: []record.Row{clientRow(c)}}}, nil
+		}
+	}
 	e, err := f.stream.Next(f.ctx)
+	if err == nil && f.singly && e.Kind == client.Rows {
+		f.nextRow, f.stopRows = iter.Pull(e.Changes())
+		return f.next()
+	}
 	got := record.Event{Kind: clientKinds[e.Kind], TS: e.TS, Watermark: e.Watermark, Snapshot: e.Snapshot, Ranges: rangesOf(e.Ranges), WaitingFor: e.WaitingFor}
-	got.Rows = rowsOf(e.Changes(), func(c client.Change) record.Row { return rowOf(c.Key, c.CommitTS, c.Op, c.Value, c.PreviousValue) })
+	got.Rows = rowsOf(e.Changes(), clientRow)
 	return event{Event: got, position: e.Position}, err
+}
+
+func clientRow(c client.Change) record.Row {
+	return rowOf(c.Key, c.CommitTS, c.Op, c.Value, c.PreviousValue)
+}
+
+func (f *clientFeed) close() {
+	if f.stopRows != nil {
+		f.stopRows()
+	}
 }
 
 func (f *clientFeed) ack(ctx context.Context, position []byte, wait bool) bool {
@@ -114,6 +141,8 @@ func (f *plainFeed) ack(ctx context.Context, position []byte, _ bool) bool {
 	_, err := f.api().Ack(ctx, &fairfeedv1.AckRequest{Name: f.name, Position: position})
 	return err == nil
 }
+
+func (f *plainFeed) close() { f.cancel() }
 
 func rowsOf[T any](changes iter.Seq[T], convert func(T) record.Row) (rows []record.Row) {
 	for c := range changes {

@@ -16,6 +16,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
@@ -26,6 +27,8 @@ const lastLook = 10 * time.Second
 type Config struct {
 	Seed          uint64
 	Subscriptions int
+	// Most Extras add a subscription of their own for every six of those.
+	Extras extras.Set
 	// Spread is the time over which the later half of the subscriptions are created.
 	Spread time.Duration
 	// Pullers are the consumers' addresses, and AdminPullers the operators'.
@@ -56,6 +59,7 @@ type Fleet struct {
 
 	mu       sync.Mutex
 	refusals []record.Refusal
+	trials   []record.Trial
 	mishaps  []string
 }
 
@@ -73,21 +77,32 @@ func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
 	}
 	ctx, f.cancel = context.WithCancel(ctx)
 	for i := range config.Subscriptions {
-		name := fmt.Sprint("s", i)
-		s := &subscription{fleet: f, index: i, name: name, random: chance.New(config.Seed, name)}
-		f.subscriptions = append(f.subscriptions, s)
-		var delay time.Duration
-		if i >= config.Subscriptions/2 {
-			delay = chance.Between(s.random, 0, config.Spread)
+		f.add(ctx, faults, &subscription{index: i, name: fmt.Sprint("s", i)}, i >= config.Subscriptions/2)
+	}
+	for offset, extra := range extras.All() {
+		if !config.Extras.Has(extra) || specialties[extra] == nil {
+			continue
 		}
-		f.running.Go(func() {
-			// Stop may cut short a seek after lost history, which leaves the old generation the last.
-			if err := s.operate(ctx, faults, delay); err != nil && (ctx.Err() == nil || !s.calm.Load()) {
-				f.mishap(name, err)
-			}
-		})
+		for i := range max(config.Subscriptions/6, 1) {
+			f.add(ctx, faults, &subscription{index: int(config.Seed%45) + offset + 2*i, name: fmt.Sprint(extra, "-", i), extra: extra}, false)
+		}
 	}
 	return f, nil
+}
+
+func (f *Fleet) add(ctx, faults context.Context, s *subscription, late bool) {
+	s.fleet, s.random = f, chance.New(f.Seed, s.name)
+	f.subscriptions = append(f.subscriptions, s)
+	var delay time.Duration
+	if late {
+		delay = chance.Between(s.random, 0, f.Spread)
+	}
+	f.running.Go(func() {
+		// Stop may cut short a seek after lost history, which leaves the old generation the last.
+		if err := s.operate(ctx, faults, delay); err != nil && (ctx.Err() == nil || !s.calm.Load()) {
+			f.mishap(s.name, err)
+		}
+	})
 }
 
 func (f *Fleet) mishap(name string, err error) {
@@ -130,6 +145,15 @@ func (f *Fleet) awaitSafePoint(ctx context.Context) (uint64, error) {
 	}
 }
 
+// SliceStarts returns the first key of each slice, by any puller's account.
+func (f *Fleet) SliceStarts(ctx context.Context) (starts []string) {
+	cluster, _ := f.client.GetClusterStatus(ctx, &fairfeedv1.GetClusterStatusRequest{})
+	for _, slice := range cluster.GetSlices() {
+		starts = append(starts, string(slice.GetRange().GetStart()))
+	}
+	return starts
+}
+
 // Progress is the state of the whole fleet.
 type Progress struct {
 	// Calm says that the last interference is over.
@@ -166,5 +190,5 @@ func (f *Fleet) Stop(h *record.History) {
 	for _, s := range f.subscriptions {
 		h.Generations = append(h.Generations, s.generations...)
 	}
-	h.Refusals, h.Mishaps = f.refusals, append(h.Mishaps, f.mishaps...)
+	h.Refusals, h.Trials, h.Mishaps = f.refusals, f.trials, append(h.Mishaps, f.mishaps...)
 }

@@ -11,19 +11,18 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
-)
-
-var (
-	vias   = []record.Via{record.Direct, record.Gateway, record.GRPC}
-	habits = []habit{keeper, truster, amnesiac}
 )
 
 // subscription is an operator who creates one subscription and then keeps interfering with it.
 type subscription struct {
-	fleet  *Fleet
-	index  int
-	name   string
+	fleet *Fleet
+	// index picks the kind of its keys, start and consumers.
+	index int
+	name  string
+	// extra is the workload that added it, if any.
+	extra  extras.Name
 	random *rand.Rand
 	// lost is the last generation whose history a consumer found gone.
 	lost atomic.Pointer[record.Generation]
@@ -45,7 +44,7 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 		var err error
 		switch {
 		case s.lost.Load() == s.current():
-			err = s.seek(ctx, start{snapshot: true})
+			err = s.seek(ctx, start{snapshot: true, rolling: s.current().Rolling})
 		case faults.Err() != nil:
 			s.calm.Store(true)
 		case record.Now() > due:
@@ -60,24 +59,21 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 }
 
 func (s *subscription) interfere(ctx, faults context.Context) error {
+	if s.extra != "" && s.random.IntN(3) > 0 {
+		return specialties[s.extra](s, ctx, faults)
+	}
 	c, length := chance.Pick(s.random, s.active()...), chance.Between(s.random, 0, 6*time.Second)
-	note := func(kind string) { s.fleet.Note(kind, "target", s.name, "consumer", c.id) }
 	switch n := s.random.IntN(16); {
 	case n < 7:
-		if crash := c.crash.Load(); crash != nil {
-			note("crash consumer")
-			(*crash)()
-		}
+		s.crash(c)
 	case n < 10:
-		note("stall consumer")
+		c.note("stall consumer")
 		c.stall.Store(int64(length))
 		chance.Sleep(ctx, length)
 	case n < 13 && c.habit != peeker:
-		note("take over")
-		c.retire()
-		s.startConsumer(ctx, c.part, chance.Pick(s.random, vias...), c.habit)
+		s.takeOver(ctx, c)
 	case n == 13 || n == 14:
-		note("pause subscription")
+		c.note("pause subscription")
 		if err := s.setPaused(ctx, true); err != nil {
 			return err
 		}
@@ -89,6 +85,36 @@ func (s *subscription) interfere(ctx, faults context.Context) error {
 	return nil
 }
 
+func (s *subscription) crash(c *consumer) {
+	if crash := c.crash.Load(); crash != nil {
+		c.note("crash consumer")
+		(*crash)()
+	}
+}
+
+func (s *subscription) takeOver(ctx context.Context, c *consumer) {
+	c.note("take over")
+	c.retire()
+	s.startConsumer(ctx, c.part, chance.Pick(s.random, s.vias()...), c.habit)
+}
+
+// vias leaves plain gRPC out where a replica is shared, since only the Go client withholds rows that it has received.
+func (s *subscription) vias() []record.Via {
+	if s.current().SharedReplica {
+		return []record.Via{record.Direct, record.Gateway}
+	}
+	return []record.Via{record.Direct, record.Gateway, record.GRPC}
+}
+
+// supersede retires the consumers of the current generation, which is about to be sought or deleted.
+func (s *subscription) supersede() *record.Generation {
+	for _, c := range s.active() {
+		c.retire()
+	}
+	s.current().Superseded = record.Now()
+	return s.current()
+}
+
 func (s *subscription) current() *record.Generation { return s.generations[len(s.generations)-1] }
 
 func (s *subscription) active() []*consumer {
@@ -97,12 +123,19 @@ func (s *subscription) active() []*consumer {
 
 // begin starts a generation's consumers. Nine subscriptions cover every way of reading with every habit.
 func (s *subscription) begin(ctx context.Context, g *record.Generation) {
+	g.SharedReplica = s.extra == extras.Takeovers
 	s.mu.Lock()
 	s.generations = append(s.generations, g)
 	s.mu.Unlock()
-	turn := s.index + int(s.fleet.Seed%9)
+	turn, vias, habits := s.index+int(s.fleet.Seed%9), s.vias(), []habit{keeper, truster, amnesiac}
+	if s.extra != "" {
+		turn = s.random.IntN(9)
+	}
+	if s.extra == extras.Takeovers || s.extra == extras.Imports {
+		habits = []habit{keeper, truster, truster} // both need acknowledged positions to start from
+	}
 	for part := range g.Parts {
-		s.startConsumer(ctx, part, vias[(turn+part)%3], habits[turn/3%3])
+		s.startConsumer(ctx, part, vias[(turn+part)%len(vias)], habits[turn/3%3])
 	}
 	if s.random.IntN(4) == 0 {
 		s.startConsumer(ctx, 0, chance.Pick(s.random, vias...), peeker)
@@ -114,6 +147,11 @@ func (s *subscription) startConsumer(ctx context.Context, part int, via record.V
 	defer s.mu.Unlock()
 	c := &consumer{subscription: s, generation: s.current(), id: len(s.consumers), part: part, via: via, habit: habit}
 	c.random = chance.New(s.fleet.Seed, fmt.Sprint(s.name, " consumer ", c.id))
+	isFirst := !slices.ContainsFunc(s.consumers, func(o *consumer) bool { return o.generation == c.generation && o.part == part })
+	if isFirst && habit == keeper {
+		c.stored = s.inheritance(part)
+		c.latest = c.stored
+	}
 	s.consumers = append(s.consumers, c)
 	s.fleet.running.Go(func() { c.run(ctx) })
 }

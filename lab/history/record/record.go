@@ -21,6 +21,9 @@ type History struct {
 	// Generations are in order within each subscription.
 	Generations []*Generation
 	Refusals    []Refusal
+	Trials      []Trial
+	// Leases says that consumers are promised a lease.
+	Leases bool
 	// HoldsLapse says that the store honours a hold on its history only briefly.
 	HoldsLapse bool
 	// Outages are the times when some puller may have been unable to reach etcd.
@@ -79,19 +82,42 @@ func (rs Ranges) Contain(key string) bool {
 	})
 }
 
-// Refusal is a create or seek that was told that its history is gone.
+// Refusal is a create, seek or import that was told that its history is gone.
 type Refusal struct {
 	Subscription string
 	// SafePoint was read from the store after the refusal.
 	TS, SafePoint uint64
 }
 
-// Generation is a subscription from its creation, or a seek, until the next seek.
+// Trial is a call that must be refused, since its position or session is not valid.
+type Trial struct {
+	Subscription string
+	// Call and With say in words what was sent.
+	Call, With string
+	Period
+	// Opened says that a stream began. Served says that it went on to a row or a checkpoint, or that an Ack succeeded.
+	Opened, Served bool
+	Code           codes.Code
+	Error          string
+}
+
+// Export is the backup that an import restored.
+type Export struct {
+	// Generation indexes the subscription's own generations.
+	Generation int
+	Period
+}
+
+// Generation is a subscription from its creation, a seek or an import, until the next seek or its deletion.
 type Generation struct {
 	Subscription string
-	// Keys, Snapshot and PreviousValues are what was asked for.
-	Keys                     Ranges
-	Snapshot, PreviousValues bool
+	// Keys, Snapshot, Rolling and PreviousValues are what was asked for. A rolling snapshot has both of its flags.
+	Keys                              Ranges
+	Snapshot, Rolling, PreviousValues bool
+	// Restores is set if an import began it.
+	Restores *Export
+	// SharedReplica says that all consumers of a part apply each row, as they get it, to one replica.
+	SharedReplica bool
 	// EarliestTS and LatestTS bound the start that was asked for.
 	EarliestTS, LatestTS uint64
 
@@ -102,8 +128,9 @@ type Generation struct {
 	Retried bool
 	// LastNumber is the subscription's generation when the run ended, if this was the last and that is known.
 	LastNumber uint64
-	// Superseded is when the next seek was sent, or 0.
-	Superseded Time
+	// Superseded is when the next seek or a delete was sent, and Replaced when that was confirmed. Each may be 0.
+	Superseded, Replaced Time
+	Deleted              bool
 
 	Streams []*Stream
 	Acks    []Ack
@@ -132,7 +159,9 @@ type Stream struct {
 	// Reconnect says that it named its consumer's session, and so did not take over.
 	Reconnect bool
 	// From is the position that it gave, if any.
-	From          *Place
+	From *Place
+	// Inherited says that From is a checkpoint of the generation that was exported.
+	Inherited     bool
 	LastWatermark uint64
 
 	Began, Ended Time
@@ -161,8 +190,9 @@ const (
 
 // Event is one step of a stream.
 type Event struct {
-	Kind      Kind
-	At        Time
+	Kind Kind
+	// The consumer was handed the event between Asked and At.
+	Asked, At Time
 	TS        uint64 `json:",omitempty"`
 	Watermark uint64 `json:",omitempty"`
 	// Generation is 0 from the Go client, which does not tell.

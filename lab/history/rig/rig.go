@@ -27,6 +27,8 @@ import (
 const (
 	nodes   = 3
 	pullers = 3
+	// rowsPerShard is as in storeScenario.
+	rowsPerShard = 16
 	// Retention is how long the store keeps history that nobody holds.
 	Retention = 8 * time.Second
 )
@@ -48,13 +50,14 @@ store:
   handoff_ms: 30
   failover_s: 1.5
   routing_stale_ms: 150
+  %s
 subscriptions: [{id: unused, range: [0, 1]}]
 pass: [{check: safety, basis: promise}]
 `
 
 const (
 	busyWrites = "writes: [{id: busy, range: [0, 2], changes_per_s: 50, zipf_s: 0, txn_ms: 20}]\n"
-	busyRows   = 2 * 16
+	busyRows   = 2 * rowsPerShard
 )
 
 // Config describes a rig.
@@ -70,6 +73,16 @@ type Config struct {
 	// Hold is the most history beyond Retention that the store keeps on request.
 	Hold         time.Duration
 	LongestFault time.Duration
+	// RKeys has the keys of some whole shards, and of half a shard on either side, begin with r.
+	RKeys bool
+}
+
+func (c Config) rRows() string {
+	if !c.RKeys {
+		return ""
+	}
+	first := c.Shards * 3 / 4
+	return fmt.Sprintf("r_keys: [%d.5, %g]", first-1, min(float64(first+max(c.Shards/16, 1))+0.5, float64(c.Shards)))
 }
 
 // HoldsLapse reports whether a consumer can outlive its history within a run.
@@ -133,7 +146,7 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 }
 
 func (r *Rig) startStore(ctx context.Context) error {
-	text := fmt.Sprintf(storeScenario, r.config.Seed, nodes, r.config.Shards, Retention.Seconds(), r.config.Hold.Seconds())
+	text := fmt.Sprintf(storeScenario, r.config.Seed, nodes, r.config.Shards, Retention.Seconds(), r.config.Hold.Seconds(), r.config.rRows())
 	if r.config.BusyRows() > 0 {
 		text += busyWrites
 	}

@@ -16,13 +16,28 @@ type generation struct {
 	truth   *truth
 	result  *Result
 	name    string
+	// earlier and later are the subscription's other generations.
+	earlier []*generation
+	later   []*record.Generation
 	// repeated says that its seek was retried, and may have taken effect once more.
 	repeated bool
 
-	parts   []*part
-	streams []*stream
-	// scanned holds, for each checkpoint so far, the numbers of the keys whose snapshot rows it covers.
-	scanned map[record.Place]*big.Int
+	parts       []*part
+	streams     []*stream
+	checkpoints map[record.Place]*checkpoint
+}
+
+// checkpoint is what a position stands for. Its snapshot rows are known once its stream has been checked that far.
+type checkpoint struct {
+	ts      uint64
+	covered coverage
+}
+
+func (g *generation) checkpoint(p record.Place) *checkpoint {
+	if g.checkpoints[p] == nil {
+		g.checkpoints[p] = &checkpoint{ts: g.event(p).TS}
+	}
+	return g.checkpoints[p]
 }
 
 // part is what one share of a subscription must deliver.
@@ -34,6 +49,8 @@ type part struct {
 	snapshot big.Int
 	// watermarks holds each new highest that any of its consumers received.
 	watermarks []receipt
+	// replica holds the row that was applied last to each key of a shared replica.
+	replica map[string]record.Row
 }
 
 type receipt struct {
@@ -41,18 +58,31 @@ type receipt struct {
 	watermark uint64
 }
 
-func newGeneration(h *record.History, recorded *record.Generation, t *truth, result *Result) *generation {
+func newGeneration(h *record.History, recorded *record.Generation, earlier []*generation, t *truth, result *Result) *generation {
 	g := &generation{
-		Generation: recorded, history: h, truth: t, result: result, scanned: map[record.Place]*big.Int{},
+		Generation: recorded, history: h, truth: t, result: result, earlier: earlier, checkpoints: map[record.Place]*checkpoint{},
 		name: fmt.Sprintf("%s generation %d", recorded.Subscription, recorded.Number),
 	}
-	g.repeated = g.Retried && lastNumber(h, recorded) != g.Number
+	if slices.ContainsFunc(earlier, func(e *generation) bool { return e.Deleted }) {
+		g.name += fmt.Sprintf(" (after %d others)", len(earlier))
+	}
+	for _, next := range h.Generations[slices.Index(h.Generations, recorded)+1:] {
+		if next.Subscription == g.Subscription {
+			g.later = append(g.later, next)
+		}
+	}
+	g.repeated = g.Retried && g.lastNumber() != g.Number
 	for _, ranges := range g.Parts {
 		g.parts = append(g.parts, g.newPart(ranges))
 	}
 	takeovers := map[int]*stream{}
 	for i, recorded := range g.Streams {
-		s := &stream{Stream: recorded, g: g, index: i, part: g.parts[recorded.Part], place: recorded.From, failed: map[Promise]bool{}}
+		s := &stream{Stream: recorded, g: g, index: i, part: g.parts[recorded.Part], failed: map[Promise]bool{}}
+		if s.Inherited {
+			s.place = earlier[g.Restores.Generation].checkpoint(*s.From)
+		} else if s.From != nil {
+			s.place = g.checkpoint(*s.From)
+		}
 		if !s.Reconnect {
 			takeovers[s.Consumer] = s
 		}
@@ -60,21 +90,22 @@ func newGeneration(h *record.History, recorded *record.Generation, t *truth, res
 		s.stale = s.Reconnect && s.fencedBy(s.Began)
 		g.streams = append(g.streams, s)
 	}
+	for _, s := range g.streams {
+		s.succeeded = s.successorsFirstRow()
+	}
 	return g
 }
 
 // lastNumber returns an upper bound on the subscription's generation until g was superseded, or 0.
-func lastNumber(h *record.History, g *record.Generation) uint64 {
-	for _, next := range h.Generations[slices.Index(h.Generations, g)+1:] {
-		if next.Subscription == g.Subscription {
-			return next.Number - 1
-		}
+func (g *generation) lastNumber() uint64 {
+	if len(g.later) > 0 && !g.Deleted {
+		return g.later[0].Number - 1
 	}
 	return g.LastNumber
 }
 
 func (g *generation) newPart(ranges record.Ranges) *part {
-	p := &part{keys: map[string]bool{}}
+	p := &part{keys: map[string]bool{}, replica: map[string]record.Row{}}
 	for number, key := range g.truth.keys {
 		if !ranges.Contain(key) || !g.Keys.Contain(key) {
 			continue
@@ -99,6 +130,12 @@ func (g *generation) check() {
 	g.result.Counts.Generations++
 	if g.StartTS < g.EarliestTS || g.StartTS > g.LatestTS {
 		g.result.add(Start, g.name, "it starts at %d, outside [%d, %d]", g.StartTS, g.EarliestTS, g.LatestTS)
+	}
+	if n := len(g.earlier); n > 0 && !g.earlier[n-1].Deleted && g.Number <= g.earlier[n-1].Number {
+		g.result.add(Start, g.name, "a seek did not start a new generation")
+	}
+	if g.Restores != nil {
+		g.result.Counts.Imports++
 	}
 	g.checkParts()
 	// In order of arrival, a checkpoint is known before any stream resumes from it.

@@ -14,36 +14,60 @@ func (s *stream) checkResume(e *record.Event) {
 	if e.Generation != 0 && e.Generation != g.Number && !g.repeated {
 		s.fail(Fenced, "it opened in generation %d", e.Generation)
 	}
-	if s.stale && s.current == 0 && !s.metOutage(e.At) {
+	if s.stale && s.current == 0 && !metOutage(g.history, record.Period{Began: s.Began, Ended: e.At}) {
 		s.fail(Fenced, "a session reconnected after another had taken over, although etcd could be asked")
 	}
 	if s.place != nil {
-		s.scanned.Or(&s.scanned, g.scanned[*s.place])
-		if want := g.event(*s.place).TS; e.TS != want {
+		s.scanned.add(&s.place.covered)
+		if want := s.place.ts; e.TS != want {
 			s.fail(Resume, "it opened at %d from a position at %d", e.TS, want)
 		}
 		return
 	}
-	lowest, highest := g.StartTS, g.StartTS
-	for _, ack := range g.Acks {
-		if g.Streams[ack.Stream].Part != s.Part || ack.Began > e.At {
-			continue
+	lowest, highest := g.acknowledged(s.Part, record.Period{Began: s.Began, Ended: e.At}, func(c *checkpoint) {
+		if c.ts <= e.TS {
+			s.scanned.add(&c.covered)
 		}
-		s.scanned.Or(&s.scanned, g.scanned[ack.Place])
-		ts := g.event(ack.Place).TS
-		highest = max(highest, ts)
-		if ack.Confirmed && ack.Ended < s.Began && !g.repeated {
-			lowest = max(lowest, ts)
-		}
-	}
+	})
 	if e.TS < lowest || e.TS > highest {
 		s.fail(Resume, "it opened at %d, but the acknowledged position is in [%d, %d]", e.TS, lowest, highest)
 	}
 }
 
-// metOutage reports whether a puller may have had to open the stream from its cache.
-func (s *stream) metOutage(opened record.Time) bool {
-	return slices.ContainsFunc(s.g.history.Outages, func(p record.Period) bool { return p.Began <= opened && s.Began <= p.Ended })
+// acknowledged bounds a part's acknowledged position as a call read it, and visits each checkpoint that may be in it.
+func (g *generation) acknowledged(part int, call record.Period, visit func(*checkpoint)) (lowest, highest uint64) {
+	lowest, highest = g.StartTS, g.StartTS
+	if g.Restores != nil {
+		lowest, highest = g.earlier[g.Restores.Generation].acknowledged(part, g.Restores.Period, visit)
+	}
+	for _, ack := range g.Acks {
+		if g.Streams[ack.Stream].Part != part || ack.Began > call.Ended {
+			continue
+		}
+		ts := g.event(ack.Place).TS
+		visit(g.checkpoint(ack.Place))
+		highest = max(highest, ts)
+		if ack.Confirmed && ack.Ended < call.Began && !g.repeated {
+			lowest = max(lowest, ts)
+		}
+	}
+	return lowest, highest
+}
+
+// metOutage reports whether a puller may have had to answer a call from its cache.
+func metOutage(h *record.History, call record.Period) bool {
+	return slices.ContainsFunc(h.Outages, func(p record.Period) bool { return p.Began <= call.Ended && call.Began <= p.Ended })
+}
+
+// checkTrial allows a call to go unanswered, and to get as far as its Opened event while etcd is away.
+func checkTrial(h *record.History, t record.Trial, result *Result) {
+	result.Counts.Trials++
+	switch {
+	case t.Served || t.Opened && !metOutage(h, t.Period):
+		result.add(Positions, t.Subscription, "%s with %s was accepted at %s", t.Call, t.With, t.Ended)
+	case t.Code == codes.Unknown || t.Code == codes.Internal:
+		result.add(Errors, t.Subscription, "%s with %s failed with %s: %s", t.Call, t.With, t.Code, t.Error)
+	}
 }
 
 // anyRival asks about each other stream that tried to take over this one's part.
@@ -53,9 +77,9 @@ func (s *stream) anyRival(matches func(*stream) bool) bool {
 	})
 }
 
-// fencedBy reports whether a rival had certainly taken over from this stream's session by a time.
+// fencedBy reports whether a rival, a seek or a delete had certainly ended this stream's session by a time.
 func (s *stream) fencedBy(at record.Time) bool {
-	return s.anyRival(func(r *stream) bool {
+	return s.g.Replaced != 0 && s.g.Replaced < at || s.anyRival(func(r *stream) bool {
 		return len(r.Events) > 0 && r.Began > s.takeover.Events[0].At && r.Events[0].At < at
 	})
 }
@@ -69,10 +93,16 @@ func (s *stream) maybeReplaced() bool {
 	})
 }
 
+// maybeDeleted reports whether the subscription can have been deleted before the stream ended.
+func (s *stream) maybeDeleted() bool {
+	deleted := func(g *record.Generation) bool { return g.Deleted && g.Superseded < s.Ended }
+	return deleted(s.g.Generation) || slices.ContainsFunc(s.g.later, deleted)
+}
+
 // needed returns a timestamp below which the stream had no use for history when it ended.
 func (s *stream) needed() uint64 {
 	if s.place != nil {
-		return s.g.event(*s.place).TS
+		return s.place.ts
 	}
 	return max(s.settled, s.g.StartTS)
 }
@@ -90,6 +120,8 @@ func (s *stream) checkEnd() {
 		explained = s.Via == record.GRPC // the Go client reconnects by itself
 	case codes.Aborted:
 		explained = s.maybeReplaced()
+	case codes.NotFound, codes.InvalidArgument:
+		explained = s.maybeDeleted() // its position may belong to no subscription any more
 	case codes.OutOfRange:
 		s.g.result.Counts.HistoryGone++
 		// History is held for the part's present consumer alone.

@@ -3,7 +3,6 @@ package verify
 import (
 	"fmt"
 	"maps"
-	"math/big"
 	"sort"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -18,16 +17,17 @@ type stream struct {
 	// takeover is the stream that began this one's session; often itself.
 	takeover *stream
 	// stale says that its session had certainly been taken over when it reconnected.
-	stale  bool
-	failed map[Promise]bool
+	stale bool
+	// succeeded is when a later consumer of its part got a first row.
+	succeeded record.Time
+	failed    map[Promise]bool
 	// current is the index of the event being checked.
 	current int
 
 	// place is the position that a reconnection must resume from, if any.
-	place     *record.Place
+	place     *checkpoint
 	watermark uint64
-	// scanned holds the numbers of the keys whose snapshot rows the consumer has.
-	scanned big.Int
+	scanned   coverage
 
 	// The rest starts afresh at each Opened.
 	scanning bool
@@ -36,8 +36,18 @@ type stream struct {
 	owed    []change
 	// buffered holds the changes above settled that have arrived.
 	buffered map[change]record.Value
-	lastTS   map[string]uint64
+	last     map[string]lastRow
 	balances map[string]int
+	// whole says that a watermark has shown the snapshot to be complete.
+	whole bool
+}
+
+// lastRow is what a key's next row is ordered against.
+type lastRow struct {
+	ts uint64
+	// changeTS is that of its last change, and snapshot says that its snapshot row has come.
+	changeTS uint64
+	snapshot bool
 }
 
 func (s *stream) fail(p Promise, format string, args ...any) {
@@ -66,10 +76,11 @@ func (s *stream) receive(index int) {
 		for _, row := range e.Rows {
 			s.row(row)
 		}
+		s.handOut(e)
 	case record.Checkpoint:
 		s.checkpoint(e)
 	case record.SnapshotFinished:
-		if !s.g.Snapshot || e.TS != s.g.StartTS {
+		if !s.g.Snapshot || !s.g.mayScanAt(e.TS) {
 			s.fail(Snapshot, "a snapshot at %d finished, which nobody asked for", e.TS)
 		}
 		s.endSnapshot("the snapshot's end")
@@ -80,28 +91,16 @@ func (s *stream) receive(index int) {
 
 func (s *stream) open(e *record.Event) {
 	s.checkResume(e)
-	s.scanning, s.settled = true, e.TS
+	s.scanning, s.whole, s.settled = true, false, e.TS
 	s.owed = s.part.changes[sort.Search(len(s.part.changes), func(i int) bool { return s.part.changes[i].ts > e.TS }):]
-	s.buffered, s.lastTS, s.balances = map[change]record.Value{}, map[string]uint64{}, map[string]int{}
+	s.buffered, s.last, s.balances = map[change]record.Value{}, map[string]lastRow{}, map[string]int{}
 	for _, key := range s.part.accounts {
-		if !s.lacksSnapshotRow(key) {
+		if !s.lacksSnapshotRow(key) || s.g.Rolling && s.replaced(key) {
 			s.balances[key] = balance(s.g.truth.at(key, e.TS).value)
 		}
 	}
 	if !e.Snapshot {
 		s.endSnapshot("a stream without snapshot rows")
-	}
-}
-
-func (s *stream) lacksSnapshotRow(key string) bool {
-	number := s.g.truth.numbers[key]
-	return s.part.snapshot.Bit(number) > s.scanned.Bit(number)
-}
-
-func (s *stream) endSnapshot(by string) {
-	s.scanning = false
-	if missing := new(big.Int).AndNot(&s.part.snapshot, &s.scanned); missing.Sign() != 0 {
-		s.fail(Snapshot, "the row of %q at %d did not come before %s", s.g.truth.keys[missing.TrailingZeroBits()], s.g.StartTS, by)
 	}
 }
 
@@ -111,31 +110,20 @@ func (s *stream) row(row record.Row) {
 		s.fail(Genuine, "%q at %d was never written, or is not one of this part's keys", row.Key, row.TS)
 		return
 	}
-	switch last := s.lastTS[row.Key]; {
-	case row.TS < last:
-		s.fail(Ordered, "%s of %q at %d came after %d", row.Op, row.Key, row.TS, last)
-	case row.TS == last:
+	last, isSnapshot := s.last[row.Key], row.Op == record.Snapshot
+	switch {
+	case row.TS < last.ts:
+		s.fail(Ordered, "%s of %q at %d came after %d", row.Op, row.Key, row.TS, last.ts)
+	case isSnapshot && last.snapshot, !isSnapshot && row.TS == last.changeTS:
 		s.fail(Replay, "%s of %q at %d came again with no rewind", row.Op, row.Key, row.TS)
 	}
-	s.lastTS[row.Key] = row.TS
-	if row.Op == record.Snapshot {
+	if isSnapshot {
+		s.last[row.Key] = lastRow{row.TS, last.changeTS, true}
 		s.snapshotRow(row)
 	} else {
+		s.last[row.Key] = lastRow{row.TS, row.TS, last.snapshot}
 		s.change(row)
 	}
-}
-
-func (s *stream) snapshotRow(row record.Row) {
-	s.g.result.Counts.SnapshotRows++
-	if !s.scanning || !s.g.Snapshot {
-		s.fail(Snapshot, "a snapshot row of %q came outside a snapshot", row.Key)
-	}
-	want := record.Row{Key: row.Key, TS: s.g.StartTS, Op: record.Snapshot, Value: s.g.truth.at(row.Key, s.g.StartTS).value}
-	if row != want || want.Value == "" {
-		s.fail(Genuine, "got %+v, want %+v", row, want)
-	}
-	s.scanned.SetBit(&s.scanned, s.g.truth.numbers[row.Key], 1)
-	s.book(row.Key, row.Value)
 }
 
 func (s *stream) change(row record.Row) {
@@ -153,7 +141,7 @@ func (s *stream) change(row record.Row) {
 	if row.Previous != previous {
 		s.fail(Previous, "got %+v, want the previous value %q", row, previous)
 	}
-	if s.lacksSnapshotRow(row.Key) {
+	if !s.g.Rolling && s.lacksSnapshotRow(row.Key) {
 		s.fail(Ordered, "%q changed at %d before its snapshot row came", row.Key, row.TS)
 	}
 	if row.TS <= s.settled {
@@ -168,16 +156,14 @@ func (s *stream) rewind(e *record.Event) {
 		s.fail(Replay, "a rewind to %d came after the stream had passed %d", e.TS, s.settled)
 	}
 	maps.DeleteFunc(s.buffered, func(c change, _ record.Value) bool { return c.ts > e.TS && e.Ranges.Contain(c.key) })
-	for key, ts := range s.lastTS {
-		if ts > e.TS && e.Ranges.Contain(key) {
-			s.lastTS[key] = e.TS
+	for key, last := range s.last {
+		if last.ts > e.TS && e.Ranges.Contain(key) {
+			s.last[key] = lastRow{e.TS, min(last.changeTS, e.TS), last.snapshot}
 		}
 	}
 }
 
 func (s *stream) checkpoint(e *record.Event) {
-	s.place = &record.Place{Stream: s.index, Event: s.current}
-	s.g.scanned[*s.place] = new(big.Int).Set(&s.scanned)
 	for s.settled = max(s.settled, e.TS, e.Watermark); len(s.owed) > 0 && s.owed[0].ts <= s.settled; s.owed = s.owed[1:] {
 		c := s.owed[0]
 		if value, arrived := s.buffered[c]; arrived {
@@ -187,9 +173,13 @@ func (s *stream) checkpoint(e *record.Event) {
 			s.fail(Complete, "%q at %d did not come before the checkpoint at %d", c.key, c.ts, s.settled)
 		}
 	}
+	s.scanned.settle(s.settled)
+	s.place = s.g.checkpoint(record.Place{Stream: s.index, Event: s.current})
+	s.place.covered.add(&s.scanned)
 	if e.Watermark != 0 {
 		s.g.result.Counts.Watermarks++
-		s.endSnapshot("a watermark")
+		s.checkWhole()
+		s.checkReplica(e)
 		s.checkWatermark(e)
 		s.checkBank(e.Watermark)
 	}

@@ -27,6 +27,9 @@ const (
 	Start     Promise = "start"
 	Parts     Promise = "parts"
 	Fenced    Promise = "fenced"
+	Takeover  Promise = "takeover"
+	Replica   Promise = "replica"
+	Positions Promise = "positions"
 	Errors    Promise = "errors"
 	Delivered Promise = "delivered"
 	// Store is the store's promise and not fairfeed's. If it fails, the other verdicts mean little.
@@ -47,6 +50,7 @@ type Counts struct {
 	Committed, Aborted, Changes                       int
 	Generations, Streams, Rows, SnapshotRows, Rewinds int
 	Watermarks, BankTotals, Acks, HistoryGone         int
+	Imports, Trials, RollingRows                      int
 }
 
 // Result is the verdict on a record.
@@ -73,17 +77,17 @@ func Check(h *record.History) Result {
 			result.add(Errors, r.Subscription, "a start at %d was refused, but the store had history from %d", r.TS, r.SafePoint)
 		}
 	}
-	latest := map[string]*generation{}
-	for _, recorded := range h.Generations {
-		g := newGeneration(h, recorded, truth, &result)
-		g.check()
-		if before := latest[g.Subscription]; before != nil && g.Number <= before.Number {
-			result.add(Start, g.name, "a seek did not start a new generation")
-		}
-		latest[g.Subscription] = g
+	for _, trial := range h.Trials {
+		checkTrial(h, trial, &result)
 	}
-	for _, name := range slices.Sorted(maps.Keys(latest)) {
-		latest[name].checkDelivered()
+	past := map[string][]*generation{}
+	for _, recorded := range h.Generations {
+		g := newGeneration(h, recorded, past[recorded.Subscription], truth, &result)
+		g.check()
+		past[g.Subscription] = append(g.earlier, g)
+	}
+	for _, name := range slices.Sorted(maps.Keys(past)) {
+		past[name][len(past[name])-1].checkDelivered()
 	}
 	return result
 }

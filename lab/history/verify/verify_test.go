@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -69,10 +70,13 @@ func newPlay() *play {
 	return p
 }
 
+// check gives each event that has no time one soon after its stream's start.
 func (p *play) check() []verify.Violation {
-	for _, s := range p.g.Streams {
-		for i := range s.Events {
-			s.Events[i].At = s.Began + record.Time(1+i)
+	for _, g := range p.Generations {
+		for _, s := range g.Streams {
+			for i := range s.Events {
+				s.Events[i].At = cmp.Or(s.Events[i].At, s.Began+record.Time(1+i))
+			}
 		}
 	}
 	return verify.Check(p.History).Violations
@@ -116,11 +120,7 @@ func TestAllowedBehaviourPasses(t *testing.T) {
 	}
 }
 
-var bugs = []struct {
-	name   string
-	breaks verify.Promise
-	plant  func(*play)
-}{
+var bugs = []variation{
 	{"a lost delete", verify.Complete, func(p *play) { p.third.Events[1].Rows = nil }},
 	{"coalesced changes", verify.Complete, func(p *play) { p.second.Events[1].Rows = p.second.Events[1].Rows[1:] }},
 	{"a watermark ahead of its rows", verify.Complete, func(p *play) { slices.Reverse(p.third.Events[1:]) }},
@@ -170,13 +170,4 @@ var bugs = []struct {
 	{"the store mints money", verify.Store, func(p *play) { p.Transactions[0].Writes["bob"], p.Final["bob"] = "6", "6" }},
 }
 
-func TestEachBugIsCaught(t *testing.T) {
-	for _, bug := range bugs {
-		p := newPlay()
-		bug.plant(p)
-		violations := p.check()
-		if !slices.ContainsFunc(violations, func(v verify.Violation) bool { return v.Promise == bug.breaks }) {
-			t.Errorf("%s must break %q, but the verdict is %v", bug.name, bug.breaks, violations)
-		}
-	}
-}
+func TestEachBugIsCaught(t *testing.T) { checkVariations(t, newPlay, bugs) }

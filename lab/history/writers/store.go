@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
@@ -34,11 +35,12 @@ func init() { log.SetLevel(zapcore.FatalLevel) }
 
 // Store is the writers' view of the store.
 type Store struct {
-	// Keys are sorted, and hold all that have a row or may get one.
-	Keys []string
+	// Rows are the keys that the store starts with, and Keys all that have a row or may get one. Both are sorted.
+	Rows, Keys []string
 	// FirstTS is where the record begins.
 	FirstTS uint64
 
+	extras               extras.Set
 	client               *txnkv.Client
 	initial              map[string]record.Value
 	accounts, hot, plain []string
@@ -52,12 +54,12 @@ type Store struct {
 }
 
 // Open reads the store's rows and picks keys between them, which spreads the keys over its shards.
-func Open(ctx context.Context, placement string) (*Store, error) {
+func Open(ctx context.Context, placement string, with extras.Set) (*Store, error) {
 	client, err := txnkv.NewClient([]string{placement})
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{client: client}
+	s := &Store{client: client, extras: with}
 	// The hold comes first, since reading a large store can outlast its history.
 	if s.witnessed, err = s.Now(ctx); err == nil {
 		err = s.hold(ctx)
@@ -81,8 +83,21 @@ func Open(ctx context.Context, placement string) (*Store, error) {
 	for i := range hotCount {
 		s.hot = append(s.hot, rows[(2*i+1)*len(rows)/(2*hotCount)]+"/hot")
 	}
-	s.Keys = slices.Sorted(slices.Values(slices.Concat(rows, s.plain, s.accounts, s.hot)))
+	if with.Has(extras.RKeys) {
+		s.addRKeys()
+	}
+	s.Rows, s.Keys = rows, slices.Sorted(slices.Values(slices.Concat(rows, s.plain, s.accounts, s.hot)))
 	return s, nil
+}
+
+// addRKeys adds keys that TiKV's feed takes for raw ones, and their nearest neighbours.
+func (s *Store) addRKeys() {
+	s.plain = append(s.plain, "q\U0010ffff", "r", "r\x00", "r\U0010ffff", "s")
+	for i := range 12 {
+		s.plain = append(s.plain, fmt.Sprint("refund/", i), fmt.Sprint("review/", i))
+	}
+	s.accounts = append(s.accounts, "refund/account", "review/account")
+	s.hot = append(s.hot, "refund/hot")
 }
 
 // Close ends the client.

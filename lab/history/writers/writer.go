@@ -13,6 +13,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
@@ -26,6 +27,9 @@ const (
 	// An abandoned transaction's writer dies after locking; an orphaned one's, after committing the primary key.
 	abandoned = "abandoned"
 	orphaned  = "orphaned"
+	// A pipelined transaction locks its keys with drafts of their values before it ends.
+	pipelined         = "pipelined"
+	pipelinedRollback = "pipelined rollback"
 )
 
 // Write runs count quick writers and a slow one until ctx ends.
@@ -45,6 +49,11 @@ func (s *Store) Write(ctx context.Context, seed uint64, count, heavyBytes int) {
 		})
 	}
 	running.Go(func() { loop("slow writer", 4*time.Second, long, long, abandoned, orphaned) })
+	if s.extras.Has(extras.Pipelined) {
+		running.Go(func() {
+			loop("pipelined writer", 400*time.Millisecond, pipelined, pipelined, pipelined, pipelinedRollback)
+		})
+	}
 }
 
 type writer struct {
@@ -55,6 +64,10 @@ type writer struct {
 
 // transact gives up without a record if it fails before anything is sent.
 func (w *writer) transact(ctx context.Context, ending string) {
+	if ending == pipelined || ending == pipelinedRollback {
+		w.pipeline(ctx, ending)
+		return
+	}
 	txn, err := w.client.Begin()
 	if err != nil {
 		return
@@ -63,10 +76,8 @@ func (w *writer) transact(ctx context.Context, ending string) {
 	attempt := record.Transaction{Ending: ending, StartTS: txn.StartTS(), Writes: map[string]record.Value{}}
 	for key, value := range writes {
 		attempt.Writes[key] = record.ValueOf(value)
-		if err == nil && value == nil {
-			err = txn.Delete([]byte(key))
-		} else if err == nil {
-			err = txn.Set([]byte(key), value)
+		if err == nil {
+			err = write(txn, key, value)
 		}
 	}
 	if err != nil {
@@ -74,6 +85,18 @@ func (w *writer) transact(ctx context.Context, ending string) {
 		return
 	}
 	attempt.CommitTS, err = w.end(ctx, txn, ending)
+	w.note(attempt, err)
+}
+
+// write deletes the key if value is nil.
+func write(txn *transaction.KVTxn, key string, value []byte) error {
+	if value == nil {
+		return txn.Delete([]byte(key))
+	}
+	return txn.Set([]byte(key), value)
+}
+
+func (w *writer) note(attempt record.Transaction, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if attempt.CommitTS != 0 || tikverr.IsErrWriteConflict(err) {

@@ -1,0 +1,142 @@
+package consumers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// backUpAndRestore exports the subscription, lets it go on, and replaces it with the export once or twice.
+// Seeks before and after an import make it likely that a number is handed out again, if it can be.
+func (s *subscription) backUpAndRestore(ctx, faults context.Context) error {
+	if s.current().Retried {
+		return nil // the record could not say which generation an export holds
+	}
+	taken := record.Export{Generation: len(s.generations) - 1, Period: record.Period{Began: record.Now()}}
+	var backup *fairfeedv1.Export
+	if _, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {
+		backup, err = api.ExportSubscriptions(ctx, &fairfeedv1.ExportSubscriptionsRequest{})
+		return err
+	}); err != nil {
+		return fmt.Errorf("export: %w", err)
+	}
+	taken.Ended = record.Now()
+	backup.Subscriptions = slices.DeleteFunc(backup.Subscriptions, func(e *fairfeedv1.ExportedSubscription) bool { return e.GetSpec().GetName() != s.name })
+	if len(backup.Subscriptions) != 1 {
+		return errors.New("an export does not hold it exactly once")
+	}
+	exported := original(s.generations, s.current())
+	for range 1 + s.random.IntN(2) {
+		if err := s.perhapsSeek(ctx); err != nil {
+			return err
+		}
+		chance.Sleep(faults, chance.Between(s.random, 0, 2*time.Second))
+		retired := len(s.consumers)
+		restored, err := s.restore(ctx, faults, backup, taken)
+		if err == nil {
+			err = s.perhapsSeek(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		generations := s.generations
+		s.tryOldCredentials(ctx, s.consumers[max(retired-4, 0):retired], func(g *record.Generation) bool {
+			return restored && original(generations, g) == exported
+		})
+		if !restored {
+			break
+		}
+	}
+	return nil
+}
+
+// original returns the generation that a create or seek began, and that imports have restored as g.
+func original(generations []*record.Generation, g *record.Generation) *record.Generation {
+	for g.Restores != nil {
+		g = generations[g.Restores.Generation]
+	}
+	return g
+}
+
+// inheritance returns a part's latest position in the generation that the current one restores, if any.
+func (s *subscription) inheritance(part int) position {
+	if export := s.current().Restores; export != nil {
+		for _, c := range slices.Backward(s.consumers) {
+			if c.generation != s.generations[export.Generation] || c.part != part || c.habit == peeker {
+				continue
+			}
+			if last := c.credentials.Load(); last != nil {
+				return position{last.place, last.position, true}
+			}
+			break // an earlier consumer's may be below the exported position
+		}
+	}
+	return position{}
+}
+
+func (s *subscription) perhapsSeek(ctx context.Context) error {
+	if s.random.IntN(3) > 0 {
+		return nil
+	}
+	return s.seek(ctx, s.drawStart(s.random.IntN(2)))
+}
+
+// restore deletes the subscription and imports it. If its history is gone, it creates it afresh, as the manual says.
+func (s *subscription) restore(ctx, faults context.Context, backup *fairfeedv1.Export, taken record.Export) (restored bool, _ error) {
+	s.fleet.Note("delete and import", "target", s.name)
+	if err := s.delete(ctx); err != nil {
+		return false, err
+	}
+	var answer *fairfeedv1.Subscription
+	_, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {
+		if _, err = api.ImportSubscriptions(ctx, backup); err == nil {
+			answer, err = api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: s.name})
+		}
+		return err
+	})
+	if status.Code(err) == codes.OutOfRange {
+		oldest := uint64(math.MaxUint64)
+		for _, part := range backup.Subscriptions[0].Parts {
+			oldest = min(oldest, part.CheckpointTs)
+		}
+		if err := s.fleet.refused(ctx, s.name, oldest); err != nil {
+			return false, err
+		}
+		return false, s.create(ctx, faults)
+	}
+	if err != nil {
+		return false, fmt.Errorf("import: %w", err)
+	}
+	old := s.generations[taken.Generation]
+	g := &record.Generation{
+		Subscription: s.name, Keys: old.Keys, Snapshot: old.Snapshot, Rolling: old.Rolling, PreviousValues: old.PreviousValues,
+		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken,
+	}
+	noteAnswer(g, answer)
+	s.begin(ctx, g)
+	return true, nil
+}
+
+func (s *subscription) delete(ctx context.Context) error {
+	old := s.supersede()
+	old.Deleted = true
+	retried, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) error {
+		_, err := api.DeleteSubscription(ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: s.name})
+		return err
+	})
+	if err != nil && (!retried || status.Code(err) != codes.NotFound) {
+		return fmt.Errorf("delete: %w", err)
+	}
+	old.Replaced = record.Now()
+	return nil
+}

@@ -1,0 +1,63 @@
+// Package extras names the workloads that a run can add to its basic one.
+// Each draws from sources of its own, so a seed with no extras always plays the same workload.
+package extras
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Name is one extra workload. docs/history-check.md describes each.
+type Name string
+
+// The extras.
+const (
+	RKeys     Name = "r-keys"
+	Takeovers Name = "takeovers"
+	Imports   Name = "imports"
+	Positions Name = "positions"
+	Merges    Name = "merges"
+	Pipelined Name = "pipelined"
+	Rolling   Name = "rolling"
+)
+
+// Set is some extras. It is a flag.Value.
+type Set []Name
+
+// All returns every extra.
+func All() Set { return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling} }
+
+// Default returns the extras that a run has unless it names its own.
+func Default() Set { return Set{} }
+
+// Has reports whether the set holds an extra.
+func (s Set) Has(name Name) bool { return slices.Contains(s, name) }
+
+func (s Set) String() string {
+	if len(s) == 0 {
+		return "none"
+	}
+	var names []string
+	for _, name := range s {
+		names = append(names, string(name))
+	}
+	return strings.Join(names, ",")
+}
+
+// Set reads "all", "none", or names with commas between them.
+func (s *Set) Set(text string) error {
+	switch *s = nil; text {
+	case "all":
+		*s = All()
+	case "none":
+	default:
+		for name := range strings.SplitSeq(text, ",") {
+			if !All().Has(Name(name)) {
+				return fmt.Errorf("%q is not all, none, or one of %s", name, All())
+			}
+			*s = append(*s, Name(name))
+		}
+	}
+	return nil
+}
