@@ -14,6 +14,7 @@ import (
 // apply takes one message from the node. An error ends the stream. The work is
 // done under the node's mutex alone, so nodes run in parallel.
 func (n *node) apply(batch *tikv.Batch) error {
+	n.feed.receivedBytes.Add(uint64(batch.Bytes))
 	n.mu.Lock()
 	defer n.unlockAndYield()
 	n.pulse.quietTicks = 0
@@ -198,9 +199,13 @@ func (n *node) isNewLocked(s *shard, hash uint64, row *tikv.Row, catchUp bool) b
 }
 
 func (n *node) resolvedLocked(resolved *tikv.Resolved) {
-	n.pulse.heard(resolved.TS)
+	highest := n.pulse.heard(resolved.TS)
 	for ids := range slices.Chunk(resolved.Shards, shardsPerPass) {
 		shards := n.warmLocked(ids)
+		if highest {
+			n.timeLocked(resolved.TS, shards[:len(ids)])
+			highest = false
+		}
 		n.advanceLocked(shards[:len(ids)], resolved)
 	}
 	n.effects.listed = append(n.effects.listed, resolved.Shards...)

@@ -45,6 +45,7 @@ type node struct {
 	outbox  []tikv.Request
 	locks   lockTable
 	pulse   pulse
+	transit transit
 	effects effects
 	// unverified lists the shards whose catch-ups await a history check; some may have moved on.
 	unverified []*shard

@@ -6,8 +6,10 @@ import "github.com/fairfeed/fairfeed/internal/model/tso"
 type pulse struct {
 	// round counts resolved intervals without a clock: one has passed when a shard is listed again.
 	round uint16
-	// highRound is the round in which highTS last rose.
-	highRound uint16
+	// highRound is the round in which highTS last rose, and timedRound that in which its transit was last timed.
+	highRound, timedRound uint16
+	// timed says that the node's transit time is current.
+	timed bool
 	// roundTicks is the longest recent round; ticksInRound is the current one so far.
 	roundTicks, ticksInRound int
 	// The ticks since any message, and since a resolved timestamp.
@@ -27,10 +29,14 @@ func (r roundSummary) lagging() bool { return tso.Sub(r.began, r.lowTS) >= regro
 
 func newPulse() pulse { return pulse{roundTicks: defaultRoundTicks} }
 
-func (p *pulse) heard(ts uint64) {
-	if p.unresolvedTicks = 0; ts > p.highTS {
-		p.highTS, p.highRound = ts, p.round
+// heard reports whether ts is the highest so far.
+func (p *pulse) heard(ts uint64) bool {
+	p.unresolvedTicks = 0
+	if ts <= p.highTS {
+		return false
 	}
+	p.highTS, p.highRound = ts, p.round
+	return true
 }
 
 // stopped tells a stream whose every group is held back from one that is merely behind.

@@ -40,6 +40,7 @@ func (f *Feed) guard(ctx context.Context) {
 		for _, n := range f.allNodes() {
 			n.check(placementTicks >= placementGraceTicks, (tick+int(n.id%ticksPerSweep))%ticksPerSweep == 0)
 		}
+		f.measureDelay()
 		if tick%ticksPerSample == 0 {
 			// Ticks stretch on a busy puller.
 			f.sampleLoad(time.Since(sampled))

@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// A node's usual transit time is taken from the best of each of the last transitPeriods.
+const (
+	transitPeriod  = 10 * time.Second
+	transitPeriods = 60
+)
+
+// transit times a node's resolved timestamps on their way here. The times include the offset
+// between the store's clock and this one, so only their differences have a meaning.
+type transit struct {
+	latest time.Duration
+	// origin is the first arrival, from which the monotonic clock counts.
+	origin, periodBegan time.Time
+	best                []time.Duration
+	usual               time.Duration
+}
+
+func (t *transit) arrived(ts uint64, now time.Time) {
+	if t.origin.IsZero() {
+		t.origin = now
+	}
+	t.latest = now.Sub(t.origin) - tso.Time(ts).Sub(t.origin)
+	switch last := len(t.best) - 1; {
+	case now.Sub(t.periodBegan) >= transitPeriod:
+		t.periodBegan, t.best = now, append(t.best[max(len(t.best)+1-transitPeriods, 0):], t.latest)
+	case t.latest < t.best[last]:
+		t.best[last] = t.latest
+	default:
+		return
+	}
+	// A new placement leader's clock starts seconds ahead, which can flatter two periods.
+	t.usual = slices.Sorted(slices.Values(t.best))[min(2, len(t.best)/2)]
+}
+
+func (t *transit) delay() time.Duration { return max(t.latest-t.usual, 0) }
+
+// timeLocked notes the arrival of a node's highest timestamp so far, unless a lock held that back.
+func (n *node) timeLocked(ts uint64, listed []*shard) {
+	if !slices.ContainsFunc(listed, func(s *shard) bool { return s != nil && s.oldestLock() <= ts }) {
+		n.transit.arrived(ts, time.Now())
+		n.pulse.timed, n.pulse.timedRound = true, n.pulse.round
+	}
+}
+
+// measureDelay takes the median over the nodes that are sending. Of two, it believes the better.
+func (f *Feed) measureDelay() {
+	var delays []time.Duration
+	for _, n := range f.allNodes() {
+		n.mu.Lock()
+		p := &n.pulse
+		p.timed = p.timed && n.shards.count > 0 && p.round-p.timedRound <= 2 && p.quietTicks <= p.patience()
+		if p.timed {
+			delays = append(delays, n.transit.delay())
+		}
+		n.mu.Unlock()
+	}
+	var median time.Duration
+	if len(delays) > 0 {
+		slices.Sort(delays)
+		median = delays[(len(delays)-1)/2]
+	}
+	f.inboundDelay.Store(int64(median))
+}
+
+// InboundDelay returns how much longer than usual the storage nodes' messages take to be applied here,
+// as of a tenth of a second ago. It rises when this puller's inbound link or its processors are full.
+func (f *Feed) InboundDelay() time.Duration { return time.Duration(f.inboundDelay.Load()) }
+
+// ReceivedBytes returns the size of all messages so far on the storage nodes' streams.
+func (f *Feed) ReceivedBytes() uint64 { return f.receivedBytes.Load() }
