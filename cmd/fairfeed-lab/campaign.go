@@ -81,6 +81,13 @@ func (c *campaign) run(cmd *cobra.Command, args []string) error {
 	if c.parallel < 1 {
 		return fmt.Errorf("--parallel %d is not positive", c.parallel)
 	}
+	s, err := loadOr(campaignScenario, args, c.sets)
+	if err != nil {
+		return err
+	}
+	if err := isolate(cmd.Context(), s, c.options); err != nil {
+		return err
+	}
 	c.args, c.options.Lean = args, true
 	runtime.GOMAXPROCS(min(c.parallel, runtime.GOMAXPROCS(0)))
 	playing, ctx := errgroup.WithContext(cmd.Context())

@@ -20,6 +20,7 @@ func childCommands() []*cobra.Command {
 		childCommand(run.PlacementCommand, placement.Run),
 		childCommand(run.NodeCommand, node.Run),
 		childCommand(run.BareReaderCommand, bare.Run),
+		childCommand(run.RivalCommand, run.Rival),
 		{Use: run.RelayCommand, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error {
 			return consumer.ServeRelay(cmd.Context(), os.Stdin, os.Stdout)
 		}},

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -106,6 +107,20 @@ func TestSmallScenario(t *testing.T) {
 
 func TestEveryEventIsPlayed(t *testing.T) {
 	lab(t, 0, "run", "testdata/every-event.yaml", "--only", untimed)
+}
+
+func TestPullersBehindLimitedLinks(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "links.json")
+	out, err := labCommand(t, "run", "testdata/tiny.yaml", "--report", path, "--set", "pullers={count: 2, link_mbit_s: [50, 20], pinned_cores: 1}",
+		"--set", "timeline=[{at_s: 0.5, do: limit_link, pullers: [0], mbit_s: 1, for_s: 1}, {at_s: 1, do: isolate_puller, pullers: [1], from: [pullers], for_s: 0.5}]",
+	).CombinedOutput()
+	if strings.Contains(string(out), "they need root or user namespaces") {
+		t.Skipf("%s", out)
+	}
+	var r report.Report
+	if err := errors.Join(err, json.Unmarshal(must(os.ReadFile(path)), &r)); err != nil || r.Figures["link_in_bytes"] < r.Figures["store_feed_bytes"]/2 || r.Figures["link_out_bytes"] == 0 {
+		t.Errorf("%v\n%s", err, out)
+	}
 }
 
 func TestRolesOnSeparateMachines(t *testing.T) {

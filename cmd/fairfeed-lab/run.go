@@ -60,6 +60,9 @@ func (c *runCommand) run(cmd *cobra.Command, args []string) error {
 	if err := errors.Join(c.checkJudging(s), c.checkRole(), checkWritable(c.reportPath), checkWritable(c.plotPath)); err != nil {
 		return err
 	}
+	if err := isolate(cmd.Context(), s, c.options); err != nil {
+		return err
+	}
 	c.options.ProgressEvery = 5 * time.Second
 	c.options.Ready = func(pd string, pullers []string) { fmt.Fprintln(os.Stderr, addressLine(pd, pullers)) }
 	fmt.Fprintf(os.Stderr, "%s (seed %d): %d nodes, %d shards, %d pullers, %g s\n", s.Name, s.Seed, s.Store.Nodes, s.Store.Shards, s.Pullers.Count, s.Duration)

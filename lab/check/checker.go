@@ -37,6 +37,8 @@ type Tally struct {
 	Rows, Duplicates int64
 	// SnapshotRows and SnapshotRepeats count first and later receipts.
 	SnapshotRows, SnapshotRepeats int64
+	// SnapshotBytes and ChangeBytes add up the keys and values received.
+	SnapshotBytes, ChangeBytes int64
 	// SnapshotSize is the true number of rows. Finish sets it.
 	SnapshotSize int64
 	// Rewinds includes reopened streams.
@@ -86,12 +88,13 @@ func New(config Config) *Checker {
 // Batch is the rows of one event, verified but not yet in order.
 type Batch struct {
 	// Rows counts all of them.
-	Rows           int
-	receivedTS     uint64
-	background     []delivery
-	written        []writtenRow
-	pageTimestamps []uint64
-	faults         []string
+	Rows                       int
+	snapshotBytes, changeBytes int
+	receivedTS                 uint64
+	background                 []delivery
+	written                    []writtenRow
+	pageTimestamps             []uint64
+	faults                     []string
 }
 
 // Verify checks all that can be said of each row alone. SizeHint is a guess at their number.
@@ -99,6 +102,11 @@ func (c *Checker) Verify(changes iter.Seq[client.Change], receivedTS uint64, siz
 	b := &Batch{receivedTS: receivedTS, background: make([]delivery, 0, sizeHint)}
 	for change := range changes {
 		b.Rows++
+		if change.Op == client.Snapshot {
+			b.snapshotBytes += len(change.Key) + len(change.Value)
+		} else {
+			b.changeBytes += len(change.Key) + len(change.Value)
+		}
 		if fault := c.verify(b, &change); fault != "" {
 			b.faults = append(b.faults, fmt.Sprintf("key %q at %d: %s", change.Key, change.CommitTS, fault))
 		}
@@ -173,6 +181,8 @@ func (c *Checker) inRange(key []byte) bool {
 // Receive enters a verified batch.
 func (c *Checker) Receive(b *Batch) {
 	c.Rows += int64(b.Rows)
+	c.SnapshotBytes += int64(b.snapshotBytes)
+	c.ChangeBytes += int64(b.changeBytes)
 	for _, fault := range b.faults {
 		c.Violate("%s", fault)
 	}

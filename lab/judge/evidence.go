@@ -8,6 +8,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/check"
 	"github.com/fairfeed/fairfeed/lab/report"
 	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/shaper"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -60,21 +61,34 @@ type Store struct {
 	TransactionRows   int64
 	// Outages are the times when a puller was out of reach for a reason outside the run.
 	Outages []Window
-	// HoldAge is how far the oldest GC hold was behind the present, whenever there was one.
-	HoldAge [][2]float64
 	// BareReader is the CPU time of that process, if there was one.
 	BareReader [][2]float64
 }
 
 // Puller is one puller as the operating system saw it, over all its restarts.
 type Puller struct {
-	Index                       int
+	Index   int
+	Address string
+	// Cores is how many it can use at once.
+	Cores                       int
 	CPUS                        float64
 	PeakRSSBytes, PeakDiskBytes int64
 	// Exits describes each time that it ended unprompted.
 	Exits []string
 	// These are pairs of a time and a value. LiveHeap and Goroutines are the Go runtime's own word.
 	CPU, RSS, LiveHeap, Goroutines [][2]float64
+	// Demand is the seconds for which its threads have run or waited for a core.
+	Demand [][2]float64
+	Link   []LinkSample
+}
+
+// LinkSample is a puller's link at one moment.
+type LinkSample struct {
+	At float64
+	// BytesPerS is the limit, or 0.
+	BytesPerS float64
+	// Flows holds the inbound one, then the outbound.
+	Flows [2]shaper.Flow
 }
 
 // Trace is the life of one consumer: a subscription, or one part of it.
@@ -130,10 +144,11 @@ const LiveLag = 5
 // Live reports whether the snapshot is whole, as any watermark says, and the lag small.
 func (s Sample) Live() bool { return s.Watermark != 0 && s.Lag < LiveLag }
 
-// Status is what the product said of a subscription that was not yet live.
+// Status is what the product said of a subscription that was not yet live, or was over capacity.
 type Status struct {
-	At     float64
-	Reason string
+	At float64
+	// Reasons are those of the subscription, its pacing, its stream and its slowest shards.
+	Reasons []string
 	// Scanning says that it described a scan, with the time left and the time spent waiting for the consumer.
 	Scanning             bool
 	LeftS, ConsumerWaitS float64

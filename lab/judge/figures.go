@@ -13,15 +13,19 @@ const lagTitle = "Watermark lag of each subscription (s)"
 
 func (j *judge) figures() map[string]float64 {
 	f := map[string]float64{
-		"changes_committed":  j.Store.Computed + float64(j.Store.TransactionRows+j.Store.ClientChanges),
-		"registrations_peak": float64(j.Store.RegistrationsPeak),
-		"rejected_requests":  float64(j.Store.Rejected),
-		"task_wait_max_s":    j.taskWait(scenario.Check{Subs: scenario.Selector{"all"}}).Value,
-		"consumer_cpu_s":     j.ConsumerCPUS,
-		"store_cpu_s":        j.StoreCPUS,
-		"cold_start_s":       j.ColdStartS,
-		"go_live_s":          0,
-		"scan_floor_s":       0,
+		"changes_committed":   j.Store.Computed + float64(j.Store.TransactionRows+j.Store.ClientChanges),
+		"registrations_peak":  float64(j.Store.RegistrationsPeak),
+		"rejected_requests":   float64(j.Store.Rejected),
+		"task_wait_max_s":     j.taskWait(scenario.Check{Subs: scenario.Selector{"all"}}).Value,
+		"gc_hold_max_s":       j.gcHold(scenario.Check{}).Value,
+		"store_page_bytes":    float64(j.Store.PageBytes),
+		"store_feed_bytes":    float64(j.Store.FeedBytes),
+		"store_catchup_bytes": float64(j.Store.CatchupBytes),
+		"consumer_cpu_s":      j.ConsumerCPUS,
+		"store_cpu_s":         j.StoreCPUS,
+		"cold_start_s":        j.ColdStartS,
+		"go_live_s":           0,
+		"scan_floor_s":        0,
 	}
 	whole := scenario.Check{Subs: scenario.Selector{"standing"}, Window: [2]scenario.Seconds{0, j.scenario.Duration}, Stat: "p99"}
 	f["lag_p99_s"], f["excess_lag_p99_s"], f["row_latency_p99_s"] = j.lag(whole).Value, j.excessLag(whole).Value, j.rowLatency(whole).Value
@@ -29,13 +33,22 @@ func (j *judge) figures() map[string]float64 {
 	whole.Stat = "max"
 	f["lag_max_s"] = j.lag(whole).Value
 
-	var rows, duplicates, rewinds, peakRSS int64
+	var rows, duplicates, repeats, rewinds, peakRSS int64
+	var slowest *Trace
 	for _, t := range j.accepted(scenario.Selector{"all"}) {
 		rows, duplicates, rewinds = rows+t.Tally.Rows, duplicates+t.Tally.Duplicates, rewinds+t.Tally.Rewinds
+		repeats += t.Tally.SnapshotRepeats
 		if took := t.goLive(t.Requested, 1).value; !t.Standing && took > f["go_live_s"] {
-			f["go_live_s"], f["scan_floor_s"] = took, t.ScanFloorS
+			f["go_live_s"], f["scan_floor_s"], slowest = took, t.ScanFloorS, t
 		}
 	}
+	if slowest != nil && slowest.ScanFloorS > 0 && j.scenario.HasLinks() {
+		if floor := j.spareFloor(j.partsOf(slowest)); !math.IsInf(floor, 1) {
+			f["spare_floor_s"], f["go_live_over_spare"] = floor, f["go_live_s"]/floor
+		}
+	}
+	j.linkFigures(f)
+	f["snapshot_repeats"] = float64(repeats)
 	var cpu float64
 	for _, p := range j.Pullers {
 		cpu, peakRSS = cpu+p.CPUS, max(peakRSS, p.PeakRSSBytes)
@@ -86,7 +99,9 @@ func (j *judge) charts() []report.Chart {
 		}
 	}
 	pages, catchups := report.Series{Name: "snapshot pages"}, report.Series{Name: "catch-ups"}
+	hold := report.Series{Name: "oldest hold"}
 	for _, load := range j.Store.Load {
+		hold.Points = j.addPoint(hold.Points, j.at(load.At), holdAge(load))
 		pages.Points = j.addPoint(pages.Points, j.at(load.At), float64(load.Pages))
 		catchups.Points = j.addPoint(catchups.Points, j.at(load.At), float64(load.Catchups))
 	}
@@ -98,12 +113,13 @@ func (j *judge) charts() []report.Chart {
 		heap.Series = append(heap.Series, j.plotMiB(name, p.LiveHeap))
 		goroutines.Series = append(goroutines.Series, report.Series{Name: name, Points: p.Goroutines})
 	}
-	return []report.Chart{
+	return append([]report.Chart{
 		lag, scan,
 		{Title: "Tasks queued in the pullers, by class, as they report it", Series: j.Queues},
 		{Title: "Tasks running or waiting in the store", Series: []report.Series{pages, catchups}},
+		{Title: "Age of the GC hold (s)", Series: []report.Series{hold}},
 		memory, heap, goroutines,
-	}
+	}, j.capacityCharts()...)
 }
 
 func (j *judge) plotMiB(name string, bytes [][2]float64) report.Series {

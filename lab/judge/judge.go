@@ -27,6 +27,8 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"fresh_after_faults": (*judge).freshAfterFaults,
 	"live":               (*judge).live,
 	"go_live_ratio":      (*judge).goLiveRatio,
+	"spare_ratio":        (*judge).spareRatio,
+	"over_capacity":      (*judge).overCapacity,
 	"task_wait":          (*judge).taskWait,
 	"scan_cap":           (*judge).scanCap,
 	"duplicates":         (*judge).duplicates,

@@ -33,7 +33,7 @@ timeline:
 
 // healthy is a run in which "old" is half a second behind throughout, and "new" scans from 1 s to 11 s.
 func healthy() Evidence {
-	store := &Store{Zero: zero, End: 35, LastCommit: 30, Planned: 1e6, Computed: 1e6, HoldAge: [][2]float64{{5, 3}}}
+	store := &Store{Zero: zero, End: 35, LastCommit: 30, Planned: 1e6, Computed: 1e6}
 	member := func(id string) scenario.Member { return scenario.Member{ID: id, Group: id, Parts: 1} }
 	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {0.01, 0.2}}}
 	fresh := Trace{Member: member("new"), Serial: 1, Snapshot: true, Accepted: true, Requested: 1, Answered: 1, Ended: 35, ScanFloorS: 9}
@@ -48,7 +48,7 @@ func healthy() Evidence {
 		} else if at >= 1 {
 			fresh.Samples = append(fresh.Samples, Sample{At: at, Lag: float32(at - 1), Rows: int64(i - 10), SnapshotRows: int64(i - 10)})
 		}
-		store.Load = append(store.Load, control.Load{At: clock.Add(zero, at)})
+		store.Load = append(store.Load, control.Load{At: clock.Add(zero, at), OldestHold: clock.Add(zero, at-3)})
 	}
 	puller := Puller{PeakRSSBytes: 1 << 29}
 	for second := range 35 {
@@ -73,7 +73,7 @@ func change(t *Trace, w Window, edit func(*Sample)) {
 
 func stall(e *Evidence) {
 	change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.Rows, s.SnapshotRows = 0, 0 })
-	e.Traces[1].Statuses = []Status{{At: 3, Reason: "waiting for a scan slot"}, {At: 6, Reason: "waiting for a scan slot"}}
+	e.Traces[1].Statuses = []Status{{At: 3, Reasons: []string{"waiting for a scan slot"}}, {At: 6, Reasons: []string{"waiting for a scan slot"}}}
 }
 
 func fillSlots(e *Evidence) {
@@ -114,15 +114,17 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"retry_rate, per_shard_per_s: 5":             func(e *Evidence) { e.Store.WorstRetries.Count = 26 },
 		"rescan_share, subs: [new], max_share: 0.05": func(e *Evidence) { e.Traces[1].Tally.SnapshotRepeats = 6 },
 		"released, window_s: [10, 12]":               fillSlots,
-		"gc_hold, under_s: 4":                        func(e *Evidence) { e.Store.HoldAge[0][1] = 5 },
+		"gc_hold, under_s: 4":                        func(e *Evidence) { e.Store.Load[50].OldestHold = zero },
 		"no_silent_stall, within_s: 6": func(e *Evidence) {
 			change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.SnapshotRows, s.LacksOnlyRows = 0, true })
 		},
-		"drained":          func(e *Evidence) { e.Store.LastCommit = 34.9 },
-		"puller_limits":    func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
-		"flat, under: 1.2": func(e *Evidence) { leak(e.Pullers[0].LiveHeap, 0.5e6) },
-		"flat, under: 1.3": func(e *Evidence) { leak(e.Pullers[0].RSS, 5e6) },
-		"flat, under: 1.1": func(e *Evidence) { leak(e.Pullers[0].Goroutines, 2) },
+		"spare_ratio, subs: [new], under: 1.2": func(e *Evidence) { e.Traces[1].ScanFloorS = 8 },
+		"over_capacity":                        func(e *Evidence) { e.Traces[1].Statuses[0].Reasons = []string{"over capacity"} },
+		"drained":                              func(e *Evidence) { e.Store.LastCommit = 34.9 },
+		"puller_limits":                        func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
+		"flat, under: 1.2":                     func(e *Evidence) { leak(e.Pullers[0].LiveHeap, 0.5e6) },
+		"flat, under: 1.3":                     func(e *Evidence) { leak(e.Pullers[0].RSS, 5e6) },
+		"flat, under: 1.1":                     func(e *Evidence) { leak(e.Pullers[0].Goroutines, 2) },
 	} {
 		s, evidence := parse(t, check), healthy()
 		tested[s.Pass[0].Check] = true

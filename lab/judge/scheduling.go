@@ -100,15 +100,21 @@ func (j *judge) released(c scenario.Check) report.Check {
 	return verdict
 }
 
+// holdAge is how far the oldest GC hold was behind the bucket's end, or 0 if there was none.
+func holdAge(load control.Load) float64 {
+	if load.OldestHold == 0 {
+		return 0
+	}
+	return clock.Seconds(load.OldestHold, load.At+control.Bucket)
+}
+
 func (j *judge) gcHold(c scenario.Check) report.Check {
 	verdict := report.Check{Bound: float64(c.UnderS), Passed: true, Detail: "s; nothing held GC back"}
-	for _, point := range j.Store.HoldAge {
-		if at, age := point[0], point[1]; WindowOf(c.Window).Contains(at) && age > verdict.Value {
+	for _, load := range j.Store.Load {
+		at, age := j.at(load.At), holdAge(load)
+		if age > verdict.Value {
 			verdict.Value, verdict.Passed, verdict.Detail = age, age <= verdict.Bound, fmt.Sprintf("s behind the present, at %.1f s", at)
 		}
-	}
-	if j.Store.HoldAge == nil {
-		return report.Check{NotRun: "placement keeps no record of the holds"}
 	}
 	return verdict
 }
@@ -157,6 +163,16 @@ func (j *judge) fullSlots() (p periods) {
 	return p
 }
 
+// explains reports whether one of a status's reasons was true.
+func (j *judge) explains(status Status, causes []cause) bool {
+	return slices.ContainsFunc(status.Reasons, func(reason string) bool {
+		if claimsShortage(reason) {
+			return j.confirmsShortage(reason, status.At)
+		}
+		return slices.ContainsFunc(causes, func(c cause) bool { return c.words.MatchString(reason) && c.when.contains(status.At) })
+	})
+}
+
 func (j *judge) noSilentStall(c scenario.Check) report.Check {
 	fullSlots, pullerDown := j.fullSlots(), j.pullerDown()
 	return worst(j.accepted(c.Subs), float64(c.Within), atMost, "s with no progress and no true reason", func(t *Trace) finding {
@@ -173,9 +189,7 @@ func (j *judge) noSilentStall(c scenario.Check) report.Check {
 			longest = max(longest, silent)
 			news := s.Rows > previous.Rows && !s.LacksOnlyRows || s.SnapshotRows > previous.SnapshotRows || s.Watermark > previous.Watermark
 			for ; len(statuses) > 0 && statuses[0].At <= s.At; statuses = statuses[1:] {
-				news = news || slices.ContainsFunc(causes, func(c cause) bool {
-					return c.words.MatchString(statuses[0].Reason) && c.when.contains(statuses[0].At)
-				})
+				news = news || j.explains(statuses[0], causes)
 			}
 			if previous = s; news {
 				silent = 0

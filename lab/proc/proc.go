@@ -3,6 +3,7 @@
 package proc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,18 +25,30 @@ type Process struct {
 	prompted atomic.Bool
 }
 
+// Confinement changes the calling thread in a way that the processes which it starts inherit.
+type Confinement func() error
+
 // Start runs cmd in a process group of its own, so that Ctrl-C reaches only
 // the lab, which then stops its children in order.
-func Start(cmd *exec.Cmd) (*Process, error) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+func Start(cmd *exec.Cmd, confinements ...Confinement) (*Process, error) {
+	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, &syscall.SysProcAttr{})
+	cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Pdeathsig = true, syscall.SIGKILL
 	p := &Process{cmd: cmd, done: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// Pdeathsig fires when the starting thread ends, so that thread must outlast the child.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if len(confinements) == 0 { // a confined thread is of no use to others, and ends with this goroutine
+			defer runtime.UnlockOSThread()
+		}
 		defer close(p.done)
-		err := cmd.Start()
+		var err error
+		for _, confine := range confinements {
+			err = errors.Join(err, confine())
+		}
+		if err == nil {
+			err = cmd.Start()
+		}
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // the outcome stays in cmd.ProcessState
@@ -48,14 +61,14 @@ func Start(cmd *exec.Cmd) (*Process, error) {
 }
 
 // StartLogged is Start with the output appended to the file at logPath.
-func StartLogged(cmd *exec.Cmd, logPath string) (*Process, error) {
+func StartLogged(cmd *exec.Cmd, logPath string, confinements ...Confinement) (*Process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
 	cmd.Stdout, cmd.Stderr = log, log
-	return Start(cmd)
+	return Start(cmd, confinements...)
 }
 
 // Done is closed once the process has ended.

@@ -155,6 +155,9 @@ func (r *consumerRole) observe(ctx context.Context) {
 	sideCtx, stop := context.WithCancel(ctx)
 	side.Go(func() { clock.Every(sideCtx, time.Second, func() { r.pollStatuses(sideCtx) }) })
 	side.Go(func() { clock.Every(sideCtx, r.ProgressEvery, r.showProgress) })
+	if slices.ContainsFunc(r.scenario.Pass, func(c scenario.Check) bool { return c.Check == "over_capacity" }) {
+		side.Go(func() { clock.Every(sideCtx, time.Second, func() { r.pollLiveStatuses(sideCtx) }) })
+	}
 	jitter := rand.New(rand.NewPCG(r.scenario.Seed, uint64(r.Index)))
 	horizon, deadline, lastCommit := r.horizon(), float64(r.scenario.Duration+r.scenario.Drain), r.lastCommit()
 	for clock.Sleep(ctx, time.Duration(50+100*jitter.Float64())*time.Millisecond) {

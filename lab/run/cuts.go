@@ -33,6 +33,12 @@ func cutOf(e scenario.Event) proxy.Cut {
 
 // refuseUnsupported stops a run that could not be played as written.
 func (m *machine) refuseUnsupported() error {
+	if m.HubErr != nil {
+		return fmt.Errorf("limited links were not run: %w", m.HubErr)
+	}
+	if m.scenario.HasLinks() && m.Hub == nil {
+		return errors.New("limited links were not run: only run and campaign make them, and only on one machine")
+	}
 	shakesStore := []string{
 		scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge, scenario.SilenceShards,
 		scenario.RollingRestart, scenario.KillNode, scenario.PauseNode, scenario.IsolateNode,
@@ -74,16 +80,20 @@ func (m *machine) expose(address string, server proxy.Endpoint, caller func(net.
 	if !m.everCut(server, clients...) {
 		return listenAddress(address), vacant(address)
 	}
-	behind, err := m.ports.free()
+	behind, err := m.ports.free(loopback)
 	if err != nil {
 		return "", err
 	}
+	return behind, m.forward(address, behind, server, caller)
+}
+
+// forward puts a proxy at address, in front of a server.
+func (m *machine) forward(address, behind string, server proxy.Endpoint, caller func(net.Conn) proxy.Endpoint) error {
 	listener, err := net.Listen("tcp", listenAddress(address))
-	if err != nil {
-		return "", err
+	if err == nil {
+		m.network.Forward(listener, behind, server, caller)
 	}
-	m.network.Forward(listener, behind, server, caller)
-	return behind, nil
+	return err
 }
 
 // storeEndpoints gives a process of the store one endpoint for the lab, and then one for each puller.

@@ -18,6 +18,7 @@ const (
 	PlacementCommand  = "serve-placement"
 	NodeCommand       = "serve-node"
 	BareReaderCommand = "read-bare"
+	RivalCommand      = "keep-busy"
 	RelayCommand      = "relay-consumer"
 )
 

@@ -50,7 +50,7 @@ func (p *ports) placement(endpoint int) (string, error) {
 		return net.JoinHostPort(p.pdHost, strconv.Itoa(p.pdPort+endpoint)), nil
 	}
 	for len(p.freePD) <= endpoint {
-		address, err := p.free()
+		address, err := p.free(p.host)
 		if err != nil {
 			return "", err
 		}
@@ -67,22 +67,26 @@ func (p *ports) puller(puller int) (string, error) { return p.own(firstPullerPor
 
 // own returns an address of this machine. Nodes need no fixed port unless other machines call them.
 func (p *ports) own(fixed int) (string, error) {
-	if p.pdHost == "" || fixed >= firstNodePort && isLoopback(p.host) {
-		return p.free()
+	if p.pdHost == "" {
+		return p.free(p.host)
+	}
+	if fixed >= firstNodePort && isLoopback(p.host) {
+		return p.free(loopback)
 	}
 	return net.JoinHostPort(p.host, strconv.Itoa(fixed)), nil
 }
 
-// free reserves a loopback port for the whole run, so that no other program
+// free reserves a port for the whole run, so that no other program
 // takes it while its process is down. The socket that holds it never listens,
 // and so does not stop a listener that sets SO_REUSEADDR, as Go's all do.
-func (p *ports) free() (string, error) {
+func (p *ports) free(ip string) (string, error) {
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return "", fmt.Errorf("reserving a port: %w", err)
 	}
 	p.held = append(p.held, fd)
-	if err := syscall.Bind(fd, &syscall.SockaddrInet4{Addr: netip.MustParseAddr(loopback).As4()}); err != nil {
+	listened := netip.MustParseAddrPort(listenAddress(net.JoinHostPort(ip, "0")))
+	if err := syscall.Bind(fd, &syscall.SockaddrInet4{Addr: listened.Addr().As4()}); err != nil {
 		return "", fmt.Errorf("reserving a port: %w", err)
 	}
 	if err := syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
@@ -92,7 +96,7 @@ func (p *ports) free() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return net.JoinHostPort(loopback, strconv.Itoa(bound.(*syscall.SockaddrInet4).Port)), nil
+	return net.JoinHostPort(ip, strconv.Itoa(bound.(*syscall.SockaddrInet4).Port)), nil
 }
 
 func (p *ports) release() {

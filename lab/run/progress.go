@@ -43,13 +43,32 @@ func (r *consumerRole) pollStatuses(ctx context.Context) {
 	_ = asking.Wait()
 }
 
+// pollLiveStatuses notes which of the other subscriptions are said to be over capacity, with one call for all.
+func (r *consumerRole) pollLiveStatuses(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	listing, _ := r.api.ListSubscriptions(ctx, &fairfeedv1.ListSubscriptionsRequest{}) // heartbeats count even with no answer
+	stated := map[string]string{}
+	for _, s := range listing.GetSubscriptions() {
+		stated[s.GetSpec().GetName()] = s.StateReason
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.mu.reading {
+		reasons := []string{stated[c.trace.ID], c.consumer.Progress().WaitingFor}
+		if c.wentLive && slices.ContainsFunc(reasons, func(reason string) bool { return strings.Contains(reason, judge.OverCapacity) }) {
+			c.trace.Statuses = append(c.trace.Statuses, judge.Status{At: r.now(), Reasons: reasons})
+		}
+	}
+}
+
 func (r *consumerRole) noteStatusLocked(c *reader, answer *fairfeedv1.Subscription) {
 	scan := answer.GetScan()
 	reasons := []string{answer.GetStateReason(), scan.GetPacing().GetReason(), c.consumer.Progress().WaitingFor}
 	for _, shard := range answer.GetSlowestShards() {
 		reasons = append(reasons, shard.WaitingFor)
 	}
-	status := judge.Status{At: r.now(), Reason: strings.Join(slices.Compact(reasons), "; ")}
+	status := judge.Status{At: r.now(), Reasons: slices.Compact(reasons)}
 	status.Scanning, status.LeftS, status.ConsumerWaitS = scan != nil, scan.GetSecondsLeftEstimate(), scan.GetSecondsWaitingForConsumer()
 	for _, held := range check.Spans(r.workload.Layout, scan.GetPacing().GetHeldBack()) {
 		for _, own := range c.trace.Spans {

@@ -38,7 +38,7 @@ type pullerRole struct {
 	pullers []*puller
 	// adding holds back the proxies' callers until pullers is complete.
 	adding sync.RWMutex
-	// machineAt holds the number of the other puller machine that has an IP address.
+	// machineAt holds the number of the other puller machine, or the link, that has an IP address.
 	machineAt map[string]int
 }
 
@@ -47,9 +47,13 @@ type puller struct {
 	// address is the advertised one, and direct bypasses any proxy.
 	address, direct string
 	dataDir         string
+	// link is nil unless the scenario has links.
+	link *link
 
 	exiting  sync.Mutex // guards measured.Exits
 	measured judge.Puller
+	// demand adds up the growth of the kernel's total, which was lastDemand at the last sample.
+	demand, lastDemand time.Duration
 }
 
 func (r *pullerRole) mine() []*puller {
@@ -66,6 +70,11 @@ func (r *pullerRole) start(ctx context.Context) error {
 	addresses, err := r.addAll()
 	if err != nil {
 		return err
+	}
+	for _, p := range r.mine() {
+		if err := r.confine(ctx, p); err != nil {
+			return err
+		}
 	}
 	first := slices.DeleteFunc(r.mine(), func(p *puller) bool { return p.measured.Index >= r.scenario.Pullers.Count })
 	for _, p := range first {
@@ -87,6 +96,7 @@ func (r *pullerRole) start(ctx context.Context) error {
 }
 
 func (r *pullerRole) findMachines(ctx context.Context) error {
+	r.machineAt = map[string]int{}
 	if r.Of == 1 {
 		return nil
 	}
@@ -97,7 +107,6 @@ func (r *pullerRole) findMachines(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.machineAt = map[string]int{}
 	for i, host := range hosts {
 		if i == r.Index {
 			continue
@@ -141,14 +150,21 @@ func (r *pullerRole) add(index int) error {
 	for i := range r.pullers {
 		clients = append(clients, proxy.Endpoint{Kind: proxy.Puller, Index: i})
 	}
-	listen, err := r.expose(address, proxy.Endpoint{Kind: proxy.Puller, Index: index}, r.caller, clients...)
+	name, limits := fmt.Sprint("puller-", index), r.scenario.Pullers
+	p := &puller{address: address, dataDir: filepath.Join(r.dataDir, name)}
+	var listen string
+	if server := (proxy.Endpoint{Kind: proxy.Puller, Index: index}); r.Hub != nil {
+		listen, err = r.putBehindLink(p, server, clients)
+	} else {
+		listen, err = r.expose(address, server, r.caller, clients...)
+		p.direct = strings.Replace(listen, "0.0.0.0", loopback, 1)
+	}
 	if err != nil {
 		return err
 	}
-	name, limits := fmt.Sprint("puller-", index), r.scenario.Pullers
-	p := &puller{address: address, direct: strings.Replace(listen, "0.0.0.0", loopback, 1), dataDir: filepath.Join(r.dataDir, name), measured: judge.Puller{Index: index}}
+	p.measured = judge.Puller{Index: index, Address: p.address}
 	args := []string{
-		"serve", "--pd", pd, "--listen", listen, "--advertise-addr", address, "--data-dir", p.dataDir,
+		"serve", "--pd", pd, "--listen", listen, "--advertise-addr", p.address, "--data-dir", p.dataDir,
 		"--scan-cap", strconv.Itoa(r.scenario.Store.ScanSlotsPerNode),
 		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fMiB", limits.DiskGiB*1024),
 	}
@@ -215,6 +231,10 @@ func (r *pullerRole) plan(e scenario.Event) {
 			continue
 		}
 		p.planSignals(&r.schedule, e, i, len(e.Pullers), scenario.KillPuller, scenario.PausePuller)
+		if e.Do == scenario.LimitLink {
+			pair := p.limitLink(e.MbitS)
+			r.schedule.addFault(e, i, len(e.Pullers), p.name+" link", pair[0], pair[1])
+		}
 		stop := func(ctx context.Context) error { p.stop(ctx, leaveLimit); return nil }
 		actions := map[string][2]action{
 			scenario.AddPuller:      {p.start, stop},
@@ -271,6 +291,9 @@ func (r *pullerRole) observe(ctx context.Context) {
 	for _, p := range r.mine() {
 		sampling.Go(func() { clock.Every(ctx, usageGap, func() { p.sampleUsage(r.now()) }) })
 		sampling.Go(func() { clock.Every(ctx, runtimeGap, func() { p.sampleRuntime(ctx, r.now()) }) })
+		if p.link != nil {
+			sampling.Go(func() { clock.Every(ctx, linkGap, func() { r.sampleLink(p) }) })
+		}
 	}
 }
 
@@ -278,6 +301,12 @@ func (p *puller) sampleUsage(at float64) {
 	usage, m := p.usage(), &p.measured
 	m.CPUS, m.PeakRSSBytes, m.PeakDiskBytes = usage.CPU.Seconds(), usage.PeakRSSBytes, max(m.PeakDiskBytes, diskBytes(p.dataDir))
 	m.CPU, m.RSS = append(m.CPU, [2]float64{at, m.CPUS}), append(m.RSS, [2]float64{at, float64(usage.RSSBytes)})
+	if p.running() {
+		// A restart, or a thread that ends, lowers the kernel's total.
+		now := p.process().Demand()
+		p.demand, p.lastDemand = p.demand+max(now-p.lastDemand, 0), now
+	}
+	m.Demand = append(m.Demand, [2]float64{at, p.demand.Seconds()})
 }
 
 // diskBytes adds up the blocks under dir. Files may vanish as it goes.

@@ -84,9 +84,34 @@ func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader,
 	if err := r.addStoreLag(ctx, t); err != nil || !t.Snapshot {
 		return err
 	}
-	pages, err := r.store.FirstPages(ctx, c.startTS)
+	pages, err := r.firstPages(ctx, c)
 	t.PageWaitS = r.longestPageWait(t, pages)
 	return err
+}
+
+// firstPages returns when the store began on each shard of a consumer's snapshot.
+//
+// A rolling one's pages are known by the timestamps of the rows that came. A
+// page may bring no row, so a shard with no such page counts any other's.
+func (r *consumerRole) firstPages(ctx context.Context, c *reader) ([]control.Page, error) {
+	if !c.trace.Rolling {
+		return r.store.FirstPages(ctx, c.startTS)
+	}
+	byTimestamp, err := r.store.PagesSince(ctx, c.startTS)
+	var own, others []control.Page
+	for ts, pages := range byTimestamp {
+		if c.checker.PageTimestamps[ts] {
+			own = append(own, pages...)
+		} else {
+			others = append(others, pages...)
+		}
+	}
+	own = control.Earliest(own)
+	others = slices.DeleteFunc(control.Earliest(slices.Concat(own, others)), func(page control.Page) bool {
+		i := sort.Search(len(own), func(i int) bool { return own[i].Span.Hi > page.Span.Lo })
+		return i < len(own) && own[i].Span.Contains(page.Span.Lo)
+	})
+	return control.Earliest(append(own, others...)), err
 }
 
 func (r *consumerRole) addStoreLag(ctx context.Context, t *judge.Trace) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/proxy"
 	"github.com/fairfeed/fairfeed/lab/report"
 	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/shaper"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -53,6 +54,10 @@ type Options struct {
 	Index, Of int
 	// PD is placement's address, and Host this machine's. With no PD, every port is a free one on loopback.
 	PD, Host string
+
+	// Hub carries a scenario's links. HubErr, if set, is why there is none.
+	Hub    *shaper.Hub
+	HubErr error
 
 	// Progress gets a line in each ProgressEvery.
 	Progress      io.Writer
@@ -179,6 +184,9 @@ func (m *machine) printf(format string, args ...any) {
 func (m *machine) prepare() (err error) {
 	if err := m.refuseUnsupported(); err != nil {
 		return err
+	}
+	if m.Hub != nil {
+		m.Host = shaper.HubHost
 	}
 	if m.Keep == "" {
 		m.dataDir, err = os.MkdirTemp("", "fairfeed-lab-")

@@ -17,9 +17,10 @@ import (
 
 // service is a process that the timeline may kill, pause and start again.
 type service struct {
-	name    string
-	logPath string
-	command func() *exec.Cmd
+	name         string
+	logPath      string
+	command      func() *exec.Cmd
+	confinements []proc.Confinement
 	// crashed is told of each exit that nobody asked for.
 	crashed  func(error)
 	watching sync.WaitGroup
@@ -82,7 +83,7 @@ func (s *service) start(context.Context) error {
 	if old != nil && old.Running() {
 		return nil
 	}
-	process, err := proc.StartLogged(s.command(), s.logPath)
+	process, err := proc.StartLogged(s.command(), s.logPath, s.confinements...)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", s.name, err)
 	}

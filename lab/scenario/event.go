@@ -39,6 +39,7 @@ type Event struct {
 	Direction string   `yaml:"direction"`
 	From      []string `yaml:"from"`
 	Disk      string   `yaml:"disk"`
+	MbitS     float64  `yaml:"mbit_s"`
 
 	Until   Seconds `yaml:"until_s"`
 	MeanGap Seconds `yaml:"mean_gap_s"`
@@ -73,6 +74,7 @@ const (
 	PausePuller        = "pause_puller"
 	SavePullerDisk     = "save_puller_disk"
 	RestartPuller      = "restart_puller"
+	LimitLink          = "limit_link"
 	KillConsumer       = "kill_consumer"
 	RestartConsumer    = "restart_consumer"
 	PauseConsumer      = "pause_consumer"
@@ -115,6 +117,7 @@ var eventFields = map[string]fields{
 	PausePuller:        {"pullers", "for_s"},
 	SavePullerDisk:     {"pullers", ""},
 	RestartPuller:      {"pullers", "disk"},
+	LimitLink:          {"pullers mbit_s", "for_s"},
 	KillConsumer:       {"subs", "for_s"},
 	RestartConsumer:    {"subs", ""},
 	PauseConsumer:      {"subs", "for_s"},

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -29,6 +30,9 @@ func (s *Scenario) drawFaults(e Event, index int) []Event {
 		d.pullerCrash, d.pullerCrash, d.pullerFault, d.partition, d.isolation,
 		d.nodeFault, d.nodeFault, d.placementFault, d.consumerFault, d.silence, d.topology, d.topology,
 	}
+	if s.Pullers.LinkMbitS.any() {
+		kinds = append(kinds, d.squeeze, d.squeeze)
+	}
 	for {
 		d.now += e.MeanGap * Seconds(d.random.ExpFloat64())
 		if d.now+shortestFault > e.Until {
@@ -43,7 +47,7 @@ func (s *Scenario) drawFaults(e Event, index int) []Event {
 var FaultKinds = []string{
 	ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit, InvertCommits,
 	RollingRestart, KillNode, PauseNode, IsolateNode, KillPlacement, PausePlacement,
-	Partition, IsolatePuller, StopPuller, KillPuller, PausePuller, KillConsumer, PauseConsumer,
+	Partition, IsolatePuller, LimitLink, StopPuller, KillPuller, PausePuller, KillConsumer, PauseConsumer,
 }
 
 // Faults returns the occurrences of those events.
@@ -103,6 +107,14 @@ func (d *faultDraw) partition() {
 		Nodes:     Nodes{first, first + 1 + d.random.IntN(d.Store.Nodes-first)},
 		Direction: pick(d.random, "node_to_puller", "puller_to_node", "both"),
 	})
+}
+
+// squeeze leaves a link between a hundredth and all of its rate.
+func (d *faultDraw) squeeze() {
+	p := d.random.IntN(d.Pullers.Count)
+	if whole := d.Pullers.LinkMbitS.Of(p); whole > 0 && d.claim(fmt.Sprint("link ", p)) {
+		d.add(d.now, Event{Do: LimitLink, For: d.lasts, Pullers: []int{p}, MbitS: max(whole*math.Pow(0.01, d.random.Float64()), minMbitS)})
+	}
 }
 
 func (d *faultDraw) isolation() {

@@ -225,7 +225,7 @@ func defaults() *Scenario {
 			HistoryRetention: 60, HistoryHold: 600, Handoff: 50, Failover: 3, RoutingStale: 200,
 			Quirks: defaultQuirks(),
 		},
-		Pullers: Pullers{Count: 1, MemoryGiB: 1, DiskGiB: 1},
+		Pullers: Pullers{Count: 1, MemoryGiB: 1, DiskGiB: 1, Limits: Limits{LinkQueue: 20}},
 	}
 }
 

@@ -88,6 +88,7 @@ type Pullers struct {
 	MemoryGiB float64  `yaml:"memory_gib"`
 	DiskGiB   float64  `yaml:"disk_gib"`
 	Flags     []string `yaml:"flags"`
+	Limits    `yaml:",inline"`
 }
 
 // Write is an open-loop stream of changes. With Clients it is written through
@@ -132,6 +133,7 @@ type Check struct {
 	MaxRewinds   *int       `yaml:"max_rewinds"`
 	MinAccepted  int        `yaml:"min_accepted"`
 	PerShardPerS float64    `yaml:"per_shard_per_s"`
+	Said         *bool      `yaml:"said"`
 	Line         int        `yaml:"-"`
 }
 
@@ -145,6 +147,8 @@ var checkFields = map[string]fields{
 	"fresh_after_faults": {"within_s", "subs"},
 	"live":               {"by_s", "subs"},
 	"go_live_ratio":      {"under", "subs"},
+	"spare_ratio":        {"under", "subs"},
+	"over_capacity":      {"", "subs window_s said"},
 	"task_wait":          {"under_s", "subs"},
 	"scan_cap":           {"", ""},
 	"duplicates":         {"", "subs max_share max_rewinds"},
@@ -155,7 +159,7 @@ var checkFields = map[string]fields{
 	"admission":          {"within_s", "subs window_s min_accepted"},
 	"retry_rate":         {"per_shard_per_s", ""},
 	"rescan_share":       {"max_share", "subs"},
-	"gc_hold":            {"under_s", "window_s"},
+	"gc_hold":            {"under_s", ""},
 	"released":           {"", "window_s"},
 	"drained":            {"", "subs"},
 	"puller_limits":      {"", ""},

@@ -58,6 +58,7 @@ func (s *Scenario) validate() error {
 	v.place = "pullers"
 	v.require(s.Pullers.Count >= 1 && s.MaxPullers() <= maxPullers, "count must be from 1 to %d", maxPullers)
 	v.require(s.Pullers.MemoryGiB > 0 && s.Pullers.DiskGiB > 0, "memory_gib and disk_gib must be positive")
+	v.limits()
 	v.store()
 	v.writes()
 	v.quirks()
@@ -177,6 +178,8 @@ func (v *validator) event(e Event) {
 		v.require(e.Parts >= 2, "parts must be at least 2")
 	case Partition:
 		v.oneOf("direction", e.Direction, "node_to_puller", "puller_to_node", "both")
+	case LimitLink:
+		v.linkRate(e.MbitS)
 	case RestartPuller:
 		v.oneOf("disk", e.Disk, "kept", "saved", "empty")
 	case RandomFaults:

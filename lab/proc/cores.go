@@ -1,0 +1,55 @@
+package proc
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// coresDealt counts the cores that TakeCores has handed out.
+var coresDealt atomic.Int64
+
+// TakeCores picks some of the cores that this process may use. It deals them
+// from the highest down, and shares one only when all are taken.
+func TakeCores(count int) ([]int, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, err
+	}
+	var allowed []int
+	for core := 0; len(allowed) < set.Count(); core++ {
+		if set.IsSet(core) {
+			allowed = append(allowed, core)
+		}
+	}
+	if count > len(allowed) {
+		return nil, fmt.Errorf("%d cores are wanted, and there are %d", count, len(allowed))
+	}
+	cores, dealt := make([]int, count), int(coresDealt.Add(int64(count)))
+	for i := range cores {
+		cores[i] = allowed[len(allowed)-1-(dealt-1-i)%len(allowed)]
+	}
+	return cores, nil
+}
+
+// OnCores confines a process to some cores.
+func OnCores(cores ...int) Confinement {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return func() error { return unix.SchedSetaffinity(0, &set) }
+}
+
+// Demand is the time for which the process's living threads have run, or waited for a core.
+func (p *Process) Demand() (total time.Duration) {
+	threads, _ := procfs.AllThreads(p.cmd.Process.Pid) // one that has ended has none
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat()
+		total += time.Duration(stat.RunningNanoseconds + stat.WaitingNanoseconds)
+	}
+	return total
+}
