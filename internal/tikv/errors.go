@@ -37,7 +37,7 @@ func (e *ShardError) Current(node uint64) []Route {
 	var routes []Route
 	for _, region := range e.Regions {
 		for _, peer := range region.Peers {
-			if route, err := newRoute(region, peer); err == nil && route.Node == node {
+			if route := newRoute(region, peer); route.Node == node && !route.Range.Empty() {
 				routes = append(routes, route)
 			}
 		}

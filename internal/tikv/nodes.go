@@ -3,8 +3,11 @@ package tikv
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -35,11 +38,18 @@ func (s *Store) Nodes(ctx context.Context) ([]Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listing storage nodes: %w", err)
 	}
-	nodes := make([]Node, len(stores))
-	for i, store := range stores {
-		nodes[i] = Node{ID: store.GetId(), Address: store.GetAddress()}
+	var nodes []Node
+	for _, store := range stores {
+		if !slices.ContainsFunc(store.GetLabels(), marksTiFlash) {
+			nodes = append(nodes, Node{ID: store.GetId(), Address: store.GetAddress()})
+		}
 	}
 	return nodes, nil
+}
+
+// marksTiFlash recognizes a column store, which leads no shard and serves no feed.
+func marksTiFlash(label *metapb.StoreLabel) bool {
+	return label.GetKey() == "engine" && strings.HasPrefix(label.GetValue(), "tiflash")
 }
 
 // nodeClient is guarded by Store.mu.

@@ -1,6 +1,7 @@
 package tikv
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -50,17 +51,17 @@ func (s *Store) Lookup(ctx context.Context, set keys.Set, limit int) (routes []R
 	routes = make([]Route, 0, len(regions))
 	var previous Route
 	for _, region := range regions {
-		route, err := newRoute(region.Meta, region.Leader)
-		if err != nil {
-			return nil, set, err
-		}
+		route := newRoute(region.Meta, region.Leader)
 		switch {
 		case len(routes) > 0 && route.Range.Start < previous.Range.End:
 			continue // listed again for another range
 		case route.Range.Start == previous.Range.End:
 			route.Range.Start = previous.Range.End // share the bytes
 		}
-		routes, previous = append(routes, route), route
+		previous = route
+		if !route.Range.Empty() {
+			routes = append(routes, route)
+		}
 	}
 	reached := max(previous.Range.End, asked.Span().End)
 	if len(regions) >= limit {
@@ -88,23 +89,20 @@ func (s *Store) Routes(ctx context.Context, set keys.Set) iter.Seq2[Route, error
 	}
 }
 
-func newRoute(region *metapb.Region, leader *metapb.Peer) (Route, error) {
-	start, err := decodeKey(region.GetStartKey())
-	if err != nil {
-		return Route{}, err
-	}
-	end, err := decodeKey(region.GetEndKey())
-	if err != nil {
-		return Route{}, err
+// newRoute gives an empty range to a shard that can hold no transactional key.
+func newRoute(region *metapb.Region, leader *metapb.Peer) Route {
+	span := keys.Range{Start: firstKeyFrom(region.GetStartKey()), End: keys.Infinity}
+	if end := region.GetEndKey(); len(end) > 0 {
+		span.End = firstKeyFrom(end)
 	}
 	return Route{
-		Range:       keys.NewRange(start, end),
+		Range:       span,
 		Shard:       region.GetId(),
 		Version:     region.GetRegionEpoch().GetVersion(),
 		ConfVersion: region.GetRegionEpoch().GetConfVer(),
 		Node:        leader.GetStoreId(),
 		Peer:        leader.GetId(),
-	}, nil
+	}
 }
 
 func (r Route) epoch() *metapb.RegionEpoch {
@@ -127,13 +125,23 @@ func encodeRange(r keys.Range) (start, end []byte) {
 
 func encodeKey(key string) []byte { return codec.EncodeBytes(nil, []byte(key)) }
 
-func decodeKey(boundary []byte) ([]byte, error) {
-	if len(boundary) == 0 {
-		return nil, nil
+// firstKeyFrom returns the first key whose encoding is at or after boundary. That decodes
+// an encoded one, and rounds any other, such as RawKV or a manual split leaves.
+func firstKeyFrom(boundary []byte) string {
+	// An encoding is groups of eight bytes, padded with zeros, each followed by 0xff less its padding.
+	const groupBytes, emptyGroup = 8, 0xff - 8
+	key := make([]byte, 0, len(boundary))
+	for len(boundary) > groupBytes && boundary[groupBytes] == 0xff {
+		key, boundary = append(key, boundary[:groupBytes]...), boundary[groupBytes+1:]
 	}
-	_, key, err := codec.DecodeBytes(boundary, nil)
-	if err != nil {
-		return nil, fmt.Errorf("shard boundary %x is not a transactional key: %w", boundary, err)
+	group := boundary[:min(len(boundary), groupBytes)]
+	length := len(bytes.TrimRight(group, "\x00"))
+	if rest := boundary[len(group):]; len(rest) > 0 {
+		marked := int(rest[0]) - emptyGroup
+		if len(rest) > 1 {
+			marked++ // The key with this very marker sorts before the boundary.
+		}
+		length = max(length, marked)
 	}
-	return key, nil
+	return string(append(key, group[:length]...))
 }

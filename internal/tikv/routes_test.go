@@ -1,12 +1,13 @@
 package tikv
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"pgregory.net/rapid"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -54,11 +55,29 @@ func TestRoutesPagesThroughEveryShard(t *testing.T) {
 	}
 }
 
-func TestLookupNamesABoundaryThatIsNotEncoded(t *testing.T) {
-	raw := region(1, "", "")
-	raw.EndKey = []byte("raw")
-	_, _, err := connect(t, &fakeStore{regions: []*metapb.Region{raw}}).Lookup(t.Context(), keys.Set{keys.Everything}, 10)
-	if err == nil || !strings.Contains(err.Error(), "726177 is not a transactional key") {
-		t.Fatalf("got error %v", err)
+func TestAnyBoundaryRoundsToTheFirstKeyAtOrAfterIt(t *testing.T) {
+	someBytes := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0, 0, 'a', 0xf6, 0xf7, 0xf8, 0xfe, 0xff}), 0, 20)
+	rapid.Check(t, func(t *rapid.T) {
+		key := string(someBytes.Draw(t, "key"))
+		encoded := encodeKey(key)
+		if got := firstKeyFrom(encoded); got != key {
+			t.Fatalf("%x decodes as %x", encoded, got)
+		}
+		// Sharing a beginning with the key's encoding makes the comparison a close one.
+		boundary := slices.Concat(encoded[:rapid.IntRange(0, len(encoded)).Draw(t, "shared")], someBytes.Draw(t, "tail"))
+		first := firstKeyFrom(boundary)
+		if (key >= first) != (bytes.Compare(encoded, boundary) >= 0) || bytes.Compare(encodeKey(first), boundary) < 0 {
+			t.Fatalf("boundary %x rounds to %x, which puts key %x on the wrong side", boundary, first, key)
+		}
+	})
+}
+
+func TestShardsThatHoldNoTransactionalKeyAreSkipped(t *testing.T) {
+	regions := []*metapb.Region{region(1, "", ""), region(2, "", ""), region(3, "", "")}
+	regions[0].EndKey, regions[1].StartKey = []byte("raw"), []byte("raw")
+	regions[1].EndKey, regions[2].StartKey = []byte("raw\x00"), []byte("raw\x00")
+	routes, rest, err := connect(t, &fakeStore{regions: regions}).Lookup(t.Context(), keys.Set{keys.Everything}, 10)
+	if err != nil || len(rest) > 0 || len(routes) != 2 || routes[0].Range != span("", "raw") || routes[1].Range != span("raw", "") {
+		t.Fatalf("got %+v, rest %v and error %v", routes, rest, err)
 	}
 }

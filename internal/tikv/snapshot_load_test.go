@@ -3,7 +3,6 @@ package tikv
 import (
 	"context"
 	"errors"
-	"net"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -45,16 +44,10 @@ func (n *exhaustedNode) KvScan(context.Context, *kvrpcpb.ScanRequest) (*kvrpcpb.
 
 func TestAnExhaustedNodeIsBusyAndNoLargePage(t *testing.T) {
 	for _, message := range []string{"Buffers full", "Received message larger than max (9 vs. 8)"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		server := grpc.NewServer()
-		tikvpb.RegisterTikvServer(server, &exhaustedNode{message: message})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-
-		_, err = connect(t, &fakeStore{nodeAddress: listener.Addr().String()}).ReadPage(t.Context(), somePage)
+		node := serve(t, func(server *grpc.Server, _ string) {
+			tikvpb.RegisterTikvServer(server, &exhaustedNode{message: message})
+		})
+		_, err := connect(t, &fakeStore{nodeAddress: node}).ReadPage(t.Context(), somePage)
 		var refusal *ShardError
 		if !errors.As(err, &refusal) || refusal.Reason != Busy {
 			t.Errorf("the refusal %q became: %v", message, err)

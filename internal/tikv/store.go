@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tikv/client-go/v2/config"
@@ -63,6 +64,8 @@ type Store struct {
 	credentials credentials.TransportCredentials
 	safepoints  safepointReader
 	stop        context.CancelFunc
+	// hasKeyspaces is nil until a node has said whether it runs API v2.
+	hasKeyspaces atomic.Pointer[bool]
 
 	mu struct {
 		sync.Mutex
@@ -74,7 +77,8 @@ type Store struct {
 	}
 }
 
-// Connect fails if the placement server does not answer within a few seconds.
+// Connect fails if the placement server does not answer within a few seconds,
+// and with FAILED_PRECONDITION if it is too old.
 func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{config: cfg, credentials: insecure.NewCredentials()}
 	tlsConfig, err := cfg.TLS.Load()
@@ -100,6 +104,10 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	s.clusterID = s.pd.GetClusterID(ctx)
 	s.mu.nodes = make(map[uint64]*nodeClient)
 	s.safepoints.read = func() (uint64, error) { return s.readSafepoint(life) }
+	if err := s.checkVersion(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
 	return s, nil
 }
 

@@ -79,6 +79,8 @@ func (w *world) Routes(ctx context.Context, set keys.Set) iter.Seq2[tikv.Route, 
 	}
 }
 
+func (w *world) CheckKeys(context.Context, keys.Set) error { return nil }
+
 func (w *world) Nodes(context.Context) ([]tikv.Node, error) {
 	return []tikv.Node{{ID: 2, Address: "node2"}, {ID: 1, Address: "node1"}}, nil
 }

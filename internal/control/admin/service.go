@@ -33,6 +33,7 @@ type Store interface {
 	Now(ctx context.Context) (uint64, error)
 	Safepoint(ctx context.Context) (uint64, error)
 	Routes(ctx context.Context, set keys.Set) iter.Seq2[tikv.Route, error]
+	CheckKeys(ctx context.Context, set keys.Set) error
 	Nodes(ctx context.Context) ([]tikv.Node, error)
 }
 

@@ -21,6 +21,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
 	}
+	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
+		return nil, s.refuse(err)
+	}
 	var census admission.Census
 	switch {
 	case spec.Snapshot():
