@@ -47,12 +47,38 @@ func TestSecondConsumerTakesOverButAPeekDoesNot(t *testing.T) {
 	sh.ok(`fairfeed consume over --until now; put over/2 two`)
 	first.await("over/2")
 
-	second := sh.start(`fairfeed consume over --ack`)
+	second := sh.start(`fairfeed consume over --ack --take-over`)
 	first.fails("another consumer")
 	sh.ok(`put over/3 three`)
 	second.await("over/3")
 	sh.ok(`fairfeed subscription delete over --force`)
 	second.fails("fairfeed subscription list")
+}
+
+func TestRepeatedBatchesGetThroughEveryRowOnce(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`for i in 1 2 3; do put batch/$i old; done; fairfeed subscription create batch --prefix batch/
+		for i in 6 5 4; do put batch/$i new; done`)
+	const batch = `fairfeed consume batch --ack -n 2 | cut -f4`
+	sh.equals(batch, "batch/1", "batch/2")
+	sh.equals(batch, "batch/3", "batch/6")
+	sh.equals(batch+`; fairfeed consume batch --until now`, "batch/5", "batch/4")
+}
+
+func TestUntilFailsWhenItIsStoppedEarly(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create cut-short --prefix cut-short/; fairfeed subscription pause cut-short`)
+	consumer := sh.start(`exec fairfeed consume cut-short --until now`)
+	consumer.await("resumed")
+	consumer.Terminate()
+	consumer.fails("the output is incomplete")
+}
+
+func TestCreateSaysWhatItFollowsAndWhetherRowsCome(t *testing.T) {
+	sh := newShell(t)
+	sh.fails(`fairfeed subscription create said --prefix 'said/*'`, `write \x2a`)
+	sh.prints(`fairfeed subscription create said --prefix said/ --prefix 'said\x2c' --range saia..saic`, `said\x2c  said/`, "saia..saic", "exact")
+	sh.prints(`fairfeed subscription create unsaid --prefix said/ --start now`, "existing rows do not come")
 }
 
 func TestPauseHoldsRowsUntilResume(t *testing.T) {

@@ -16,26 +16,25 @@ import (
 	"github.com/fairfeed/fairfeed/internal/cli/printer"
 )
 
-// settleTime bounds the wait, after the last row of --num, for a position that covers it.
-const settleTime = 3 * time.Second
-
 // consumer prints one stream. Rows start on their way out as soon as they are
 // formatted, and every other event waits until they are written, so no position
 // is acknowledged while a row that it covers is still in a buffer.
 type consumer struct {
-	ack, watermarks bool
-	rowsLeft        uint64
-	until           moment
-	options         client.Options
-	encoding        *printer.Encoding
+	ack, takeOver, watermarks bool
+	rowsLeft                  uint64
+	until                     moment
+	options                   client.Options
+	encoding                  *printer.Encoding
 
 	cmd     *cobra.Command
 	status  statusLine
 	stream  *client.Stream
 	printer *printer.Printer
 	opened  bool
-	newest  uint64 // the highest commit timestamp printed
-	dropped bool   // a row was received but not printed, so no later position may be acknowledged
+	// batch is set if only some rows are wanted and they are to be acknowledged.
+	batch *batch
+	// reached is whether the watermark has reached --until.
+	reached bool
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -51,9 +50,10 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	}
 	c := &consumer{cmd: cmd, status: statusLine{cmd: cmd}}
 	flags := cmd.Flags()
-	flags.BoolVar(&c.ack, "ack", false, "take over from the current consumer, and acknowledge what has been written out")
+	flags.BoolVar(&c.ack, "ack", false, "become the subscription's consumer, and acknowledge what has been written out")
+	flags.BoolVar(&c.takeOver, "take-over", false, "with --ack, displace a consumer that is connected")
 	flags.Uint64VarP(&c.rowsLeft, "num", "n", 0, "stop after `N` rows")
-	flags.Func("until", "stop once the watermark passes `TIME`: "+timeHelp, c.until.parse)
+	flags.Func("until", "stop once the watermark passes `TIME`, and fail if stopped sooner: "+timeHelp, c.until.parse)
 	flags.BoolVar(&c.watermarks, "watermarks", false, "also print watermarks and the end of the snapshot")
 	flags.Uint32Var(&c.options.Part, "part", 0, "read share `N`, counted from 0, of a subscription that has several")
 	flags.BoolVar(&c.options.Gateway, "gateway", false, "read through --server alone, when the other pullers are out of reach")
@@ -65,7 +65,7 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	return remote(cmd, func(s *session, args []string) error {
 		if err := c.open(s, args[0]); err != nil {
 			if cmd.Context().Err() != nil {
-				return nil
+				return c.shortfall()
 			}
 			return err
 		}
@@ -75,6 +75,9 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 }
 
 func (c *consumer) open(s *session, name string) error {
+	if c.takeOver && !c.ack {
+		return usagef("--take-over goes with --ack; without them, consume only peeks")
+	}
 	// Subscribe retries for ever, so it is this call that reports a wrong --server.
 	sub, err := s.describe(name)
 	if err != nil {
@@ -85,6 +88,8 @@ func (c *consumer) open(s *session, name string) error {
 	}
 	if !c.cmd.Flags().Changed("num") {
 		c.rowsLeft = math.MaxUint64
+	} else if c.ack {
+		c.batch = new(batch)
 	}
 	if c.until.set && c.until.ts == 0 {
 		c.until.ts = sub.GetNowTs()
@@ -96,7 +101,7 @@ func (c *consumer) open(s *session, name string) error {
 		format.Encoding = printer.Base64
 	}
 	c.printer = printer.New(c.cmd.OutOrStdout(), format)
-	c.options.Peek = !c.ack
+	c.options.Peek, c.options.UnlessConnected = !c.ack, c.ack && !c.takeOver
 	c.stream, err = s.api.Subscribe(c.cmd.Context(), name, c.options)
 	return err
 }
@@ -107,26 +112,34 @@ func (c *consumer) run(timeout time.Duration) error {
 	switch err = cmp.Or(c.printer.Flush(), err); {
 	case errors.Is(err, syscall.EPIPE):
 		// The reader has gone, perhaps without reading the last rows: leave them unacknowledged.
-		return nil
+		return c.shortfall()
 	case err != nil && !errors.Is(err, context.Canceled):
 		return err
 	case !c.ack:
-		return nil
-	}
-	if c.rowsLeft == 0 {
-		c.settle(ctx)
+		return c.shortfall()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	if err := c.stream.Flush(ctx); err != nil {
 		return fmt.Errorf("the last rows were not acknowledged, and will come again: %w", err)
 	}
-	return nil
+	return c.shortfall()
+}
+
+// shortfall returns an error if the output ends before what --until asked for.
+func (c *consumer) shortfall() error {
+	if !c.until.set || c.reached || c.rowsLeft == 0 {
+		return nil
+	}
+	return errors.New("stopped before the watermark reached --until, so the output is incomplete")
 }
 
 func (c *consumer) print(ctx context.Context) error {
-	for c.rowsLeft > 0 && ctx.Err() == nil {
+	for c.rowsLeft > 0 && !c.reached {
 		event, err := c.stream.Next(ctx)
+		if err == nil && c.batch != nil {
+			event, err = c.printBatched(event)
+		}
 		if err != nil {
 			return err
 		}
@@ -141,23 +154,42 @@ func (c *consumer) print(ctx context.Context) error {
 		if c.ack && event.Kind == client.Checkpoint {
 			c.stream.Ack(event.Position)
 		}
-		if c.until.set && event.Watermark >= c.until.ts {
-			break
-		}
+		c.reached = c.until.set && event.Watermark >= c.until.ts
 	}
 	return nil
+}
+
+// printBatched passes rows through the batch, and returns what is left to handle of event.
+func (c *consumer) printBatched(event client.Event) (client.Event, error) {
+	switch event.Kind {
+	case client.Rows:
+		c.batch.hold(event.Changes(), c.rowsLeft)
+		return client.Event{}, nil
+	case client.SnapshotFinished:
+		c.batch.finished = event
+		return client.Event{}, nil
+	case client.Checkpoint:
+		rows := c.batch.release(event.TS, c.rowsLeft)
+		for i := range rows {
+			c.printer.Change(&rows[i])
+		}
+		c.rowsLeft -= min(uint64(len(rows)), c.rowsLeft)
+		c.handle(c.batch.takeFinished())
+		return c.batch.narrow(event)
+	default:
+		return event, nil
+	}
 }
 
 func (c *consumer) handle(event client.Event) {
 	switch event.Kind {
 	case client.Rows:
 		for change := range event.Changes() {
-			if c.dropped = c.rowsLeft == 0; c.dropped {
+			if c.rowsLeft == 0 {
 				return
 			}
 			c.printer.Change(&change)
 			c.rowsLeft--
-			c.newest = max(c.newest, change.CommitTS)
 		}
 	case client.Opened:
 		// A reconnection may repeat rows, so it is always shown.
@@ -178,24 +210,6 @@ func (c *consumer) handle(event client.Event) {
 	case client.Heartbeat:
 		if event.WaitingFor != "" {
 			c.status.note("Waiting for " + notation.Message(event.WaitingFor) + ".")
-		}
-	}
-}
-
-// settle acknowledges the positions that come before the next row, since rows run ahead of the watermark.
-func (c *consumer) settle(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, settleTime)
-	defer cancel()
-	for !c.dropped {
-		event, err := c.stream.Next(ctx)
-		if err != nil || event.Kind == client.Rows {
-			return
-		}
-		if event.Kind == client.Checkpoint {
-			c.stream.Ack(event.Position)
-			if event.TS >= c.newest {
-				return
-			}
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -20,6 +18,7 @@ func newCreateCommand() *cobra.Command {
 By default it delivers the present rows, then every later change. Repeating an
 identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGITS.`,
 		Example: `  fairfeed subscription create orders --prefix order/
+  fairfeed subscription create lake --range .. --snapshot=rolling
   fairfeed subscription create recent --range a..m --range hex:7480..hex:7481 --start 10m
   fairfeed subscription create --file orders.yaml --wait`,
 		Args:              takes(1),
@@ -54,20 +53,36 @@ func (s *session) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error {
 	}
 	return s.show(sub, func(p page) {
 		p.linef("Subscription %s is %s, from %s.", spec.GetName(), state(sub), notation.Timestamp(sub.GetStartTs()))
-		if pacing := sub.GetScan().GetPacing(); pacing != nil {
-			p.linef("Its scan is paced: %s", pacing.GetReason())
-		}
+		p.keys(sub.GetSpec().GetRanges())
+		p.row("Snapshot:", snapshotPromises[spec.GetStart()])
+		p.forecast(sub.GetScan())
 		if !wait {
 			p.linef("Read it with: fairfeed consume %s", spec.GetName())
 		}
 	})
 }
 
+const noSnapshotComes = "none, so existing rows do not come; --snapshot asks for them"
+
+var snapshotPromises = map[fairfeedv1.SubscriptionSpec_Start]string{
+	fairfeedv1.SubscriptionSpec_SNAPSHOT:  "exact: the rows as of the start, then every later change",
+	fairfeedv1.SubscriptionSpec_ROLLING:   "rolling: every later change, and the existing rows beside them",
+	fairfeedv1.SubscriptionSpec_NOW:       noSnapshotComes,
+	fairfeedv1.SubscriptionSpec_TIMESTAMP: noSnapshotComes,
+}
+
+// forecast says what is known of a snapshot that has just been accepted.
+func (p page) forecast(scan *fairfeedv1.ScanStatus) {
+	if pacing := scan.GetPacing(); pacing != nil {
+		p.linef("Its scan is paced: %s", pacing.GetReason())
+	}
+}
+
 // draft gathers a subscription's settings from flags and from a file.
 type draft struct {
 	spec     *fairfeedv1.SubscriptionSpec
 	start    moment
-	snapshot *bool
+	snapshot snapshotKind
 }
 
 func newDraft(flags *pflag.FlagSet) *draft {
@@ -75,11 +90,7 @@ func newDraft(flags *pflag.FlagSet) *draft {
 	flags.Func("prefix", "follow the keys that begin with `KEY`; may be repeated", d.addPrefix)
 	flags.Func("range", "follow the keys in `START..END`, END excluded, either one optional; may be repeated", d.addRange)
 	flags.Func("start", "`TIME` above which changes are delivered: "+timeHelp, d.start.parse)
-	flags.BoolFunc("snapshot", "deliver the rows as of the start first (default yes, but no with --start)", func(text string) error {
-		snapshot, err := parseYesNo(text)
-		d.snapshot = &snapshot
-		return err
-	})
+	flags.BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default yes, but no with --start)", d.snapshot.parse)
 	flags.BoolFunc("previous-values", "deliver the value that each change replaced", func(text string) (err error) {
 		d.spec.PreviousValues, err = parseYesNo(text)
 		return err
@@ -91,10 +102,7 @@ func newDraft(flags *pflag.FlagSet) *draft {
 }
 
 func (d *draft) addPrefix(text string) error {
-	prefix, err := notation.ParseKey(text)
-	if err == nil && len(prefix) == 0 {
-		return errors.New("the prefix is empty; to follow every key, give the range .. instead")
-	}
+	prefix, err := notation.ParsePrefix(text)
 	d.spec.Prefixes = append(d.spec.Prefixes, prefix)
 	return err
 }
@@ -116,12 +124,12 @@ func (d *draft) finish(args []string) (*fairfeedv1.SubscriptionSpec, error) {
 	if len(spec.GetRanges())+len(spec.GetPrefixes()) == 0 {
 		return nil, usagef("no keys to follow: give --prefix KEY or --range START..END (--range .. is every key)")
 	}
-	snapshot := !d.start.set
-	if d.snapshot != nil {
-		snapshot = *d.snapshot
-	}
 	switch spec.StartTs = d.start.ts; {
-	case snapshot:
+	case d.snapshot == rollingSnapshot && d.start.ts != 0:
+		return nil, usagef("a rolling snapshot starts now: leave out the start, or ask for an exact snapshot")
+	case d.snapshot == rollingSnapshot:
+		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
+	case d.snapshot == exactSnapshot, d.snapshot == unsaid && !d.start.set:
 		spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
 	case spec.GetStartTs() == 0:
 		spec.Start = fairfeedv1.SubscriptionSpec_NOW

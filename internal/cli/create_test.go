@@ -29,9 +29,11 @@ func draftSpec(flags, file string) (*fairfeedv1.SubscriptionSpec, error) {
 func TestSettingsBecomeASpec(t *testing.T) {
 	const ts = "464613801984000000"
 	for _, test := range []struct{ flags, file, want string }{
-		{flags: `s --prefix a,b --prefix hex:00ff --range \x01..`, want: `prefixes: ["a,b", "\x00\xff"] ranges {start: "\x01"}`},
+		{flags: `s --prefix a\x2cb --prefix hex:00ff --range \x01..`, want: `prefixes: ["a,b", "\x00\xff"] ranges {start: "\x01"}`},
 		{flags: "s --prefix a --start now", want: `prefixes: "a" start: NOW`},
 		{flags: "s --prefix a --snapshot=no", want: `prefixes: "a" start: NOW`},
+		{flags: "s --prefix a --snapshot=rolling", want: `prefixes: "a" start: ROLLING`},
+		{file: "name: s\nprefixes: a\nstart: now\nsnapshot: Exact", want: `prefixes: "a" start: SNAPSHOT`},
 		{flags: "s --prefix a --start " + ts, want: `prefixes: "a" start: TIMESTAMP start_ts: ` + ts},
 		{flags: "s --span .. --start-ts " + ts + " --initial-scan=yes --diff", want: `ranges {} previous_values: true start_ts: ` + ts},
 		{file: "\ufeff---\r\nname: s\r\n\r\nprefixes: [007, no]\r\nprevious_values: Yes\r\n---\r\n", want: `prefixes: ["007", "no"] previous_values: true`},
@@ -56,6 +58,7 @@ func TestMistakesInAFileNameTheirLine(t *testing.T) {
 		"name: s\nprefixes: ['']":            "line 2: prefixes: \"\": the prefix is empty",
 		"name: s\nranges:\n  - {start: a}":   "line 3: ranges: expected one value",
 		"name: s\n\nranges: [a-b]":           `line 3: ranges: "a-b": write a range as START..END`,
+		"name: s\nprefixes: a/, b/":          "line 2: prefixes: \"a/, b/\": a comma does not separate prefixes",
 		"name: s\nparts: -1":                 "line 2: parts",
 		"name: s\nstart: 1772361000":         "line 2: start",
 		"name: s\nprefixes: a\n---\nname: t": "line 4: a second document",

@@ -98,7 +98,7 @@ func (p page) keys(all []*fairfeedv1.KeyRange) {
 		}
 	}
 	if len(prefixes) > 0 {
-		p.row("Prefixes:", listed(prefixes, notation.Key))
+		p.row("Prefixes:", listed(prefixes, notation.Prefix))
 	}
 	if len(ranges) > 0 {
 		p.row("Ranges:", listed(ranges, notation.Range))

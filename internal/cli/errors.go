@@ -60,6 +60,9 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 	case codes.NotFound:
 		return "fairfeed subscription list"
 	case codes.AlreadyExists:
+		if cmd.Name() == "consume" {
+			return "leave out --ack to peek beside it, or add --take-over to displace it"
+		}
 		return fmt.Sprintf("another name, or `fairfeed subscription describe %s` to compare the settings", name)
 	case codes.OutOfRange:
 		if cmd.Name() == "consume" {
@@ -67,7 +70,7 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 		}
 		return "a later time; `fairfeed cluster status` shows the GC safepoint, below which history is gone"
 	case codes.Aborted:
-		return "the same command again, if no other consumer should be reading"
+		return "the same command with --take-over, if no other consumer should be reading"
 	case codes.ResourceExhausted:
 		return "a smaller request, or `fairfeed cluster status` to see the load"
 	case codes.InvalidArgument:

@@ -20,7 +20,8 @@ import (
 
 const (
 	maxFileBytes = 256 << 20
-	timeHelp     = "now, a duration ago (10m), RFC 3339 or a raw timestamp"
+	timeHelp     = "now, a duration ago (10m, 1d), a time with its zone or a raw timestamp"
+	snapshotHelp = "yes (or exact) for those as of the start, first; rolling for recent ones, beside the changes; or no"
 )
 
 // readText reads a file, or standard input for "-", and honours a byte order mark.
@@ -79,17 +80,43 @@ type moment struct {
 
 func (m *moment) parse(text string) (err error) {
 	*m = moment{set: true}
-	if text != "now" {
+	text = strings.TrimSpace(text)
+	if !strings.EqualFold(text, "now") {
 		m.ts, err = notation.ParseTime(text, time.Now())
 	}
 	return err
 }
 
+// snapshotKind is the value of --snapshot.
+type snapshotKind int
+
+const (
+	unsaid snapshotKind = iota
+	noSnapshot
+	exactSnapshot
+	rollingSnapshot
+)
+
+func (k *snapshotKind) parse(text string) error {
+	yes, err := parseYesNo(text)
+	switch {
+	case strings.EqualFold(text, "rolling"):
+		*k = rollingSnapshot
+	case yes || strings.EqualFold(text, "exact"):
+		*k = exactSnapshot
+	case err == nil:
+		*k = noSnapshot
+	default:
+		return errors.New("choose yes, no, exact or rolling")
+	}
+	return nil
+}
+
 func parseYesNo(text string) (bool, error) {
 	switch strings.ToLower(text) {
-	case "yes", "true", "on", "1":
+	case "yes", "true", "on", "1", "t":
 		return true, nil
-	case "no", "false", "off", "0":
+	case "no", "false", "off", "0", "f":
 		return false, nil
 	}
 	return false, errors.New("choose yes or no")

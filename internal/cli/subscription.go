@@ -62,7 +62,8 @@ func newSeekCommand() *cobra.Command {
 	}
 	var to moment
 	cmd.Flags().Func("to", "`TIME` above which changes are delivered: "+timeHelp, to.parse)
-	snapshot := cmd.Flags().Bool("snapshot", false, "deliver the rows as of that time first")
+	var snapshot snapshotKind
+	cmd.Flags().BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default no)", snapshot.parse)
 	addForceFlag(cmd)
 	return remote(cmd, func(s *session, args []string) error {
 		if !to.set {
@@ -71,12 +72,15 @@ func newSeekCommand() *cobra.Command {
 		if err := s.confirmFor(args[0], "Discard the position of"); err != nil {
 			return err
 		}
-		sub, err := call(s, s.api.SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{Name: args[0], Ts: to.ts, Snapshot: *snapshot})
+		sub, err := call(s, s.api.SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{
+			Name: args[0], Ts: to.ts, Snapshot: snapshot == exactSnapshot, Rolling: snapshot == rollingSnapshot,
+		})
 		if err != nil {
 			return err
 		}
 		return s.show(sub, func(p page) {
 			p.linef("Subscription %s starts generation %d at %s.", args[0], sub.GetGeneration(), notation.Timestamp(sub.GetStartTs()))
+			p.forecast(sub.GetScan())
 		})
 	})
 }

@@ -52,6 +52,25 @@ func ParseKey(text string) ([]byte, error) {
 	}
 }
 
+// ParsePrefix reads a key, but refuses what is likelier a list or a pattern: taken
+// literally, it would follow no keys and say nothing.
+func ParsePrefix(text string) ([]byte, error) {
+	switch {
+	case text == "" || text == hexMark:
+		return nil, errors.New("the prefix is empty; to follow every key, give the range .. instead")
+	case strings.Contains(text, ","):
+		return nil, errors.New(`a comma does not separate prefixes: repeat --prefix, or in a file write [a/, b/]. For a comma in the key, write \x2c`)
+	case strings.Contains(text, "*"):
+		return nil, errors.New(`a prefix is no pattern: order/ alone matches every key that begins with it. For an asterisk in the key, write \x2a`)
+	}
+	return ParseKey(text)
+}
+
+var prefixEscapes = strings.NewReplacer(",", `\x2c`, "*", `\x2a`)
+
+// Prefix writes key as ParsePrefix reads it.
+func Prefix(key []byte) string { return prefixEscapes.Replace(Key(key)) }
+
 // ParseRange reads START..END. Either key may be left out.
 func ParseRange(text string) (*fairfeedv1.KeyRange, error) {
 	from, to, ok := strings.Cut(text, rangeMark)

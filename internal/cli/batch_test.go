@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// Each run resumes from what the last acknowledged, and gets its rows in any order.
+func TestRepeatedBatchesGetThroughEveryRow(t *testing.T) {
+	const snapshotTS, lastTS = 10, 20
+	rapid.Check(t, func(t *rapid.T) {
+		var rows []client.Change
+		for i := range rapid.IntRange(1, 30).Draw(t, "rows") {
+			row := client.Change{Key: fmt.Appendf(nil, "k%02d", i), Op: client.Snapshot, CommitTS: snapshotTS}
+			if rapid.Bool().Draw(t, "is a change") {
+				row.Op, row.CommitTS = client.Put, rapid.Uint64Range(snapshotTS+1, lastTS).Draw(t, "ts")
+			}
+			rows = append(rows, row)
+		}
+		acked, printed := position.Position{TS: snapshotTS, Unscanned: keys.Set{keys.Everything}}, map[string]bool{}
+		owed := func(row client.Change) bool {
+			return row.CommitTS > acked.TS || row.Op == client.Snapshot && acked.Unscanned.Contains(string(row.Key))
+		}
+		wanted := rapid.Uint64Range(1, 5).Draw(t, "wanted")
+		for runs := 0; slices.ContainsFunc(rows, owed); runs++ {
+			if runs == len(rows) {
+				t.Fatalf("still at %+v after %d runs", acked, runs)
+			}
+			var b batch
+			for _, row := range rapid.Permutation(rows).Draw(t, "arrival") {
+				if owed(row) {
+					b.hold(slices.Values([]client.Change{row}), wanted)
+				}
+			}
+			got := b.release(lastTS, wanted)
+			if last := got[len(got)-1]; uint64(len(got)) > wanted && (last.Op == client.Snapshot || last.CommitTS != got[0].CommitTS) {
+				t.Fatalf("printed %d rows of several commits, want %d", len(got), wanted)
+			}
+			for _, row := range got {
+				printed[string(row.Key)] = true
+			}
+			acked = acked.Merge(narrowed(t, &b, lastTS))
+			for _, row := range rows {
+				if !owed(row) && !printed[string(row.Key)] {
+					t.Fatalf("%+v covers %s, which was not printed", acked, row.Key)
+				}
+			}
+		}
+	})
+}
+
+func narrowed(t *rapid.T, b *batch, ts uint64) position.Position {
+	token, err := position.Encode(&pullerv1.Reader{Name: "s"}, position.Position{TS: ts})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkpoint, err := b.narrow(client.Event{Kind: client.Checkpoint, TS: ts, Watermark: ts, Position: token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, at, err := position.Decode(checkpoint.Position)
+	if err != nil || checkpoint.Watermark > at.TS {
+		t.Fatalf("the checkpoint is %+v, with position %+v and error %v", checkpoint, at, err)
+	}
+	return at
+}
