@@ -149,7 +149,9 @@ type Head struct {
 	// Whether the failure is a loss of the store's data, which only a seek clears.
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
-	ImportTs      uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
+	ImportTs uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
+	// Rises whenever spec.sink is set, even to what it was, which starts a stopped sink again.
+	SinkVersion   uint64 `protobuf:"varint,22,opt,name=sink_version,json=sinkVersion,proto3" json:"sink_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Head) GetLost() bool {
 func (x *Head) GetImportTs() uint64 {
 	if x != nil {
 		return x.ImportTs
+	}
+	return 0
+}
+
+func (x *Head) GetSinkVersion() uint64 {
+	if x != nil {
+		return x.SinkVersion
 	}
 	return 0
 }
@@ -656,7 +665,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x88\x04\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xab\x04\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -678,7 +687,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"openUnixMs\x12\x18\n" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1b\n" +
-	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\"\x7f\n" +
+	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12!\n" +
+	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\"\x7f\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
