@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -87,4 +88,20 @@ func TestOlderFlushFromTheScanFollowsANewerLiveOne(t *testing.T) {
 		})
 		return slices.Equal(sizes, []uint64{generation, generation - 1, 0})
 	})
+}
+
+func TestPipelinedStreamLeavesNoLockAndKeepsItsWord(t *testing.T) {
+	c := newCluster(t, "writes=[{id: bulk, range: [0, 24], changes_per_s: 100, delete_share: 0.3, txn_rows: 4, rollback_share: 0.3, clients: 1, flushes: 3}]")
+	stream := must(writer.Connect(c.ctx, c.placement.Endpoints[0].Listen, c.scenario.Writes[0], c.truth.Layout, 1))
+	t.Cleanup(stream.Close)
+	var writing sync.WaitGroup
+	writing.Go(func() { stream.Run(c.ctx) })
+	t.Cleanup(writing.Wait)
+	c.until("some commit and some roll back", func() bool { return len(stream.Told().Committed) > 20 && len(stream.Told().Failed) > 0 })
+	told := stream.Told()
+	c.follow(c.now()).catchUp()
+	recorded := must(c.control.Commits(c.ctx, 0))
+	if all := must(told.Reconcile(recorded)); len(all) != len(recorded) {
+		t.Errorf("the store has %d of %d commits", len(recorded), len(all))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ const maxOpenPerClient = 64
 
 const draftDeleteShare = 0.25
 
-// Stream is a write stream with clients. They share its keys, so they conflict.
+// Stream is a write stream with clients. They share its keys, so they conflict, unless pipelined.
 type Stream struct {
 	spec    scenario.Write
 	layout  *workload.Layout
@@ -85,21 +86,24 @@ func (s *Stream) Run(ctx context.Context) {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], s.seed)
 	noise := rand.NewChaCha8(seed)
-	open := make(chan struct{}, maxOpenPerClient*len(s.clients))
+	lanes := make(chan int, maxOpenPerClient*len(s.clients))
+	for lane := range cap(lanes) {
+		lanes <- lane
+	}
 	var transactions sync.WaitGroup
 	defer transactions.Wait()
 	turn := 0
 	clock.Every(ctx, 10*time.Millisecond, func() {
 		for s.pace.Allow() {
-			if len(open) == cap(open) || s.layout.Span(s.spec.Range).Empty() {
+			if len(lanes) == 0 || s.layout.Span(s.spec.Range).Empty() {
 				continue
 			}
-			open <- struct{}{}
+			lane := <-lanes
 			turn++
-			client, p := s.clients[turn%len(s.clients)], s.draw(noise)
+			client, p := s.clients[turn%len(s.clients)], s.draw(noise, s.keyName(lane))
 			transactions.Go(func() {
 				s.transact(ctx, client, p)
-				<-open
+				lanes <- lane
 			})
 		}
 	})
@@ -112,7 +116,16 @@ func (s *Stream) Told() Told {
 	return s.mu.told
 }
 
-func (s *Stream) draw(noise *rand.ChaCha8) plan {
+// keyName keeps open pipelined transactions off each other's keys. After a
+// conflict the client can leave a lock behind, which lives for 20 s.
+func (s *Stream) keyName(lane int) string {
+	if s.spec.Flushes == 0 {
+		return s.spec.ID
+	}
+	return s.spec.ID + "." + strconv.Itoa(lane)
+}
+
+func (s *Stream) draw(noise *rand.ChaCha8, name string) plan {
 	random, span := rand.New(noise), s.layout.Span(s.spec.Range)
 	size := uint64(span.Hi - span.Lo)
 	p := plan{rollBack: random.Float64()*(1+s.spec.RollbackShare) > 1}
@@ -126,16 +139,16 @@ func (s *Stream) draw(noise *rand.ChaCha8) plan {
 		}
 		taken[offset] = true
 		at := span.Lo + workload.Row(offset)
-		p.rows = append(p.rows, s.drawRow(noise, at, s.spec.DeleteShare))
+		p.rows = append(p.rows, s.drawRow(noise, at, name, s.spec.DeleteShare))
 		for i := range p.drafts {
-			p.drafts[i] = append(p.drafts[i], s.drawRow(noise, at, draftDeleteShare))
+			p.drafts[i] = append(p.drafts[i], s.drawRow(noise, at, name, draftDeleteShare))
 		}
 	}
 	return p
 }
 
-func (s *Stream) drawRow(noise *rand.ChaCha8, at workload.Row, deleteShare float64) row {
-	random, r := rand.New(noise), row{key: s.layout.ClientKey(at, s.spec.ID)}
+func (s *Stream) drawRow(noise *rand.ChaCha8, at workload.Row, name string, deleteShare float64) row {
+	random, r := rand.New(noise), row{key: s.layout.ClientKey(at, name)}
 	if random.Float64() >= deleteShare {
 		// The client refuses an empty value.
 		r.value = make([]byte, max(s.layout.ValueSize(at, random.Uint64()), 1))
