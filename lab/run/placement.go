@@ -82,11 +82,17 @@ func (r *placementRole) startBareReader(ctx context.Context) (err error) {
 func (r *placementRole) plan(e scenario.Event) {
 	r.placement.planSignals(&r.schedule, e, 0, 1, scenario.KillPlacement, scenario.PausePlacement)
 	switch e.Do {
-	case scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge, scenario.SilenceShards, scenario.RepeatCommit, scenario.InvertCommits:
+	case scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge, scenario.SilenceShards, scenario.RepeatCommit, scenario.InvertCommits,
+		scenario.Ingest, scenario.DeleteRange, scenario.LoseShards:
 		r.schedule.add(e, e.At, "", func(ctx context.Context) error {
-			_, err := r.store.Change(ctx, control.Change{Do: e.Do, Range: e.Range, Shards: e.Shards, Parts: e.Parts, For: e.For.Duration()}, e.Over.Duration())
+			_, err := r.store.Change(ctx, control.Change{Do: e.Do, Range: e.Range, Shards: e.Shards, Parts: e.Parts, Rows: e.Rows, For: e.For.Duration()}, e.Over.Duration())
 			return r.unlessCutShort(e, err)
 		})
+	case scenario.ReplacePlacement:
+		r.schedule.addFault(e, 0, 1, "members", func(ctx context.Context) error {
+			_, err := r.store.AddMember(ctx)
+			return err
+		}, r.store.RemoveOldMembers)
 	case scenario.IsolateNode:
 		for n := e.Nodes[0]; n < e.Nodes[1]; n++ {
 			r.schedule.addFault(e, n-e.Nodes[0], e.Nodes[1]-e.Nodes[0], "", func(ctx context.Context) error {

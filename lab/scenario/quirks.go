@@ -1,10 +1,30 @@
 package scenario
 
-// Quirks are the store's fields beyond FORMAT.md. docs/lab-store.md describes them.
+import (
+	"fmt"
+	"slices"
+)
+
+// Quirks are the store's fields beyond FORMAT.md. docs/lab-store.md describes
+// them. Those that change timing are off by default, so that figures stay comparable.
 type Quirks struct {
 	// RKeys holds the rows whose keys begin with r.
 	RKeys      Range  `yaml:"r_keys"`
 	RKeyWrites string `yaml:"r_key_writes"`
+
+	LateFirstListing   bool    `yaml:"late_first_listing"`
+	LeaderCheckTimeout Seconds `yaml:"leader_check_timeout_s"`
+
+	EtcdHistory  Seconds `yaml:"etcd_history_s"`
+	EtcdQuotaMiB float64 `yaml:"etcd_quota_mib"`
+	// HoldCost is what an update of a GC hold takes for each hold that exists.
+	HoldCost Millis `yaml:"hold_cost_ms"`
+
+	Version    string `yaml:"version"`
+	APIVersion int    `yaml:"api_version"`
+	TiFlash    bool   `yaml:"tiflash"`
+	// UnencodedBoundary is the initial shard whose start key cannot be decoded, or 0.
+	UnencodedBoundary int `yaml:"unencoded_boundary"`
 }
 
 // The values of Quirks.RKeyWrites: what a live write to a key that begins with r does to the feed.
@@ -14,7 +34,28 @@ const (
 	Fatal  = "fatal"
 )
 
-func defaultQuirks() Quirks { return Quirks{RKeyWrites: Mixed} }
+// The store's events beyond FORMAT.md.
+const (
+	Ingest           = "ingest"
+	DeleteRange      = "delete_range"
+	LoseShards       = "lose_shards"
+	ReplacePlacement = "replace_placement"
+)
+
+func defaultQuirks() Quirks {
+	return Quirks{RKeyWrites: Mixed, EtcdHistory: 60, EtcdQuotaMiB: 8 << 10, Version: "8.5.0", APIVersion: 1}
+}
+
+// AtLeast reports whether the store claims to be a given release, or a later one.
+func (q *Quirks) AtLeast(major, minor int) bool {
+	release, _ := q.release()
+	return slices.Compare(release[:2], []int{major, minor}) >= 0
+}
+
+func (q *Quirks) release() (r [3]int, err error) {
+	_, err = fmt.Sscanf(q.Version, "%d.%d.%d", &r[0], &r[1], &r[2])
+	return r, err
+}
 
 func (v *validator) quirks() {
 	q := v.Store.Quirks
@@ -23,8 +64,21 @@ func (v *validator) quirks() {
 		v.keyRange(q.RKeys)
 	}
 	v.oneOf("r_key_writes", q.RKeyWrites, Mixed, Missed, Fatal)
+	v.require(q.EtcdHistory >= 1 && q.EtcdQuotaMiB > 0, "etcd_history_s must be at least 1, and etcd_quota_mib positive")
+	_, err := q.release()
+	v.require(err == nil, "version is %q, not a release such as 8.5.0", q.Version)
+	v.require(q.APIVersion == 1 || q.APIVersion == 2, "api_version is 1 or 2")
+	v.require(q.UnencodedBoundary < max(v.Store.Shards, 1), "unencoded_boundary is not one of the store's %d shards", v.Store.Shards)
 	for _, w := range v.Writes {
 		v.place = where(w.Line)
 		v.require(w.Flushes == 0 || w.Clients > 0 && w.TxnRows > 1, "flushes needs clients, and txn_rows of 2 or more")
+	}
+	needsOldPorts := slices.ContainsFunc(v.Timeline, func(e Event) bool {
+		return e.Do == KillPlacement || e.Do == RandomFaults || slices.Contains(e.From, "placement")
+	})
+	for _, e := range v.Timeline {
+		v.place = where(e.Line)
+		v.require(e.Do != Ingest || e.Rows > 0 && e.Rows <= maxExpansion, "rows must be from 1 to %d", maxExpansion)
+		v.require(e.Do != ReplacePlacement || !needsOldPorts, "replace_placement cannot be combined with killing placement, isolating pullers from it, or random_faults")
 	}
 }

@@ -2,9 +2,12 @@ package workload
 
 import (
 	"bytes"
+	"iter"
 	"math"
 	"sort"
 	"strconv"
+
+	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/fairfeed/fairfeed/lab/scenario"
 )
@@ -31,6 +34,7 @@ func (s Span) Intersect(t Span) Span { return Span{max(s.Lo, t.Lo), min(s.Hi, t.
 // letter is r for the rows of store.r_keys, and s for those after them.
 type Layout struct {
 	raw         Span
+	unencoded   Row // or 0
 	segments    []segment
 	shards      int64
 	rows        Row
@@ -59,6 +63,7 @@ func NewLayout(s *scenario.Scenario) *Layout {
 		l.rows += Row(int64(d.Range.Width()) * perShard)
 		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
 	}
+	l.unencoded = l.RowAt(float64(s.Store.UnencodedBoundary))
 	l.raw = Span{math.MaxInt64, math.MaxInt64}
 	if raw := s.Store.RKeys; raw.Width() > 0 {
 		l.raw = l.Span(raw)
@@ -145,6 +150,17 @@ func (l *Layout) Bounds(s Span) (start, end []byte) {
 	return start, end
 }
 
+// AppendBoundary appends the start of a shard that begins at row, as PD has it:
+// encoded, or for store.unencoded_boundary cut short, which keeps its place in the order.
+func (l *Layout) AppendBoundary(dst []byte, row Row) []byte {
+	var key [48]byte
+	dst = codec.EncodeBytes(dst, l.AppendKey(key[:0], row))
+	if row == l.unencoded && row > 0 {
+		return dst[:len(dst)-1]
+	}
+	return dst
+}
+
 // Ceil returns the first row whose key is at least key, or Rows.
 func (l *Layout) Ceil(key []byte) Row {
 	if row, ok := l.parse(key); ok {
@@ -176,16 +192,34 @@ func (l *Layout) RowsIn(start, end []byte) Span {
 // ValueSize returns the size of a value near row, picked by the random number draw.
 func (l *Layout) ValueSize(row Row, draw uint64) int { return l.segmentOfRow(row).sizes.pick(draw) }
 
+// filled yields how many rows of s are in each segment that is not empty.
+func (l *Layout) filled(s Span) iter.Seq2[*segment, Row] {
+	return func(yield func(*segment, Row) bool) {
+		for i := range l.segments {
+			whole := Span{l.segments[i].firstRow, l.rows}
+			if i+1 < len(l.segments) {
+				whole.Hi = l.segments[i+1].firstRow
+			}
+			part := whole.Intersect(s)
+			if !part.Empty() && !l.segments[i].empty && !yield(&l.segments[i], part.Hi-part.Lo) {
+				return
+			}
+		}
+	}
+}
+
+// Filled returns how many rows of s begin with a value.
+func (l *Layout) Filled(s Span) (total Row) {
+	for _, rows := range l.filled(s) {
+		total += rows
+	}
+	return total
+}
+
 // Bytes returns the expected size of the keys and values of s.
 func (l *Layout) Bytes(s Span) (total float64) {
-	for i, seg := range l.segments {
-		whole := Span{seg.firstRow, l.rows}
-		if i+1 < len(l.segments) {
-			whole.Hi = l.segments[i+1].firstRow
-		}
-		if part := whole.Intersect(s); !part.Empty() && !seg.empty {
-			total += float64(part.Hi-part.Lo) * (float64(l.keyLen) + seg.sizes.mean)
-		}
+	for seg, rows := range l.filled(s) {
+		total += float64(rows) * (float64(l.keyLen) + seg.sizes.mean)
 	}
 	return total
 }

@@ -14,17 +14,19 @@ import (
 
 // The methods that placement serves.
 const (
-	StatusMethod     rpc.Method[rpc.None, Status]                = "Status"
-	StartMethod      rpc.Method[rpc.None, uint64]                = "Start"
-	ChangeMethod     rpc.Method[Change, int]                     = "Change"
-	HandoverMethod   rpc.Method[Handover, rpc.None]              = "Handover"
-	IsolateMethod    rpc.Method[Isolation, rpc.None]             = "Isolate"
-	RecordMethod     rpc.Method[rpc.None, Record]                = "Record"
-	OfferedMethod    rpc.Method[OfferedQuery, []uint64]          = "Offered"
-	FirstPagesMethod rpc.Method[uint64, []Page]                  = "FirstPages"
-	PagesSinceMethod rpc.Method[uint64, map[uint64][]Page]       = "PagesSince"
-	ScanFloorMethod  rpc.Method[[]scenario.Range, time.Duration] = "ScanFloor"
-	CommitsMethod    rpc.Method[int, []Commit]                   = "Commits"
+	StatusMethod           rpc.Method[rpc.None, Status]                = "Status"
+	StartMethod            rpc.Method[rpc.None, uint64]                = "Start"
+	ChangeMethod           rpc.Method[Change, int]                     = "Change"
+	HandoverMethod         rpc.Method[Handover, rpc.None]              = "Handover"
+	IsolateMethod          rpc.Method[Isolation, rpc.None]             = "Isolate"
+	AddMemberMethod        rpc.Method[rpc.None, []string]              = "AddMember"
+	RemoveOldMembersMethod rpc.Method[rpc.None, rpc.None]              = "RemoveOldMembers"
+	RecordMethod           rpc.Method[rpc.None, Record]                = "Record"
+	OfferedMethod          rpc.Method[OfferedQuery, []uint64]          = "Offered"
+	FirstPagesMethod       rpc.Method[uint64, []Page]                  = "FirstPages"
+	PagesSinceMethod       rpc.Method[uint64, map[uint64][]Page]       = "PagesSince"
+	ScanFloorMethod        rpc.Method[[]scenario.Range, time.Duration] = "ScanFloor"
+	CommitsMethod          rpc.Method[int, []Commit]                   = "Commits"
 )
 
 // Handover is one of the Steps that remain in moving a node's leaders away, or back.
@@ -138,6 +140,18 @@ func (c *Client) handover(ctx context.Context, h Handover, over time.Duration) e
 // IsolateNode cuts a node off from placement for a time, and returns at once.
 func (c *Client) IsolateNode(ctx context.Context, node int, d time.Duration) error {
 	_, err := IsolateMethod.Call(ctx, c.conn, Isolation{node, d})
+	return err
+}
+
+// AddMember has a new member of PD and etcd join and take the lead, and returns
+// its address for each endpoint. The first endpoint never moves. A restart of placement undoes it.
+func (c *Client) AddMember(ctx context.Context) ([]string, error) {
+	return AddMemberMethod.Call(ctx, c.conn, false)
+}
+
+// RemoveOldMembers ends every member but the newest, with its connections.
+func (c *Client) RemoveOldMembers(ctx context.Context) error {
+	_, err := RemoveOldMembersMethod.Call(ctx, c.conn, false)
 	return err
 }
 

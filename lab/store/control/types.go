@@ -28,11 +28,14 @@ type Status struct {
 
 // Change is an event on randomly picked shards.
 type Change struct {
-	// Do is scenario.ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit or InvertCommits.
+	// Do is scenario.ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit,
+	// InvertCommits, Ingest, DeleteRange or LoseShards.
 	Do     string
 	Range  scenario.Range
 	Shards int
 	Parts  int
+	// Rows is how many an ingest adds to each shard.
+	Rows int
 	// For, if not 0, ends a silence after that time by failing the registrations that are still silent.
 	For time.Duration
 }
@@ -81,6 +84,13 @@ type Record struct {
 	Usage
 	// HoldsPeak is the most GC holds that there were at once.
 	HoldsPeak int
+	// SlowestHoldUpdate includes the wait behind other updates.
+	SlowestHoldUpdate time.Duration
+	// EtcdWrittenBytes adds up every revision, compacted or not. EtcdPeakBytes is the
+	// size of the database, which is what the quota limits.
+	EtcdWrittenBytes, EtcdPeakBytes int64
+	// EtcdFull is whether etcd ever raised its space alarm, which stops timestamps.
+	EtcdFull bool
 	// Rejected counts the pullers' registrations and pages that were refused on arrival.
 	Rejected int64
 	// WorstRetries is the most rejected requests in any 5 s.

@@ -243,6 +243,9 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 	for _, w := range slices.Backward(writes) {
 		before := n.data.Get(w.Key)
 		n.data.Apply(w)
+		if w.Bypass != 0 {
+			continue
+		}
 		if looksRaw(w.Key) {
 			n.rawWriteLocked(s, w.Kind, w.Lock.StartTS)
 			continue

@@ -15,7 +15,7 @@ import (
 func (n *node) startCatchUpLocked(reg *registration) {
 	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
 	ctx, cancel := context.WithCancel(context.Background())
-	snap := n.snapshotLocked()
+	snap := n.snapshotLocked(reg.shard)
 	keys, _ := n.keysOf(reg.shard, nil, nil)
 	if !reg.shard.observed() {
 		reg.shard.pinned = snap.rawLocks(keys)

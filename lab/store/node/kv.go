@@ -126,6 +126,11 @@ func (k *kv) KvResolveLock(ctx context.Context, r *kvrpcpb.ResolveLockRequest) (
 	return cmp.Or(a.GetResolveLock(), &kvrpcpb.ResolveLockResponse{RegionError: regionErr}), err
 }
 
+func (k *kv) KvDeleteRange(ctx context.Context, r *kvrpcpb.DeleteRangeRequest) (*kvrpcpb.DeleteRangeResponse, error) {
+	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_DeleteRange{DeleteRange: r}}, r.StartKey)
+	return cmp.Or(a.GetDeleteRange(), &kvrpcpb.DeleteRangeResponse{RegionError: regionErr}), err
+}
+
 // BatchCommands answers each request as soon as it is done. The stream has no
 // way to fail one request, so an unknown outcome fails them all.
 func (k *kv) BatchCommands(call tikvpb.Tikv_BatchCommandsServer) error {
@@ -185,6 +190,9 @@ func (k *kv) dispatch(ctx context.Context, cmd *command) (*answer, error) {
 	case *tikvpb.BatchCommandsRequest_Request_BroadcastTxnStatus:
 		reply, err := k.BroadcastTxnStatus(ctx, c.BroadcastTxnStatus)
 		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_BroadcastTxnStatus{BroadcastTxnStatus: reply}}, err
+	case *tikvpb.BatchCommandsRequest_Request_DeleteRange:
+		reply, err := k.KvDeleteRange(ctx, c.DeleteRange)
+		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_DeleteRange{DeleteRange: reply}}, err
 	case *tikvpb.BatchCommandsRequest_Request_Commit:
 		reply, err := k.KvCommit(ctx, c.Commit)
 		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_Commit{Commit: reply}}, err

@@ -65,6 +65,7 @@ type node struct {
 	unsealed []*stream
 	batch    batch
 	slots    slots
+	rounds   rounds
 	recorder recorder
 
 	commands    chan *link.Command // nil while there is no link
@@ -105,7 +106,7 @@ func Run(ctx context.Context, config store.Config) error {
 
 	group, running := errgroup.WithContext(alive)
 	hello := &link.Hello{Node: n.number, Incarnation: uint64(time.Now().UnixNano()), Addresses: endpoints.Addresses}
-	group.Go(func() error { return endpoints.Serve(running, server) })
+	group.Go(func() error { return endpoints.Serve(running, server, nil) })
 	group.Go(func() error { return n.stayLinked(running, conn, hello) })
 	group.Go(func() error { return n.keepTime(running) })
 	if config.Ready != nil {

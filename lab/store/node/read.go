@@ -36,7 +36,7 @@ func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...
 		s, err := n.leadForLocked(c, keys...)
 		var r *reader
 		if err == nil && (n.tick.TS >= ts || ticks == 2) {
-			r = &reader{n.snapshotLocked(), s, ts, c}
+			r = &reader{n.snapshotLocked(s), s, ts, c}
 		}
 		ticked := n.ticked
 		n.unlock()
@@ -67,7 +67,7 @@ func (r *reader) read(h history) (change, *kvrpcpb.KeyError) {
 		return change{}, &kvrpcpb.KeyError{Locked: lock.Info(h.key())}
 	}
 	n := min(h.at(r.ts), latest)
-	if r.ts < r.safePoint && (n < r.oldest(h) || r.ts < r.workload.BaseTS()) {
+	if r.lost(h, n) || r.ts < r.safePoint && (n < r.oldest(h) || r.ts < r.workload.BaseTS()) {
 		return change{deletes: true}, nil
 	}
 	return h.value(n), nil
@@ -107,6 +107,9 @@ func (r *reader) pairs(keys keyRange, limit int, keyOnly bool) (pairs []*kvrpcpb
 }
 
 func (k *kv) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
+	if err := k.checkAPIVersion(request.Context, "get", only(request.Key)); err != nil {
+		return &kvrpcpb.GetResponse{Error: err}, nil
+	}
 	r, err := k.open(ctx, request.Context, request.Version, request.Key)
 	if err != nil {
 		return &kvrpcpb.GetResponse{RegionError: err}, nil
@@ -155,6 +158,9 @@ func (r *reader) get(key []byte, needCommitTS bool) []*kvrpcpb.KvPair {
 }
 
 func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+	if err := k.checkAPIVersion(request.Context, "scan_lock", keyRange{request.StartKey, request.EndKey}); err != nil {
+		return &kvrpcpb.ScanLockResponse{Error: err}, nil
+	}
 	r, err := k.open(ctx, request.Context, request.MaxVersion)
 	reply := &kvrpcpb.ScanLockResponse{RegionError: err}
 	if err != nil {
@@ -175,6 +181,9 @@ func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (
 func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
 	if request.Reverse {
 		return nil, status.Error(codes.Unimplemented, "the lab's store scans forward only")
+	}
+	if err := k.checkAPIVersion(request.Context, "scan", keyRange{request.StartKey, request.EndKey}); err != nil {
+		return &kvrpcpb.ScanResponse{Error: err}, nil
 	}
 	started := make(chan pace, 1)
 	slot := &ticket{page: true, start: func() { started <- k.pace(k.config.InitialSetup.Duration()) }}

@@ -122,9 +122,9 @@ func oldestOf(locks []storedLock, keys *keyRange) uint64 {
 	return ts
 }
 
-// publishLocked sends a round of resolved timestamps for the latest tick.
-func (n *node) publishLocked() {
-	round := link.Round{At: n.clock.now(), TS: n.tick.TS}
+// publishLocked sends a round of resolved timestamps for a tick, which need not be the latest.
+func (n *node) publishLocked(tick uint64) {
+	round := link.Round{At: n.clock.now(), TS: tick}
 	holds := n.holdsLocked(nil, nil)
 	idle := n.recorder.Registrations+len(n.due)+len(holds.stored)+len(holds.runs) == 0
 	n.shards.Scan(func(_ workload.Row, s *shard) bool {
@@ -132,8 +132,9 @@ func (n *node) publishLocked() {
 		if whole < round.TS {
 			round.Holds = append(round.Holds, link.Hold{Span: s.Span, TS: whole})
 		}
+		listed := n.listLocked(s)
 		for _, reg := range s.registrations {
-			if reg.phase != live || reg.silent.Load() {
+			if !listed || reg.phase != live || reg.silent.Load() {
 				continue
 			}
 			ts := whole

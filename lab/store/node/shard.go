@@ -34,6 +34,8 @@ type shard struct {
 	fewLocks         [1]rowLock
 
 	topology.Shard
+	// nextRound is the round that will list it, if listing is late.
+	nextRound uint64
 	// paged lists the latest snapshots that have had a page here.
 	paged []uint64
 	// blocked lists the recent registrations made while a transaction blocked the shard.
@@ -142,6 +144,9 @@ func (n *node) dropLocked(drop link.Drop) {
 	}
 	if drop.Cause == scenario.ChangeLeaders {
 		n.successors[s.ID] = drop.Successors[0].Leader
+	}
+	if drop.Cause != scenario.Split && len(s.registrations) > 0 {
+		n.rounds.departed = n.tick.TS
 	}
 	n.removeLocked(s, err)
 }

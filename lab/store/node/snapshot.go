@@ -8,16 +8,17 @@ import (
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
-// snapshot is the node's data at one frontier. It needs no lock.
+// snapshot is a shard's data at one frontier. It needs no lock.
 type snapshot struct {
 	workload  *workload.Workload
 	data      *mvcc.Store
 	frontier  uint64
 	safePoint uint64
+	lostAt    uint64
 }
 
-func (n *node) snapshotLocked() *snapshot {
-	return &snapshot{n.workload, n.data.Snapshot(), n.frontier, n.tick.SafePoint}
+func (n *node) snapshotLocked(s *shard) *snapshot {
+	return &snapshot{n.workload, n.data.Snapshot(), n.frontier, n.tick.SafePoint, s.LostAt}
 }
 
 // history is a computed or a stored key. Versions count from 0, the state before any write.
@@ -36,14 +37,16 @@ type history interface {
 }
 
 // oldest returns the first version that garbage collection has left: the last
-// at or below the safepoint, unless that is a delete.
+// at or below the safepoint, unless that is a delete or was lost.
 func (s *snapshot) oldest(h history) int64 {
-	n := h.at(s.safePoint)
-	if h.value(n).deletes {
+	n := h.at(max(s.safePoint, s.lostAt))
+	if h.value(n).deletes || s.lost(h, n) {
 		return n + 1
 	}
 	return n
 }
+
+func (s *snapshot) lost(h history, n int64) bool { return s.lostAt != 0 && n <= h.at(s.lostAt) }
 
 // histories yields the keys of a range in order. The values that it yields are reused.
 func (s *snapshot) histories(keys keyRange) iter.Seq[history] {

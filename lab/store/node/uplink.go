@@ -197,8 +197,6 @@ func (u *uplink) tickLocked(tick link.Tick) {
 	if u.reports {
 		u.recorder.delivered()
 	}
-	if u.publishes {
-		u.publishLocked()
-	}
+	u.runRoundLocked(tick, u.publishes)
 	u.answered <- struct{}{}
 }

@@ -27,6 +27,8 @@ func (s *server) controlService() *grpc.ServiceDesc {
 			control.ChangeMethod.Serve(s.change),
 			control.HandoverMethod.Serve(s.handover),
 			control.IsolateMethod.Serve(s.isolate),
+			control.AddMemberMethod.Serve(func(rpc.None) ([]string, error) { return s.endpoints.Succeed() }),
+			control.RemoveOldMembersMethod.Serve(func(rpc.None) (rpc.None, error) { s.endpoints.Retire(); return false, nil }),
 			control.RecordMethod.Serve(s.summary),
 			control.OfferedMethod.Serve(s.offered),
 			control.FirstPagesMethod.Serve(s.firstPages),
@@ -89,6 +91,19 @@ func (s *server) change(c control.Change) (int, error) {
 		return len(s.reassignLocked(c.Do, shards, s.afterHandoff())), nil
 	case scenario.Split:
 		return s.splitLocked(shards, c.Parts), nil
+	case scenario.Ingest:
+		for _, shard := range shards {
+			s.ingestLocked(shard, max(c.Rows, 1))
+		}
+		return len(shards), nil
+	case scenario.DeleteRange:
+		for _, shard := range shards {
+			s.dropIngestedLocked(shard)
+		}
+		return len(shards), nil
+	case scenario.LoseShards:
+		s.loseLocked(shards)
+		return len(shards), nil
 	case scenario.SilenceShards:
 		rows := make([]workload.Row, len(shards))
 		for i, shard := range shards {

@@ -1,16 +1,24 @@
 package placement
 
-import "github.com/fairfeed/fairfeed/lab/store/control"
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/store/control"
+)
 
 // gauges is placement's own part of the record at one moment.
 type gauges struct {
-	At         uint64
-	OldestHold uint64
-	Holds      int
+	At                          uint64
+	OldestHold                  uint64
+	Holds                       int
+	SlowestHoldUpdate           time.Duration
+	EtcdWrittenBytes, EtcdBytes int64
+	EtcdFull                    bool
 }
 
 func (s *server) measureLocked() {
-	g := &gauges{At: s.oracle.now(), Holds: len(s.gc.holds), OldestHold: s.gc.oldest}
+	g := &gauges{At: s.oracle.now(), Holds: len(s.gc.holds), OldestHold: s.gc.oldest, SlowestHoldUpdate: s.gc.slowestUpdate}
+	s.etcd.measure(g)
 	s.commitLocked(&entry{Gauges: g})
 }
 
@@ -21,5 +29,8 @@ func (r *record) measured(g *gauges) {
 	}
 	r.bucket(g.At).OldestHold = g.OldestHold
 	r.HoldsPeak = max(r.HoldsPeak, g.Holds)
+	r.SlowestHoldUpdate = max(r.SlowestHoldUpdate, g.SlowestHoldUpdate)
+	r.EtcdWrittenBytes += g.EtcdWrittenBytes
+	r.EtcdPeakBytes, r.EtcdFull = max(r.EtcdPeakBytes, g.EtcdBytes), r.EtcdFull || g.EtcdFull
 	r.gauges = *g
 }

@@ -4,10 +4,16 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/lab/clock"
+	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
@@ -16,7 +22,10 @@ type collector struct {
 	safePoint atomic.Uint64
 	holds     map[string]*hold
 	// oldest is the lowest hold at the last collection, or 0.
-	oldest uint64
+	oldest        uint64
+	slowestUpdate time.Duration
+	// updating is held for the whole of an update, outside the server's lock.
+	updating sync.Mutex
 }
 
 type hold struct {
@@ -50,14 +59,32 @@ func (s *server) collectLocked() {
 	}
 }
 
+// readEveryHold is what an update costs in PD 8.5: one at a time, and even if the caller has given up.
+func (s *server) readEveryHold() error {
+	s.gc.updating.Lock()
+	defer s.gc.updating.Unlock()
+	s.mu.Lock()
+	cost := s.config.HoldCost * scenario.Millis(len(s.gc.holds))
+	s.mu.Unlock()
+	if !clock.Sleep(s.alive, cost.Duration()) {
+		return status.Error(codes.Unavailable, "placement is stopping")
+	}
+	return nil
+}
+
 // UpdateServiceGCSafePoint ignores a hold that comes too late, with no error.
 // The lowest hold that it reports is always the collector's own.
 func (p *pd) UpdateServiceGCSafePoint(_ context.Context, r *pdpb.UpdateServiceGCSafePointRequest) (*pdpb.UpdateServiceGCSafePointResponse, error) {
 	if err := p.checkCluster(r.Header); err != nil {
 		return nil, err
 	}
+	arrived := time.Now()
+	if err := p.readEveryHold(); err != nil {
+		return nil, err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.gc.slowestUpdate = max(p.gc.slowestUpdate, time.Since(arrived))
 	const forEverS = 1 << 32
 	h, safePoint := &hold{Service: string(r.ServiceId), TS: r.SafePoint}, p.gc.safePoint.Load()
 	if r.TTL > 0 {

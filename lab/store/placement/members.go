@@ -34,6 +34,7 @@ type member struct {
 	starts        []workload.Row
 	registrations int
 	lastSeen      uint64
+	frozen        bool
 	session       *session // nil while it has no link
 }
 
@@ -150,6 +151,7 @@ func (s *server) serveLink(_ any, stream grpc.ServerStream) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m.session == current {
+		m.frozen = false
 		m.hangUp()
 	}
 	return nil
@@ -191,7 +193,7 @@ func (s *server) join(hello *link.Hello, current *session) (*member, error) {
 }
 
 func (s *server) tickLocked() *link.Tick {
-	return &link.Tick{TS: s.oracle.next(1), SafePoint: s.gc.safePoint.Load()}
+	return &link.Tick{TS: s.oracle.next(1), SafePoint: s.gc.safePoint.Load(), Frozen: s.frozen}
 }
 
 func (s *server) handle(m *member, from *session, r *link.Request) {
@@ -209,6 +211,22 @@ func (s *server) handle(m *member, from *session, r *link.Request) {
 		}
 		// The answer lets the node forget its report, so it comes after the journal.
 		m.send(&link.Update{Zero: s.workload.Zero(), Tick: tick})
+	}
+}
+
+// noteFrozenLocked tells a node that has stopped from one that has died, whose peers are refused at once.
+func (s *server) noteFrozenLocked(now uint64) {
+	if s.config.LeaderCheckTimeout == 0 {
+		return
+	}
+	s.frozen = nil
+	for _, m := range s.members {
+		if m.session != nil {
+			m.frozen = now > m.lastSeen+workload.Ticks(2*link.MaxBeatGap)
+		}
+		if m.frozen {
+			s.frozen = append(s.frozen, m.Node)
+		}
 	}
 }
 

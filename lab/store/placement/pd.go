@@ -14,11 +14,9 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
+	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
-
-// version is the TiKV and PD release that the store claims to be.
-const version = "8.5.0"
 
 // pd is the PD service. Its routing calls are in routes.go and its GC calls in gc.go.
 type pd struct {
@@ -39,11 +37,6 @@ func (p *pd) checkCluster(h *pdpb.RequestHeader) error {
 		return status.Errorf(codes.FailedPrecondition, "mismatch cluster id, need %d but got %d", p.clusterID(), h.GetClusterId())
 	}
 	return nil
-}
-
-func (p *pd) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
-	m := &pdpb.Member{Name: "placement", MemberId: 1, ClientUrls: clientURLs(ctx, p.endpoints), BinaryVersion: "v" + version}
-	return &pdpb.GetMembersResponse{Header: p.header(), Members: []*pdpb.Member{m}, Leader: m, EtcdLeader: m}, nil
 }
 
 func (p *pd) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
@@ -74,6 +67,9 @@ func (p *pd) Tso(stream pdpb.PD_TsoServer) error {
 		if r.Count == 0 || r.Count >= workload.Millisecond {
 			return nil, status.Errorf(codes.InvalidArgument, "cannot issue %d timestamps at once", r.Count)
 		}
+		if err := p.checkLeader(stream.Context()); err != nil {
+			return nil, err
+		}
 		ts := p.oracle.next(uint64(r.Count))
 		last := &pdpb.Timestamp{Physical: int64(ts / workload.Millisecond), Logical: int64(ts % workload.Millisecond)}
 		return &pdpb.TsoResponse{Header: p.header(), Count: r.Count, Timestamp: last}, p.checkCluster(r.Header)
@@ -87,7 +83,7 @@ func (p *pd) stores(ctx context.Context, members []*member) (stores []*metapb.St
 	for _, m := range members {
 		if m.Incarnation != 0 {
 			stores = append(stores, &metapb.Store{
-				Id: m.Node.StoreID(), Address: m.Addresses[listen.Index(ctx)], Version: version,
+				Id: m.Node.StoreID(), Address: m.Addresses[listen.Index(ctx)], Version: p.config.Version,
 				NodeState: metapb.NodeState_Serving, LastHeartbeat: workload.Time(m.lastSeen).UnixNano(),
 			})
 		}
@@ -95,7 +91,26 @@ func (p *pd) stores(ctx context.Context, members []*member) (stores []*metapb.St
 	return stores
 }
 
+// tiflash returns the number of the TiFlash store, which follows the nodes', or NoNode.
+func (p *pd) tiflash() topology.Node {
+	if !p.config.TiFlash {
+		return topology.NoNode
+	}
+	return topology.Node(p.config.Nodes)
+}
+
+// tiflashStore has placement's own address, where nothing of TiKV's is served.
+func (p *pd) tiflashStore(ctx context.Context) *metapb.Store {
+	return &metapb.Store{
+		Id: p.tiflash().StoreID(), Address: p.endpoints.Addresses[listen.Index(ctx)], Version: "v" + p.config.Version,
+		Labels: []*metapb.StoreLabel{{Key: "engine", Value: "tiflash"}}, NodeState: metapb.NodeState_Serving, LastHeartbeat: workload.Time(p.oracle.now()).UnixNano(),
+	}
+}
+
 func (p *pd) GetStore(ctx context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
+	if p.config.TiFlash && r.StoreId == p.tiflash().StoreID() {
+		return &pdpb.GetStoreResponse{Header: p.header(), Store: p.tiflashStore(ctx)}, p.checkCluster(r.Header)
+	}
 	if r.StoreId >= 1 && r.StoreId <= uint64(len(p.members)) {
 		if found := p.stores(ctx, p.members[r.StoreId-1:r.StoreId]); len(found) == 1 {
 			return &pdpb.GetStoreResponse{Header: p.header(), Store: found[0]}, p.checkCluster(r.Header)
@@ -105,7 +120,11 @@ func (p *pd) GetStore(ctx context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetSt
 }
 
 func (p *pd) GetAllStores(ctx context.Context, r *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
-	return &pdpb.GetAllStoresResponse{Header: p.header(), Stores: p.stores(ctx, p.members)}, p.checkCluster(r.Header)
+	stores := p.stores(ctx, p.members)
+	if p.config.TiFlash {
+		stores = append(stores, p.tiflashStore(ctx))
+	}
+	return &pdpb.GetAllStoresResponse{Header: p.header(), Stores: stores}, p.checkCluster(r.Header)
 }
 
 // metaStorage holds no settings, but clients wait 5 s at start-up for a server that lacks it.

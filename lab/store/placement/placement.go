@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/keyspacepb"
 	"github.com/pingcap/kvproto/pkg/meta_storagepb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
@@ -33,11 +34,13 @@ type server struct {
 	config    *scenario.Store
 	workload  *workload.Workload
 	endpoints *listen.Endpoints
+	etcd      *etcd
 	oracle    *oracle
 	routes    *routes
 	initial   *topology.Table // never changes
 	// fail stops the process, which cannot go on without its disk.
-	fail context.CancelCauseFunc
+	fail  context.CancelCauseFunc
+	alive context.Context
 
 	// mu guards the rest, and orders what is sent to nodes.
 	mu      sync.Mutex
@@ -47,6 +50,8 @@ type server struct {
 	lastID  uint64
 	term    uint64
 	members []*member
+	// frozen lists the members that have gone quiet without closing their link. It is replaced, never changed.
+	frozen  []topology.Node
 	data    mvcc.Store
 	commits []control.Commit
 	gc      collector
@@ -83,23 +88,25 @@ func Run(parent context.Context, config store.Config) error {
 	defer endpoints.Close()
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
-	s := &server{scenario: config.Scenario, config: &config.Scenario.Store, endpoints: endpoints, oracle: newOracle(config.ClockOffset), fail: fail}
+	s := &server{scenario: config.Scenario, config: &config.Scenario.Store, endpoints: endpoints, oracle: newOracle(config.ClockOffset), fail: fail, alive: ctx}
 
-	grpcServer, stopEtcd, err := startEtcd(ctx, filepath.Join(config.Dir, "etcd"), endpoints)
+	s.etcd, err = startEtcd(ctx, filepath.Join(config.Dir, "etcd"), endpoints.Addresses[0], &s.config.Quirks)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
-	defer stopEtcd()
+	defer s.etcd.close()
 	if err := s.recover(filepath.Join(config.Dir, "journal")); err != nil {
 		return fmt.Errorf("read the store in %s: %w", config.Dir, err)
 	}
 	defer s.journal.close()
-	pdpb.RegisterPDServer(grpcServer, &pd{server: s})
+	grpcServer, api := s.etcd.newServer(endpoints), &pd{server: s}
+	pdpb.RegisterPDServer(grpcServer, api)
+	keyspacepb.RegisterKeyspaceServer(grpcServer, &keyspaces{pd: api})
 	meta_storagepb.RegisterMetaStorageServer(grpcServer, &metaStorage{server: s})
 	grpcServer.RegisterService(s.controlService(), nil)
 
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return endpoints.Serve(running, grpcServer) })
+	group.Go(func() error { return endpoints.Serve(running, grpcServer, api.web()) })
 	group.Go(func() error { s.watch(running); return nil })
 	if config.Ready != nil {
 		config.Ready(endpoints.Addresses)
@@ -162,7 +169,7 @@ func (s *server) applyLocked(e *entry) {
 	}
 	for _, w := range e.Writes {
 		s.data.Apply(w)
-		if w.Changes() {
+		if w.Changes() && w.Bypass == 0 {
 			s.commits = append(s.commits, commitOf(w))
 		}
 	}
@@ -202,6 +209,7 @@ func (s *server) watch(ctx context.Context) {
 			}
 		}
 		last = now
+		s.noteFrozenLocked(now)
 		s.failOverLocked(now)
 		if turn%collectEvery == 0 {
 			s.collectLocked()

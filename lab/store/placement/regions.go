@@ -2,7 +2,6 @@ package placement
 
 import (
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
@@ -12,8 +11,13 @@ import (
 // regionEncoder writes the lists of a scan's reply by hand, with no allocation
 // for each region. Generated code sends them as the reply's unrecognized fields.
 type regionEncoder struct {
-	layout                     *workload.Layout
-	region, leader, key, inner []byte
+	layout                *workload.Layout
+	tiflash               topology.Node // or NoNode
+	region, leader, inner []byte
+}
+
+func (p *pd) encoder() *regionEncoder {
+	return &regionEncoder{layout: p.workload.Layout, tiflash: p.tiflash()}
 }
 
 func appendNumber(b []byte, field protowire.Number, v uint64) []byte {
@@ -29,8 +33,7 @@ func appendPeer(b []byte, p metapb.Peer) []byte {
 }
 
 func (e *regionEncoder) addKey(field protowire.Number, row workload.Row) {
-	e.key = e.layout.AppendKey(e.key[:0], row)
-	e.inner = codec.EncodeBytes(e.inner[:0], e.key)
+	e.inner = e.layout.AppendBoundary(e.inner[:0], row)
 	e.region = appendBytes(e.region, field, e.inner)
 }
 
@@ -51,15 +54,20 @@ func (e *regionEncoder) encode(s *topology.Shard) {
 			e.region = appendBytes(e.region, 5, e.inner)
 		}
 	}
+	if e.tiflash != topology.NoNode {
+		learner := topology.Learner(s.ID, e.tiflash)
+		e.inner = appendNumber(appendPeer(e.inner[:0], learner), 3, uint64(learner.Role))
+		e.region = appendBytes(e.region, 5, e.inner)
+	}
 	e.leader = appendPeer(e.leader[:0], topology.Peer(s.ID, s.Leader))
 	e.inner = appendBytes(appendBytes(e.inner[:0], 1, e.region), 2, e.leader)
 }
 
 const usualRegionBytes = 112
 
-// encodeBatchScan returns the regions of a BatchScanRegionsResponse.
-func encodeBatchScan(l *workload.Layout, shards []topology.Shard) []byte {
-	e, b := regionEncoder{layout: l}, make([]byte, 0, len(shards)*usualRegionBytes)
+// batchScan returns the regions of a BatchScanRegionsResponse.
+func (e *regionEncoder) batchScan(shards []topology.Shard) []byte {
+	b := make([]byte, 0, len(shards)*usualRegionBytes)
 	for i := range shards {
 		e.encode(&shards[i])
 		b = appendBytes(b, 2, e.inner)
@@ -67,9 +75,9 @@ func encodeBatchScan(l *workload.Layout, shards []topology.Shard) []byte {
 	return b
 }
 
-// encodeScan returns those of a ScanRegionsResponse, which lists each twice, for old clients and for new.
-func encodeScan(l *workload.Layout, shards []topology.Shard) []byte {
-	e, b := regionEncoder{layout: l}, make([]byte, 0, 2*len(shards)*usualRegionBytes)
+// scan returns those of a ScanRegionsResponse, which lists each twice, for old clients and for new.
+func (e *regionEncoder) scan(shards []topology.Shard) []byte {
+	b := make([]byte, 0, 2*len(shards)*usualRegionBytes)
 	for i := range shards {
 		e.encode(&shards[i])
 		b = appendBytes(appendBytes(appendBytes(b, 2, e.region), 3, e.leader), 4, e.inner)

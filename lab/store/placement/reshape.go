@@ -188,6 +188,7 @@ func (s *server) mergeLocked(runs [][]topology.Shard) (consumed int) {
 		for _, shard := range run {
 			its, _ := topology.Group(s.config, s.workload.Layout, shard.Span.Lo)
 			sameGroup = sameGroup && its == group
+			merged.LostAt = max(merged.LostAt, shard.LostAt)
 			merged.Version = max(merged.Version, shard.Version+2)
 		}
 		if sameGroup {

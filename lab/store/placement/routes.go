@@ -9,6 +9,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/util/codec"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -52,11 +54,11 @@ func (r *routes) scan(found []topology.Shard, span workload.Span, limit int) []t
 // rowsBelow returns how many rows have an encoded key below key. Like PD, it
 // compares bytes, so a key that the caller forgot to encode finds the wrong shard.
 func (p *pd) rowsBelow(key []byte) workload.Row {
-	if rest, raw, err := codec.DecodeBytes(key, nil); err == nil && len(rest) == 0 {
+	if rest, raw, err := codec.DecodeBytes(key, nil); err == nil && len(rest) == 0 && p.config.UnencodedBoundary == 0 {
 		return p.workload.Ceil(raw)
 	}
 	return workload.Row(sort.Search(int(p.workload.Rows()), func(i int) bool {
-		return bytes.Compare(codec.EncodeBytes(nil, p.workload.Key(workload.Row(i))), key) >= 0
+		return bytes.Compare(p.workload.AppendBoundary(nil, workload.Row(i)), key) >= 0
 	}))
 }
 
@@ -73,6 +75,9 @@ func (p *pd) describe(s topology.Shard, found bool) *pdpb.GetRegionResponse {
 	reply := &pdpb.GetRegionResponse{Header: p.header()}
 	if found {
 		reply.Region, reply.Leader = s.Describe(p.workload.Layout)
+	}
+	if node := p.tiflash(); found && node != topology.NoNode {
+		reply.Region.Peers = append(reply.Region.Peers, new(topology.Learner(s.ID, node)))
 	}
 	return reply
 }
@@ -117,8 +122,8 @@ func (p *pd) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 			if !found {
 				return 0
 			}
-			region, leader := s.Describe(p.workload.Layout)
-			reply.RegionsById[s.ID] = &pdpb.RegionResponse{Region: region, Leader: leader}
+			described := p.describe(s, true)
+			reply.RegionsById[s.ID] = &pdpb.RegionResponse{Region: described.Region, Leader: described.Leader}
 			return s.ID
 		}
 		for _, key := range r.Keys {
@@ -136,10 +141,13 @@ func (p *pd) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 
 func (p *pd) ScanRegions(_ context.Context, r *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
 	shards := p.routes.scan(nil, p.span(r.StartKey, r.EndKey), int(r.Limit))
-	return &pdpb.ScanRegionsResponse{Header: p.header(), XXX_unrecognized: encodeScan(p.workload.Layout, shards)}, p.checkCluster(r.Header)
+	return &pdpb.ScanRegionsResponse{Header: p.header(), XXX_unrecognized: p.encoder().scan(shards)}, p.checkCluster(r.Header)
 }
 
 func (p *pd) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+	if !p.config.AtLeast(8, 2) {
+		return nil, status.Error(codes.Unimplemented, "unknown method BatchScanRegions for service pdpb.PD")
+	}
 	var shards []topology.Shard
 	for i, keys := range r.Ranges {
 		if i > 0 && bytes.Compare(keys.StartKey, r.Ranges[i-1].EndKey) < 0 || len(keys.EndKey) > 0 && bytes.Compare(keys.StartKey, keys.EndKey) > 0 {
@@ -157,5 +165,5 @@ func (p *pd) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest
 			return &pdpb.BatchScanRegionsResponse{Header: p.failure(pdpb.ErrorType_REGIONS_NOT_CONTAIN_ALL_KEY_RANGE, "found a hole in the key range")}, nil
 		}
 	}
-	return &pdpb.BatchScanRegionsResponse{Header: p.header(), XXX_unrecognized: encodeBatchScan(p.workload.Layout, shards)}, p.checkCluster(r.Header)
+	return &pdpb.BatchScanRegionsResponse{Header: p.header(), XXX_unrecognized: p.encoder().batchScan(shards)}, p.checkCluster(r.Header)
 }

@@ -16,6 +16,7 @@ import (
 // open returns placement's state, with no sockets and no nodes.
 func open(t testing.TB, dir string, shards int) *pd {
 	sc := &scenario.Scenario{Store: scenario.Store{Nodes: 5, Shards: shards, Data: []scenario.Data{{Range: scenario.Range{0, float64(shards)}, RowsPerShard: 100}}}}
+	sc.Store.Version = "8.5.0"
 	s := &server{scenario: sc, config: &sc.Store, oracle: newOracle(0), fail: func(err error) { t.Error(err) }}
 	if err := s.recover(dir); err != nil {
 		t.Fatal(err)

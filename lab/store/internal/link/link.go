@@ -76,7 +76,7 @@ type Update struct {
 // Drop takes a shard from its leader.
 type Drop struct {
 	ID uint64
-	// Cause is a scenario event: ChangeLeaders, Move, Split or Merge.
+	// Cause is a scenario event: ChangeLeaders, Move, Split, Merge or LoseShards.
 	Cause      string
 	Successors []topology.Shard
 }
@@ -89,7 +89,11 @@ type Upset struct {
 }
 
 // Tick is a fresh timestamp.
-type Tick struct{ TS, SafePoint uint64 }
+type Tick struct {
+	TS, SafePoint uint64
+	// Frozen lists the nodes that neither answer nor refuse, if the scenario lets that matter.
+	Frozen []topology.Node
+}
 
 // Report is what a node has seen since its last.
 type Report struct {

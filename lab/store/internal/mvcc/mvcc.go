@@ -73,10 +73,21 @@ func (e *Entry) LockedBy(startTS uint64) bool { return e.Lock != nil && e.Lock.S
 
 // Write is one step of a client's transaction. A Prewrite uses all of Lock; the others use its Version.
 type Write struct {
-	Kind workload.StepKind
-	Key  []byte
-	Lock Lock
+	Kind   workload.StepKind
+	Key    []byte
+	Lock   Lock
+	Bypass Bypass
 }
+
+// Bypass, unless 0, is a way of changing data that the live feed does not carry.
+type Bypass uint8
+
+const (
+	// Ingested is a version that came in a file.
+	Ingested Bypass = iota + 1
+	// Destroyed is a range delete, which leaves nothing of the key: no version, lock or tombstone.
+	Destroyed
+)
 
 // Store is not safe for concurrent use, but its Snapshot is independent.
 type Store struct {
@@ -142,6 +153,9 @@ func (s *Store) Apply(w Write) {
 		e.Lock = nil
 	}
 	switch {
+	case w.Bypass == Destroyed:
+		// The empty entry tells a leader that missed this that it is out of date.
+		e = Entry{Key: e.Key}
 	case w.Kind == workload.Prewrite:
 		e.Lock = &w.Lock
 	case w.Changes():

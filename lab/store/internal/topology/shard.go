@@ -3,7 +3,6 @@ package topology
 
 import (
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -28,6 +27,8 @@ type Shard struct {
 	Term uint64
 	// ReadyAt is when the outage of its last change ends.
 	ReadyAt uint64
+	// LostAt is when it lost every version so far, or 0.
+	LostAt uint64
 }
 
 // Peer returns the peer of a shard on a node.
@@ -35,15 +36,21 @@ func Peer(shard uint64, node Node) metapb.Peer {
 	return metapb.Peer{Id: shard<<16 | node.StoreID(), StoreId: node.StoreID()}
 }
 
+// Learner returns the peer of a shard on a TiFlash store.
+func Learner(shard uint64, node Node) metapb.Peer {
+	peer := Peer(shard, node)
+	peer.Role = metapb.PeerRole_Learner
+	return peer
+}
+
 // Describe returns the shard and its leader in TiKV's protocol.
 func (s *Shard) Describe(l *workload.Layout) (region *metapb.Region, leader *metapb.Peer) {
 	region = &metapb.Region{Id: s.ID, RegionEpoch: &metapb.RegionEpoch{Version: uint64(s.Version), ConfVer: uint64(s.ConfVer)}}
-	start, end := l.Bounds(s.Span)
-	if start != nil {
-		region.StartKey = codec.EncodeBytes(nil, start)
+	if s.Span.Lo > 0 {
+		region.StartKey = l.AppendBoundary(nil, s.Span.Lo)
 	}
-	if end != nil {
-		region.EndKey = codec.EncodeBytes(nil, end)
+	if s.Span.Hi < l.Rows() {
+		region.EndKey = l.AppendBoundary(nil, s.Span.Hi)
 	}
 	for _, node := range s.Peers {
 		if node != NoNode {

@@ -49,8 +49,20 @@ func (d *Decision) Decide(request *tikvpb.BatchCommandsRequest_Request) *tikvpb.
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_CheckSecondaryLocks{CheckSecondaryLocks: d.checkSecondaries(r.CheckSecondaryLocks)}
 	case *tikvpb.BatchCommandsRequest_Request_ResolveLock:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_ResolveLock{ResolveLock: &kvrpcpb.ResolveLockResponse{Error: d.resolve(r.ResolveLock)}}
+	case *tikvpb.BatchCommandsRequest_Request_DeleteRange:
+		d.deleteRange(r.DeleteRange)
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_DeleteRange{DeleteRange: &kvrpcpb.DeleteRangeResponse{}}
 	}
 	return reply
+}
+
+// deleteRange destroys the stored keys of a range. Computed ones stay.
+func (d *Decision) deleteRange(r *kvrpcpb.DeleteRangeRequest) {
+	for e := range d.Data.Entries(r.StartKey, r.EndKey) {
+		if !r.NotifyOnly && d.Span.Contains(d.Workload.Floor([]byte(e.Key))) {
+			d.Writes = append(d.Writes, mvcc.Write{Key: []byte(e.Key), Bypass: mvcc.Destroyed})
+		}
+	}
 }
 
 func abort(format string, args ...any) *kvrpcpb.KeyError {
