@@ -251,6 +251,56 @@ func (Change_Op) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25, 0}
 }
 
+type LossForecast_Verdict int32
+
+const (
+	// Some limit that matters has never been reached, and so is not known.
+	LossForecast_UNKNOWN      LossForecast_Verdict = 0
+	LossForecast_FITS         LossForecast_Verdict = 1
+	LossForecast_DOES_NOT_FIT LossForecast_Verdict = 2
+)
+
+// Enum value maps for LossForecast_Verdict.
+var (
+	LossForecast_Verdict_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "FITS",
+		2: "DOES_NOT_FIT",
+	}
+	LossForecast_Verdict_value = map[string]int32{
+		"UNKNOWN":      0,
+		"FITS":         1,
+		"DOES_NOT_FIT": 2,
+	}
+)
+
+func (x LossForecast_Verdict) Enum() *LossForecast_Verdict {
+	p := new(LossForecast_Verdict)
+	*p = x
+	return p
+}
+
+func (x LossForecast_Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
+}
+
+func (LossForecast_Verdict) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
+}
+
+func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LossForecast_Verdict.Descriptor instead.
+func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
+}
+
 // Keys from start up to, but not including, end. An empty end is unbounded.
 type KeyRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -443,8 +493,10 @@ type Subscription struct {
 	SlowestShards []*ShardStatus `protobuf:"bytes,14,rep,name=slowest_shards,json=slowestShards,proto3" json:"slowest_shards,omitempty"`
 	// When the history that it needs stops being held, unless it acknowledges. Unset if it is not held.
 	HoldExpireTime *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=hold_expire_time,json=holdExpireTime,proto3" json:"hold_expire_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while a puller of its keys is over capacity: what ran out, and where. state_reason says so too.
+	OverCapacity  string `protobuf:"bytes,20,opt,name=over_capacity,json=overCapacity,proto3" json:"over_capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -582,6 +634,13 @@ func (x *Subscription) GetHoldExpireTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Subscription) GetOverCapacity() string {
+	if x != nil {
+		return x.OverCapacity
+	}
+	return ""
+}
+
 // One consumer's share of a subscription. Its keys are fixed at creation.
 type Part struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -589,9 +648,11 @@ type Part struct {
 	CheckpointTs uint64                 `protobuf:"varint,2,opt,name=checkpoint_ts,json=checkpointTs,proto3" json:"checkpoint_ts,omitempty"`
 	Connected    bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
 	// Set if the subscription has a sink.
-	Sink          *SinkStatus `protobuf:"bytes,4,opt,name=sink,proto3" json:"sink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sink *SinkStatus `protobuf:"bytes,4,opt,name=sink,proto3" json:"sink,omitempty"`
+	// How long its consumer has left what was sent unread or unacknowledged.
+	ConsumerDelaySeconds float64 `protobuf:"fixed64,10,opt,name=consumer_delay_seconds,json=consumerDelaySeconds,proto3" json:"consumer_delay_seconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -650,6 +711,13 @@ func (x *Part) GetSink() *SinkStatus {
 		return x.Sink
 	}
 	return nil
+}
+
+func (x *Part) GetConsumerDelaySeconds() float64 {
+	if x != nil {
+		return x.ConsumerDelaySeconds
+	}
+	return 0
 }
 
 // How one part's delivery to the sink fares. Its lag is that of the part's checkpoint_ts.
@@ -723,6 +791,7 @@ func (x *SinkStatus) GetLastErrorTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// What is done counts once it is acknowledged, so it never falls back.
 type ScanStatus struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
 	ShardsTotal               uint64                 `protobuf:"varint,1,opt,name=shards_total,json=shardsTotal,proto3" json:"shards_total,omitempty"`
@@ -735,7 +804,16 @@ type ScanStatus struct {
 	// 0 while unknown.
 	SecondsLeftEstimate float64 `protobuf:"fixed64,8,opt,name=seconds_left_estimate,json=secondsLeftEstimate,proto3" json:"seconds_left_estimate,omitempty"`
 	// Set when the store cannot start every shard within ten minutes.
-	Pacing        *Pacing `protobuf:"bytes,9,opt,name=pacing,proto3" json:"pacing,omitempty"`
+	Pacing *Pacing `protobuf:"bytes,9,opt,name=pacing,proto3" json:"pacing,omitempty"`
+	// The share of the snapshot's bytes that is done. It stays below 1.
+	ShareDone float64 `protobuf:"fixed64,10,opt,name=share_done,json=shareDone,proto3" json:"share_done,omitempty"`
+	Bytes     uint64  `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// What rows and bytes will come to. 0 while unknown.
+	RowsEstimate  uint64 `protobuf:"varint,12,opt,name=rows_estimate,json=rowsEstimate,proto3" json:"rows_estimate,omitempty"`
+	BytesEstimate uint64 `protobuf:"varint,13,opt,name=bytes_estimate,json=bytesEstimate,proto3" json:"bytes_estimate,omitempty"`
+	Rolling       bool   `protobuf:"varint,14,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	// Set while an exact snapshot has hardly begun, if a rolling one would be the better choice. It says why.
+	Advice        string `protobuf:"bytes,15,opt,name=advice,proto3" json:"advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +909,48 @@ func (x *ScanStatus) GetPacing() *Pacing {
 		return x.Pacing
 	}
 	return nil
+}
+
+func (x *ScanStatus) GetShareDone() float64 {
+	if x != nil {
+		return x.ShareDone
+	}
+	return 0
+}
+
+func (x *ScanStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ScanStatus) GetRowsEstimate() uint64 {
+	if x != nil {
+		return x.RowsEstimate
+	}
+	return 0
+}
+
+func (x *ScanStatus) GetBytesEstimate() uint64 {
+	if x != nil {
+		return x.BytesEstimate
+	}
+	return 0
+}
+
+func (x *ScanStatus) GetRolling() bool {
+	if x != nil {
+		return x.Rolling
+	}
+	return false
+}
+
+func (x *ScanStatus) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
 }
 
 type Pacing struct {
@@ -2598,6 +2718,7 @@ type ClusterStatus struct {
 	Slices        []*Slice               `protobuf:"bytes,6,rep,name=slices,proto3" json:"slices,omitempty"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Queues        []*QueueStatus         `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
+	LossForecast  *LossForecast          `protobuf:"bytes,9,opt,name=loss_forecast,json=lossForecast,proto3" json:"loss_forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2688,6 +2809,66 @@ func (x *ClusterStatus) GetQueues() []*QueueStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetLossForecast() *LossForecast {
+	if x != nil {
+		return x.LossForecast
+	}
+	return nil
+}
+
+// Whether the live work would fit on the pullers that are left if any one were lost.
+type LossForecast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verdict       LossForecast_Verdict   `protobuf:"varint,1,opt,name=verdict,proto3,enum=fairfeed.v1.LossForecast_Verdict" json:"verdict,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossForecast) Reset() {
+	*x = LossForecast{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossForecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossForecast) ProtoMessage() {}
+
+func (x *LossForecast) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
+func (*LossForecast) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *LossForecast) GetVerdict() LossForecast_Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return LossForecast_UNKNOWN
+}
+
+func (x *LossForecast) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type PullerStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Address  string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2700,13 +2881,16 @@ type PullerStatus struct {
 	ChangesPerSecond float64      `protobuf:"fixed64,7,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
 	LogMemoryBytes   uint64       `protobuf:"varint,8,opt,name=log_memory_bytes,json=logMemoryBytes,proto3" json:"log_memory_bytes,omitempty"`
 	LogDiskBytes     uint64       `protobuf:"varint,9,opt,name=log_disk_bytes,json=logDiskBytes,proto3" json:"log_disk_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why its log cannot use the disk, if it cannot. Consumers that are behind then read from the store.
+	DiskError     string    `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	Headroom      *Headroom `protobuf:"bytes,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2902,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2915,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -2797,6 +2981,83 @@ func (x *PullerStatus) GetLogDiskBytes() uint64 {
 	return 0
 }
 
+func (x *PullerStatus) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
+func (x *PullerStatus) GetHeadroom() *Headroom {
+	if x != nil {
+		return x.Headroom
+	}
+	return nil
+}
+
+// How much room a puller has beside its live streams.
+type Headroom struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Resources []*Headroom_Resource   `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
+	// How many of the slices that it stands by for are not followed.
+	StandbysShed uint32 `protobuf:"varint,2,opt,name=standbys_shed,json=standbysShed,proto3" json:"standbys_shed,omitempty"`
+	// The subscriptions that wait for its spare capacity.
+	HeldBack      []string `protobuf:"bytes,3,rep,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Headroom) Reset() {
+	*x = Headroom{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Headroom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Headroom) ProtoMessage() {}
+
+func (x *Headroom) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
+func (*Headroom) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Headroom) GetResources() []*Headroom_Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *Headroom) GetStandbysShed() uint32 {
+	if x != nil {
+		return x.StandbysShed
+	}
+	return 0
+}
+
+func (x *Headroom) GetHeldBack() []string {
+	if x != nil {
+		return x.HeldBack
+	}
+	return nil
+}
+
 type Slice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -2808,7 +3069,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3081,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3094,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -2865,7 +3126,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3138,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3151,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -2947,7 +3208,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3220,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3233,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -3003,6 +3264,114 @@ func (x *QueueStatus) GetOldestWaitSeconds() float64 {
 	return 0
 }
 
+type Headroom_Resource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "inbound link", "outbound link", "CPU" or "memory".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In bytes a second, cores, or bytes of the memory for pages. The limit of a link or
+	// of the CPU is what was in use when it was last full, and 0 if it never was.
+	Use   float64 `protobuf:"fixed64,2,opt,name=use,proto3" json:"use,omitempty"`
+	Limit float64 `protobuf:"fixed64,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// What snapshots, history and replays take.
+	BulkBytesPerSecond float64 `protobuf:"fixed64,4,opt,name=bulk_bytes_per_second,json=bulkBytesPerSecond,proto3" json:"bulk_bytes_per_second,omitempty"`
+	// How long live work queues for it.
+	DelaySeconds float64 `protobuf:"fixed64,5,opt,name=delay_seconds,json=delaySeconds,proto3" json:"delay_seconds,omitempty"`
+	// It limits bulk work.
+	Scarce bool `protobuf:"varint,6,opt,name=scarce,proto3" json:"scarce,omitempty"`
+	// Live work alone does not fit.
+	OverCapacity bool `protobuf:"varint,7,opt,name=over_capacity,json=overCapacity,proto3" json:"over_capacity,omitempty"`
+	// The part of use that does not give way: the feeds, and the streams that are up to date.
+	LiveUse       float64 `protobuf:"fixed64,8,opt,name=live_use,json=liveUse,proto3" json:"live_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Headroom_Resource) Reset() {
+	*x = Headroom_Resource{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Headroom_Resource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Headroom_Resource) ProtoMessage() {}
+
+func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
+func (*Headroom_Resource) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
+}
+
+func (x *Headroom_Resource) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Headroom_Resource) GetUse() float64 {
+	if x != nil {
+		return x.Use
+	}
+	return 0
+}
+
+func (x *Headroom_Resource) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Headroom_Resource) GetBulkBytesPerSecond() float64 {
+	if x != nil {
+		return x.BulkBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Headroom_Resource) GetDelaySeconds() float64 {
+	if x != nil {
+		return x.DelaySeconds
+	}
+	return 0
+}
+
+func (x *Headroom_Resource) GetScarce() bool {
+	if x != nil {
+		return x.Scarce
+	}
+	return false
+}
+
+func (x *Headroom_Resource) GetOverCapacity() bool {
+	if x != nil {
+		return x.OverCapacity
+	}
+	return false
+}
+
+func (x *Headroom_Resource) GetLiveUse() float64 {
+	if x != nil {
+		return x.LiveUse
+	}
+	return 0
+}
+
 var File_fairfeed_v1_fairfeed_proto protoreflect.FileDescriptor
 
 const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
@@ -3025,7 +3394,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
 	"\tTIMESTAMP\x10\x02\x12\v\n" +
-	"\aROLLING\x10\x03\"\x82\x06\n" +
+	"\aROLLING\x10\x03\"\xa7\x06\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -3046,7 +3415,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04scan\x18\f \x01(\v2\x17.fairfeed.v1.ScanStatusR\x04scan\x120\n" +
 	"\x06shards\x18\r \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12?\n" +
 	"\x0eslowest_shards\x18\x0e \x03(\v2\x18.fairfeed.v1.ShardStatusR\rslowestShards\x12D\n" +
-	"\x10hold_expire_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x0eholdExpireTime\"^\n" +
+	"\x10hold_expire_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x0eholdExpireTime\x12#\n" +
+	"\rover_capacity\x18\x14 \x01(\tR\foverCapacity\"^\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -3055,12 +3425,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PAUSED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\"\xa5\x01\n" +
+	"\x06FAILED\x10\x05\"\xdb\x01\n" +
 	"\x04Part\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12+\n" +
-	"\x04sink\x18\x04 \x01(\v2\x17.fairfeed.v1.SinkStatusR\x04sink\"\x94\x02\n" +
+	"\x04sink\x18\x04 \x01(\v2\x17.fairfeed.v1.SinkStatusR\x04sink\x124\n" +
+	"\x16consumer_delay_seconds\x18\n" +
+	" \x01(\x01R\x14consumerDelaySeconds\"\x94\x02\n" +
 	"\n" +
 	"SinkStatus\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.fairfeed.v1.SinkStatus.StateR\x05state\x12\x16\n" +
@@ -3074,7 +3446,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"DELIVERING\x10\x02\x12\f\n" +
 	"\bRETRYING\x10\x03\x12\v\n" +
-	"\aSTOPPED\x10\x04\"\x8a\x03\n" +
+	"\aSTOPPED\x10\x04\"\xbd\x04\n" +
 	"\n" +
 	"ScanStatus\x12!\n" +
 	"\fshards_total\x18\x01 \x01(\x04R\vshardsTotal\x12\x1f\n" +
@@ -3086,7 +3458,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x16seconds_since_accepted\x18\x06 \x01(\x01R\x14secondsSinceAccepted\x12?\n" +
 	"\x1cseconds_waiting_for_consumer\x18\a \x01(\x01R\x19secondsWaitingForConsumer\x122\n" +
 	"\x15seconds_left_estimate\x18\b \x01(\x01R\x13secondsLeftEstimate\x12+\n" +
-	"\x06pacing\x18\t \x01(\v2\x13.fairfeed.v1.PacingR\x06pacing\"~\n" +
+	"\x06pacing\x18\t \x01(\v2\x13.fairfeed.v1.PacingR\x06pacing\x12\x1d\n" +
+	"\n" +
+	"share_done\x18\n" +
+	" \x01(\x01R\tshareDone\x12\x14\n" +
+	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12#\n" +
+	"\rrows_estimate\x18\f \x01(\x04R\frowsEstimate\x12%\n" +
+	"\x0ebytes_estimate\x18\r \x01(\x04R\rbytesEstimate\x12\x18\n" +
+	"\arolling\x18\x0e \x01(\bR\arolling\x12\x16\n" +
+	"\x06advice\x18\x0f \x01(\tR\x06advice\"~\n" +
 	"\x06Pacing\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12(\n" +
 	"\x10shards_held_back\x18\x02 \x01(\x04R\x0eshardsHeldBack\x122\n" +
@@ -3222,7 +3602,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x17GetClusterStatusRequest\"C\n" +
 	"\x14UpdateClusterRequest\x12\x1e\n" +
 	"\bscan_cap\x18\x01 \x01(\rH\x00R\ascanCap\x88\x01\x01B\v\n" +
-	"\t_scan_cap\"\xc5\x02\n" +
+	"\t_scan_cap\"\x85\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x15\n" +
@@ -3232,7 +3612,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\apullers\x18\x05 \x03(\v2\x19.fairfeed.v1.PullerStatusR\apullers\x12*\n" +
 	"\x06slices\x18\x06 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\x12-\n" +
 	"\x05nodes\x18\a \x03(\v2\x17.fairfeed.v1.NodeStatusR\x05nodes\x120\n" +
-	"\x06queues\x18\b \x03(\v2\x18.fairfeed.v1.QueueStatusR\x06queues\"\xc5\x02\n" +
+	"\x06queues\x18\b \x03(\v2\x18.fairfeed.v1.QueueStatusR\x06queues\x12>\n" +
+	"\rloss_forecast\x18\t \x01(\v2\x19.fairfeed.v1.LossForecastR\flossForecast\"\x97\x01\n" +
+	"\fLossForecast\x12;\n" +
+	"\averdict\x18\x01 \x01(\x0e2!.fairfeed.v1.LossForecast.VerdictR\averdict\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"2\n" +
+	"\aVerdict\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\b\n" +
+	"\x04FITS\x10\x01\x12\x10\n" +
+	"\fDOES_NOT_FIT\x10\x02\"\x97\x03\n" +
 	"\fPullerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
@@ -3243,7 +3631,24 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"resolvedTs\x12,\n" +
 	"\x12changes_per_second\x18\a \x01(\x01R\x10changesPerSecond\x12(\n" +
 	"\x10log_memory_bytes\x18\b \x01(\x04R\x0elogMemoryBytes\x12$\n" +
-	"\x0elog_disk_bytes\x18\t \x01(\x04R\flogDiskBytes\"N\n" +
+	"\x0elog_disk_bytes\x18\t \x01(\x04R\flogDiskBytes\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\n" +
+	" \x01(\tR\tdiskError\x121\n" +
+	"\bheadroom\x18\v \x01(\v2\x15.fairfeed.v1.HeadroomR\bheadroom\"\x83\x03\n" +
+	"\bHeadroom\x12<\n" +
+	"\tresources\x18\x01 \x03(\v2\x1e.fairfeed.v1.Headroom.ResourceR\tresources\x12#\n" +
+	"\rstandbys_shed\x18\x02 \x01(\rR\fstandbysShed\x12\x1b\n" +
+	"\theld_back\x18\x03 \x03(\tR\bheldBack\x1a\xf6\x01\n" +
+	"\bResource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03use\x18\x02 \x01(\x01R\x03use\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x01R\x05limit\x121\n" +
+	"\x15bulk_bytes_per_second\x18\x04 \x01(\x01R\x12bulkBytesPerSecond\x12#\n" +
+	"\rdelay_seconds\x18\x05 \x01(\x01R\fdelaySeconds\x12\x16\n" +
+	"\x06scarce\x18\x06 \x01(\bR\x06scarce\x12#\n" +
+	"\rover_capacity\x18\a \x01(\bR\foverCapacity\x12\x19\n" +
+	"\blive_use\x18\b \x01(\x01R\aliveUse\"N\n" +
 	"\x05Slice\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x18\n" +
 	"\apullers\x18\x02 \x03(\tR\apullers\"\xcf\x01\n" +
@@ -3286,124 +3691,132 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(Subscription_State)(0),             // 1: fairfeed.v1.Subscription.State
 	(SinkStatus_State)(0),               // 2: fairfeed.v1.SinkStatus.State
 	(Change_Op)(0),                      // 3: fairfeed.v1.Change.Op
-	(*KeyRange)(nil),                    // 4: fairfeed.v1.KeyRange
-	(*SubscriptionSpec)(nil),            // 5: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 6: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 7: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 8: fairfeed.v1.SinkStatus
-	(*ScanStatus)(nil),                  // 9: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 10: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 11: fairfeed.v1.ShardCounts
-	(*ShardStatus)(nil),                 // 12: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 13: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 14: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 15: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 16: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 17: fairfeed.v1.UpdateSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 18: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 19: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 20: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 21: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 22: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 23: fairfeed.v1.ExportedSubscription
-	(*ExportedPart)(nil),                // 24: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 25: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 26: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 27: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 28: fairfeed.v1.Changes
-	(*Change)(nil),                      // 29: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 30: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 31: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 32: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 33: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 34: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 35: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 36: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 37: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 38: fairfeed.v1.ClusterStatus
-	(*PullerStatus)(nil),                // 39: fairfeed.v1.PullerStatus
-	(*Slice)(nil),                       // 40: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 41: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 42: fairfeed.v1.QueueStatus
-	(*timestamppb.Timestamp)(nil),       // 43: google.protobuf.Timestamp
+	(LossForecast_Verdict)(0),           // 4: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 5: fairfeed.v1.KeyRange
+	(*SubscriptionSpec)(nil),            // 6: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 7: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 8: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 9: fairfeed.v1.SinkStatus
+	(*ScanStatus)(nil),                  // 10: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 11: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 12: fairfeed.v1.ShardCounts
+	(*ShardStatus)(nil),                 // 13: fairfeed.v1.ShardStatus
+	(*CreateSubscriptionRequest)(nil),   // 14: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 15: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 16: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 17: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 18: fairfeed.v1.UpdateSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 19: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 20: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 21: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 22: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 23: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 24: fairfeed.v1.ExportedSubscription
+	(*ExportedPart)(nil),                // 25: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 26: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 27: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 28: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 29: fairfeed.v1.Changes
+	(*Change)(nil),                      // 30: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 31: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 32: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 33: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 34: fairfeed.v1.Heartbeat
+	(*AckRequest)(nil),                  // 35: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 36: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 37: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 38: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 39: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 40: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 41: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 42: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 43: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 44: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 45: fairfeed.v1.QueueStatus
+	(*Headroom_Resource)(nil),           // 46: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 47: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	4,  // 0: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 0: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,  // 1: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
-	5,  // 2: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	43, // 3: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	6,  // 2: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	47, // 3: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	7,  // 5: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	9,  // 6: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	11, // 7: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	12, // 8: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	43, // 9: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	4,  // 10: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	8,  // 11: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	8,  // 5: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	10, // 6: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	12, // 7: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	13, // 8: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	47, // 9: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	5,  // 10: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	9,  // 11: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	2,  // 12: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	43, // 13: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	10, // 14: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	4,  // 15: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	4,  // 16: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	5,  // 17: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	6,  // 18: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	23, // 19: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	5,  // 20: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	43, // 21: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	24, // 22: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	4,  // 23: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	4,  // 24: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	27, // 25: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	28, // 26: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	30, // 27: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	31, // 28: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	32, // 29: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	33, // 30: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	29, // 31: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	47, // 13: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	11, // 14: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	5,  // 15: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	5,  // 16: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 17: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	7,  // 18: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	24, // 19: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	6,  // 20: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	47, // 21: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	25, // 22: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	5,  // 23: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 24: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	28, // 25: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	29, // 26: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	31, // 27: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	32, // 28: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	33, // 29: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	34, // 30: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	30, // 31: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
 	3,  // 32: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	4,  // 33: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	39, // 34: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	40, // 35: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	41, // 36: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	42, // 37: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	11, // 38: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	4,  // 39: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	13, // 40: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	14, // 41: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	16, // 42: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	17, // 43: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	18, // 44: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	19, // 45: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	21, // 46: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	22, // 47: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	25, // 48: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	34, // 49: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	36, // 50: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	37, // 51: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	6,  // 52: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	15, // 53: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	6,  // 54: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	6,  // 55: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	6,  // 56: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	20, // 57: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	22, // 58: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	15, // 59: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	26, // 60: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	35, // 61: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	38, // 62: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	38, // 63: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	52, // [52:64] is the sub-list for method output_type
-	40, // [40:52] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 33: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	41, // 34: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	43, // 35: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	44, // 36: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	45, // 37: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	40, // 38: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	4,  // 39: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	12, // 40: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	42, // 41: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	46, // 42: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	5,  // 43: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	14, // 44: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	15, // 45: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	17, // 46: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	18, // 47: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	19, // 48: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	20, // 49: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	22, // 50: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	23, // 51: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	26, // 52: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	35, // 53: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	37, // 54: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	38, // 55: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	7,  // 56: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	16, // 57: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	7,  // 58: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	7,  // 59: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	7,  // 60: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	21, // 61: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	23, // 62: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	16, // 63: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	27, // 64: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	36, // 65: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	39, // 66: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	39, // 67: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	56, // [56:68] is the sub-list for method output_type
+	44, // [44:56] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -3427,8 +3840,8 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   39,
+			NumEnums:      5,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,7 +16,12 @@ type Census struct {
 	ByNode map[uint64]uint64
 	// Marks ascend. Each is the first subscribed key of a shard.
 	Marks []Mark
+	// Sections divide the shards in order. There are none if their sizes are unknown.
+	Sections []Section
 }
+
+// Section is a run of shards, with the store's estimate of what they hold.
+type Section struct{ Shards, Rows, Bytes uint64 }
 
 // Mark is a key with the number of shards before it.
 type Mark struct {

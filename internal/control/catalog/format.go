@@ -88,6 +88,9 @@ func (s *shape) encode() []byte {
 	for _, mark := range s.census.Marks {
 		stored.Census.Marks = append(stored.Census.Marks, &catalogv1.Census_Mark{Key: []byte(mark.Key), ShardsBefore: mark.Before})
 	}
+	for _, section := range s.census.Sections {
+		stored.Census.Sections = append(stored.Census.Sections, &catalogv1.Census_Section{Shards: section.Shards, Rows: section.Rows, Bytes: section.Bytes})
+	}
 	return compressor.EncodeAll(marshal(stored), nil)
 }
 
@@ -107,6 +110,9 @@ func decodeShape(compressed []byte) (*shape, error) {
 	census := admission.Census{Shards: stored.Census.GetShards(), ByNode: stored.Census.GetShardsByNode()}
 	for _, mark := range stored.Census.GetMarks() {
 		census.Marks = append(census.Marks, admission.Mark{Key: string(mark.Key), Before: mark.ShardsBefore})
+	}
+	for _, section := range stored.Census.GetSections() {
+		census.Sections = append(census.Sections, admission.Section{Shards: section.Shards, Rows: section.Rows, Bytes: section.Bytes})
 	}
 	return newShape(keys.SetFromProto(stored.Ranges), cuts, census), nil
 }

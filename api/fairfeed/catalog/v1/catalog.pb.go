@@ -379,6 +379,7 @@ type Census struct {
 	Shards        uint64                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
 	ShardsByNode  map[uint64]uint64      `protobuf:"bytes,2,rep,name=shards_by_node,json=shardsByNode,proto3" json:"shards_by_node,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Marks         []*Census_Mark         `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	Sections      []*Census_Section      `protobuf:"bytes,4,rep,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +431,13 @@ func (x *Census) GetShardsByNode() map[uint64]uint64 {
 func (x *Census) GetMarks() []*Census_Mark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *Census) GetSections() []*Census_Section {
+	if x != nil {
+		return x.Sections
 	}
 	return nil
 }
@@ -655,6 +663,67 @@ func (x *Census_Mark) GetShardsBefore() uint64 {
 	return 0
 }
 
+// Consecutive runs of the shards, with the placement server's estimate of their size.
+type Census_Section struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        uint64                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	Rows          uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census_Section) Reset() {
+	*x = Census_Section{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census_Section) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census_Section) ProtoMessage() {}
+
+func (x *Census_Section) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
+func (*Census_Section) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4, 2}
+}
+
+func (x *Census_Section) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Census_Section) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Census_Section) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
@@ -692,17 +761,22 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
-	"\x06census\x18\x03 \x01(\v2\x1b.fairfeed.catalog.v1.CensusR\x06census\"\xad\x02\n" +
+	"\x06census\x18\x03 \x01(\v2\x1b.fairfeed.catalog.v1.CensusR\x06census\"\xbb\x03\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\x04R\x06shards\x12S\n" +
 	"\x0eshards_by_node\x18\x02 \x03(\v2-.fairfeed.catalog.v1.Census.ShardsByNodeEntryR\fshardsByNode\x126\n" +
-	"\x05marks\x18\x03 \x03(\v2 .fairfeed.catalog.v1.Census.MarkR\x05marks\x1a=\n" +
+	"\x05marks\x18\x03 \x03(\v2 .fairfeed.catalog.v1.Census.MarkR\x05marks\x12?\n" +
+	"\bsections\x18\x04 \x03(\v2#.fairfeed.catalog.v1.Census.SectionR\bsections\x1a=\n" +
 	"\x04Mark\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rshards_before\x18\x02 \x01(\x04R\fshardsBefore\x1a?\n" +
 	"\x11ShardsByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aK\n" +
+	"\aSection\x12\x16\n" +
+	"\x06shards\x18\x01 \x01(\x04R\x06shards\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xcd\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12)\n" +
@@ -730,7 +804,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Settings)(nil),            // 1: fairfeed.catalog.v1.Settings
@@ -741,21 +815,23 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Hold)(nil),                // 6: fairfeed.catalog.v1.Hold
 	(*Census_Mark)(nil),         // 7: fairfeed.catalog.v1.Census.Mark
 	nil,                         // 8: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*v1.SubscriptionSpec)(nil), // 9: fairfeed.v1.SubscriptionSpec
-	(*v1.KeyRange)(nil),         // 10: fairfeed.v1.KeyRange
+	(*Census_Section)(nil),      // 9: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 10: fairfeed.v1.SubscriptionSpec
+	(*v1.KeyRange)(nil),         // 11: fairfeed.v1.KeyRange
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	9,  // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	10, // 1: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	10, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	11, // 1: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
 	4,  // 2: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
 	8,  // 3: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
 	7,  // 4: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	10, // 5: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 5: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	11, // 6: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -769,7 +845,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
