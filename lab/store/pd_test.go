@@ -118,7 +118,8 @@ func TestOldPDHasNoBatchScan(t *testing.T) {
 	if _, err := c.pd.BatchScanRegions(c.ctx, &pdpb.BatchScanRegionsRequest{Header: c.header}); status.Code(err) != codes.Unimplemented {
 		t.Errorf("got %v", err)
 	}
-	if regions := must(c.pd.ScanRegions(c.ctx, &pdpb.ScanRegionsRequest{Header: c.header})).Regions; len(regions) != 24 {
+	regions := must(c.pd.ScanRegions(c.ctx, &pdpb.ScanRegionsRequest{Header: c.header})).Regions //nolint:staticcheck // an old PD has no other
+	if len(regions) != 24 {
 		t.Errorf("the old call finds %d regions", len(regions))
 	}
 	if version := must(c.pd.GetMembers(c.ctx, &pdpb.GetMembersRequest{})).Leader.BinaryVersion; version != "v8.1.2" {

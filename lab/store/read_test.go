@@ -95,21 +95,17 @@ func TestAPageIsRecordedThoughItsNodeDiesWhilePlacementIsAway(t *testing.T) {
 
 func TestHistoryIsLostSilentlyUnlessHeld(t *testing.T) {
 	c := newCluster(t, "store.history_retention_s=0.2", "writes.0.range=[0, 1]", "store.failover_s=60")
-	hold := func(ts uint64, ttl int64) uint64 {
-		request := &pdpb.UpdateServiceGCSafePointRequest{Header: c.header, ServiceId: []byte("test"), SafePoint: ts, TTL: ttl}
-		return must(c.pd.UpdateServiceGCSafePoint(c.ctx, request)).MinSafePoint
-	}
 	var ts uint64
-	c.until("a hold is in time", func() bool { ts = c.now(); return hold(ts, 600) <= ts })
+	c.until("a hold is in time", func() bool { ts = c.now(); return c.hold("test", ts, 600) <= ts })
 	c.until("the safepoint reaches the hold", func() bool {
 		return must(c.pd.UpdateGCSafePoint(c.ctx, &pdpb.UpdateGCSafePointRequest{Header: c.header})).NewSafePoint == ts
 	})
 	if got, want := len(must(c.page(c.ctx, 0, ts)).Pairs), c.truth.CountRows(nil, c.truth.KeyAt(1), ts); int64(got) != want {
 		t.Errorf("a held snapshot has %d rows of %d", got, want)
 	}
-	hold(ts, 0)
+	c.hold("test", ts, 0)
 	c.until("the snapshot is collected", func() bool { return len(must(c.page(c.ctx, 0, ts)).Pairs) == 0 })
-	if hold(ts, 600) <= ts {
+	if c.hold("test", ts, 600) <= ts {
 		t.Error("a late hold was accepted")
 	}
 

@@ -8,7 +8,7 @@ store:
   shards: 500
   data: [{range: [0, 500], rows_per_shard: 4, value_bytes: [[100, 1]]}]
   etcd_history_s: 3600
-  etcd_quota_mib: 3
+  etcd_quota_mib: 2
   hold_cost_ms: 0.007
 pullers: {count: 2}
 writes:

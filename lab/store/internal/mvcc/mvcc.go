@@ -79,7 +79,7 @@ type Write struct {
 	Bypass Bypass
 }
 
-// Bypass, unless 0, is a way of changing data that the live feed does not carry.
+// Bypass is a way of changing data that the live feed does not carry, or 0.
 type Bypass uint8
 
 const (
