@@ -28,6 +28,8 @@ const (
 	// patience ends a wait that would otherwise never end. It is far beyond any promised time.
 	patience = 2 * time.Minute
 	freshLag = 5 * time.Second
+	// flapRowsPerWriter is about 12 s of one writer's changes. The store's own writes count as another's.
+	flapRowsPerWriter = 650
 )
 
 // Options describes a run.
@@ -132,7 +134,8 @@ func (r *run) load(ctx context.Context) error {
 	faults, endFaults := context.WithTimeout(ctx, r.Duration)
 	defer endFaults()
 	fleet, err := consumers.Start(ctx, faults, consumers.Config{
-		Seed: r.Seed, Subscriptions: r.Subscriptions, Extras: r.Extras, Spread: r.Duration * 3 / 4, Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
+		Seed: r.Seed, Subscriptions: r.Subscriptions, Extras: r.Extras, Spread: r.Duration * 3 / 4, FlapRows: flapRowsPerWriter * (r.Writers + 1),
+		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
 		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
 	})

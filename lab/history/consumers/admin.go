@@ -52,6 +52,8 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 		for _, prefix := range [][]string{{other, "refund/"}, {"a", "r", "z"}, {"refund/"}, {"r0", "review/"}, {"r"}}[kind] {
 			spec.Prefixes = append(spec.Prefixes, []byte(prefix))
 		}
+	case s.extra == extras.Flapping:
+		spec.Ranges, spec.Parts = []*fairfeedv1.KeyRange{{}}, 1
 	case kind == 1:
 		add(2, len(keys)/2)
 	case kind == 3:

@@ -24,6 +24,8 @@ const (
 	truster habit = "truster"
 	// An amnesiac never acknowledges, and tells a new stream nothing.
 	amnesiac habit = "amnesiac"
+	// A flapper is a keeper of every position. It leaves at its first watermark, comes back far behind, and then keeps crashing.
+	flapper habit = "flapper"
 	// A peeker stores positions, beside the real consumer.
 	peeker habit = "peeker"
 )
@@ -82,6 +84,7 @@ func (c *consumer) run(ctx context.Context) {
 		if !more {
 			return
 		}
+		chance.Sleep(ctx, c.absence())
 		if code == codes.Unavailable && c.via == record.GRPC && c.habit != amnesiac {
 			continue
 		}
@@ -95,6 +98,14 @@ func (c *consumer) run(ctx context.Context) {
 		}
 		c.latest, c.session = c.stored, 0
 	}
+}
+
+// absence is how much longer the consumer stays away.
+func (c *consumer) absence() time.Duration {
+	if c.habit != flapper || c.watermark.Load() == 0 || c.retired.Load() {
+		return 0
+	}
+	return max(c.fleet.began+c.fleet.Spread-record.Now(), 0)
 }
 
 // read records one stream, and returns false if the consumer may open no more.
@@ -137,7 +148,7 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 
 func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.SubscribeRequest) {
 	stream := &record.Stream{Consumer: c.id, Part: c.part, Via: c.via, Peek: c.habit == peeker, Reconnect: c.session != 0, From: c.latest.place, Inherited: c.latest.inherited}
-	if c.habit != amnesiac && (stream.Reconnect || c.random.IntN(3) > 0) {
+	if c.habit != amnesiac && (stream.Reconnect || c.habit == flapper || c.random.IntN(3) > 0) {
 		stream.LastWatermark = c.watermark.Load()
 	}
 	c.mu.Lock()
@@ -150,7 +161,7 @@ func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.Subscribe
 }
 
 func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, index int, opened func()) error {
-	for nextAck := record.Now(); ; {
+	for nextAck, rows := record.Now(), 0; ; {
 		asked := record.Now()
 		e, err := f.next()
 		if err != nil {
@@ -172,6 +183,9 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 			c.latest = position{place: &record.Place{Stream: index, Event: len(stream.Events) - 1}, token: e.position}
 			c.credentials.Store(&credentials{c.part, c.latest.place, e.position, e.TS, c.session})
 			c.watermark.Store(max(c.watermark.Load(), e.Watermark))
+			if c.habit == flapper {
+				c.stored = c.latest
+			}
 			if e.At > nextAck && c.habit != amnesiac {
 				// A peeker's position is tried too, through the API whose refusal does not end the stream.
 				if c.habit != truster {
@@ -182,6 +196,11 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 				}
 				nextAck = record.Now() + chance.Between(c.random, 200*time.Millisecond, 2*time.Second)
 			}
+		}
+		rows += len(e.Rows)
+		if c.habit == flapper && (rows >= c.fleet.FlapRows || c.absence() > 0) {
+			c.note("flap")
+			return nil
 		}
 		if stall := c.stall.Swap(0); stall > 0 {
 			chance.Sleep(ctx, time.Duration(stall))

@@ -29,8 +29,10 @@ type Config struct {
 	Subscriptions int
 	// Most Extras add a subscription of their own for every six of those.
 	Extras extras.Set
-	// Spread is the time over which the later half of the subscriptions are created.
+	// Spread is the time over which the later half of the subscriptions are created, and for which flapping consumers stay away.
 	Spread time.Duration
+	// FlapRows is how many rows a flapping consumer reads before each crash.
+	FlapRows int
 	// Pullers are the consumers' addresses, and AdminPullers the operators'.
 	Pullers, AdminPullers []string
 	// Keys are the store's, in order.
@@ -50,6 +52,7 @@ type Config struct {
 // Fleet is some subscriptions and their consumers. It must be stopped.
 type Fleet struct {
 	Config
+	began         record.Time
 	client        *client.Client
 	plain, admin  []fairfeedv1.FairfeedClient
 	conns         []*grpc.ClientConn
@@ -65,7 +68,7 @@ type Fleet struct {
 
 // Start creates and reads the subscriptions, and interferes with them until faults ends.
 func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
-	f := &Fleet{Config: config}
+	f := &Fleet{Config: config, began: record.Now()}
 	if f.plain, err = f.dial(config.Pullers); err != nil {
 		return nil, err
 	}

@@ -11,12 +11,15 @@ import (
 
 // specialties holds what is mostly done to the subscriptions that an extra adds.
 var specialties = map[extras.Name]func(s *subscription, ctx, faults context.Context) error{
-	extras.RKeys:     func(*subscription, context.Context, context.Context) error { return nil },
+	extras.RKeys:     (*subscription).leaveAlone,
+	extras.Flapping:  (*subscription).leaveAlone,
 	extras.Takeovers: (*subscription).deploy,
 	extras.Imports:   (*subscription).backUpAndRestore,
 	extras.Positions: (*subscription).tryBadPositions,
 	extras.Rolling:   (*subscription).crashWhileRolling,
 }
+
+func (*subscription) leaveAlone(_, _ context.Context) error { return nil }
 
 // pickConsumer returns the present consumer of some part.
 func (s *subscription) pickConsumer() *consumer {

@@ -131,11 +131,14 @@ func (s *subscription) begin(ctx context.Context, g *record.Generation) {
 	if s.extra != "" {
 		turn = s.random.IntN(9)
 	}
-	if s.extra == extras.Takeovers || s.extra == extras.Imports {
-		habits = []habit{keeper, truster, truster} // both need acknowledged positions to start from
+	switch s.extra {
+	case extras.Takeovers, extras.Imports:
+		habits = []habit{keeper, truster} // both need acknowledged positions to start from
+	case extras.Flapping:
+		habits = []habit{flapper}
 	}
 	for part := range g.Parts {
-		s.startConsumer(ctx, part, vias[(turn+part)%len(vias)], habits[turn/3%3])
+		s.startConsumer(ctx, part, vias[(turn+part)%len(vias)], habits[turn/3%len(habits)])
 	}
 	if s.random.IntN(4) == 0 {
 		s.startConsumer(ctx, 0, chance.Pick(s.random, vias...), peeker)

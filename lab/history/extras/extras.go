@@ -20,13 +20,16 @@ const (
 	Merges    Name = "merges"
 	Pipelined Name = "pipelined"
 	Rolling   Name = "rolling"
+	Flapping  Name = "flapping"
 )
 
 // Set is some extras. It is a flag.Value.
 type Set []Name
 
 // All returns every extra.
-func All() Set { return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling} }
+func All() Set {
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping}
+}
 
 // Default returns the extras that a run has unless it names its own.
 func Default() Set { return Set{} }

@@ -221,6 +221,10 @@ type Row struct {
 	Value, Previous Value `json:",omitempty"`
 }
 
+func (r Row) String() string {
+	return fmt.Sprintf("%s %q = %q at %d, previously %q", r.Op, r.Key, r.Value, r.TS, r.Previous)
+}
+
 // Ack is one attempt to acknowledge. Unless Confirmed, it may take effect at any later time, or never.
 type Ack struct {
 	Place

@@ -105,6 +105,22 @@ func TestImports(t *testing.T) {
 	})
 }
 
+func TestFlapping(t *testing.T) {
+	// flap has the last consumer crash after its rows, three times over.
+	flap := func(p *play) {
+		for i := range record.Time(3) {
+			life := *p.third
+			life.Began, life.Ended, life.Events = 400+10*i, 405+10*i, slices.Clone(p.third.Events)
+			p.g.Streams = append(p.g.Streams, &life)
+		}
+	}
+	checkVariations(t, newPlay, []variation{
+		{"a watermark in each life", "", flap},
+		{"the same rows in each life, and no watermark", verify.Delivered, func(p *play) { p.third.Events = p.third.Events[:2]; flap(p) }},
+		{"a watermark for rows that only an earlier life had", verify.Complete, func(p *play) { flap(p); p.g.Streams[5].Events[1].Rows = nil }},
+	})
+}
+
 func TestInvalidCalls(t *testing.T) {
 	tried := func() *play {
 		p := newPlay()

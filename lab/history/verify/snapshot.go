@@ -64,7 +64,7 @@ func (s *stream) snapshotRow(row record.Row) {
 	}
 	want.Value = s.g.truth.at(row.Key, want.TS).value
 	if row != want || want.Value == "" {
-		s.fail(Genuine, "got %+v, want %+v", row, want)
+		s.fail(Genuine, "got %v, want %v", row, want)
 	}
 	if newer := s.g.truth.at(row.Key, s.settled).ts; newer > row.TS {
 		s.fail(Ordered, "the row of %q at %d came when the consumer had its change at %d", row.Key, row.TS, newer)

@@ -132,14 +132,14 @@ func (s *stream) change(row record.Row) {
 		op = record.Delete
 	}
 	if written.ts != row.TS || written.value != row.Value || op != row.Op {
-		s.fail(Genuine, "got %+v, but the last commit by then was %s %q at %d", row, op, written.value, written.ts)
+		s.fail(Genuine, "got %v, but the last commit by then was %s %q at %d", row, op, written.value, written.ts)
 	}
 	var previous record.Value
 	if s.g.PreviousValues {
 		previous = s.g.truth.at(row.Key, row.TS-1).value
 	}
 	if row.Previous != previous {
-		s.fail(Previous, "got %+v, want the previous value %q", row, previous)
+		s.fail(Previous, "got %v, want the previous value %q", row, previous)
 	}
 	if !s.g.Rolling && s.lacksSnapshotRow(row.Key) {
 		s.fail(Ordered, "%q changed at %d before its snapshot row came", row.Key, row.TS)
