@@ -35,7 +35,7 @@ var resources = []resource{
 	{regexp.MustCompile(`\binbound link`), func(_ *judge, p *Puller, w Window) bool { return p.linkShort(inbound, w) }},
 	{regexp.MustCompile(`\boutbound link`), func(_ *judge, p *Puller, w Window) bool { return p.linkShort(outbound, w) }},
 	{regexp.MustCompile(`\bCPU\b`), func(_ *judge, p *Puller, w Window) bool {
-		return p.Cores > 0 && growth(p.Demand, w) >= busyShare*float64(p.Cores)
+		return p.Cores > 0 && growth(p.Demand, w) >= busyShare*p.Cores
 	}},
 	{regexp.MustCompile(`\bmemory\b`), func(j *judge, p *Puller, w Window) bool {
 		i := sort.Search(len(p.RSS), func(i int) bool { return p.RSS[i][0] >= w[0] })
@@ -201,7 +201,7 @@ func (s LinkSample) queueS(direction int) float64 {
 }
 
 func (j *judge) capacityCharts() []report.Chart {
-	cpu := report.Chart{Title: "Threads running or waiting for a core"}
+	cpu := report.Chart{Title: "Demand for CPU (cores)"}
 	rates, queues := report.Chart{Title: "Link traffic (Mbit/s)"}, report.Chart{Title: "Link queues (ms)"}
 	for _, p := range j.Pullers {
 		demand := report.Series{Name: fmt.Sprint("puller ", p.Index)}

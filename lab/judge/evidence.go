@@ -69,15 +69,15 @@ type Store struct {
 type Puller struct {
 	Index   int
 	Address string
-	// Cores is how many it can use at once.
-	Cores                       int
+	// Cores is how many it can use at once, less its rivals' share.
+	Cores                       float64
 	CPUS                        float64
 	PeakRSSBytes, PeakDiskBytes int64
 	// Exits describes each time that it ended unprompted.
 	Exits []string
 	// These are pairs of a time and a value. LiveHeap and Goroutines are the Go runtime's own word.
 	CPU, RSS, LiveHeap, Goroutines [][2]float64
-	// Demand is the seconds for which its threads have run or waited for a core.
+	// Demand is the seconds for which its threads have run or, unless it has rivals, waited for a core.
 	Demand [][2]float64
 	Link   []LinkSample
 }

@@ -49,6 +49,8 @@ type puller struct {
 	dataDir         string
 	// link is nil unless the scenario has links.
 	link *link
+	// rivals is how many busy processes share each of its cores.
+	rivals int
 
 	exiting  sync.Mutex // guards measured.Exits
 	measured judge.Puller
@@ -301,7 +303,9 @@ func (p *puller) sampleUsage(at float64) {
 	usage, m := p.usage(), &p.measured
 	m.CPUS, m.PeakRSSBytes, m.PeakDiskBytes = usage.CPU.Seconds(), usage.PeakRSSBytes, max(m.PeakDiskBytes, diskBytes(p.dataDir))
 	m.CPU, m.RSS = append(m.CPU, [2]float64{at, m.CPUS}), append(m.RSS, [2]float64{at, float64(usage.RSSBytes)})
-	if p.running() {
+	if p.rivals > 0 { // each wake-up waits behind them, even with CPU to spare
+		p.demand = usage.CPU
+	} else if p.running() {
 		// A restart, or a thread that ends, lowers the kernel's total.
 		now := p.process().Demand()
 		p.demand, p.lastDemand = p.demand+max(now-p.lastDemand, 0), now

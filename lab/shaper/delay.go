@@ -2,6 +2,8 @@ package shaper
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -11,6 +13,8 @@ import (
 
 // packetsInFlight is enough for 10 Gbit/s with 100 ms of delay.
 const packetsInFlight = 1 << 14
+
+var errNoTUN = errors.New("an added round trip needs /dev/net/tun")
 
 // delayLine carries packets between two TUN devices, late. It needs no netem, which many kernels lack.
 type delayLine struct {
@@ -33,7 +37,7 @@ func newDelayLine(near, far string, delay time.Duration) (*delayLine, error) {
 		}
 		if err != nil {
 			d.close()
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errNoTUN, err)
 		}
 	}
 	d.carry(d.devices[0], d.devices[1], delay)

@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -45,7 +46,11 @@ func TestALinkLimitsDelaysAndCounts(t *testing.T) {
 	}
 	const size, mbitS = 1_000_000, 40
 	for _, roundTrip := range []time.Duration{0, 30 * time.Millisecond} {
-		link, listener := must(hub.Connect(20*time.Millisecond, roundTrip)), must(net.Listen("tcp", HubHost+":0"))
+		link, err := hub.Connect(20*time.Millisecond, roundTrip)
+		if errors.Is(err, errNoTUN) {
+			t.Skip(err)
+		}
+		listener := must(net.Listen("tcp", must(HubHost+":0", err)))
 		must(0, link.Limit(mbitS))
 		began := time.Now()
 		far, near := dialFromBehind(link, listener.Addr().String()), must(listener.Accept())

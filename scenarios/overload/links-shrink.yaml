@@ -1,0 +1,31 @@
+# For 30 s the links carry half of the standing load. That must be said aloud, and must heal with no operator.
+name: links-shrink
+seed: 37
+duration_s: 150
+drain_s: 30
+store:
+  nodes: 6
+  shards: 24000
+  data:
+    - {range: [0, 24000], rows_per_shard: 90, value_bytes: [[100, 0.9], [600, 0.1]]}
+  initial_setup_ms: 10
+pullers: {count: 3, cores: 2, link_mbit_s: 80}
+writes:
+  - {id: shop, range: [0, 24000], changes_per_s: 20000, zipf_s: 0.7, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01}
+subscriptions:
+  - {id: search, count: 4, range: [0, 14400], stride: 3200}
+  - {id: cache, count: 10, range: [0, 4800], stride: 2133}
+  - {id: billing, count: 3, range: [500, 2900], stride: 8000, via: gateway}
+timeline:
+  - {at_s: 10, do: create_subscription, id: analyst, range: [2000, 12000], start: snapshot}
+  - {at_s: 20, do: limit_link, pullers: [0, 1, 2], mbit_s: 25, for_s: 30}
+pass:
+  - {check: safety, subs: all, basis: promise}
+  - {check: lag, subs: standing, window_s: [100, 150], stat: p99, under_s: 5, basis: promise}
+  - {check: no_silent_stall, subs: [analyst], within_s: 10, basis: derived}
+  - {check: live, subs: [analyst], by_s: 150, basis: derived}
+  - {check: drained, subs: all, basis: derived}
+  - {check: puller_limits, basis: derived}
+  - {check: over_capacity, subs: all, said: true, basis: promise}
+  - {check: over_capacity, subs: all, window_s: [120, 150], said: false, basis: derived}
+  - {check: lag, subs: standing, window_s: [100, 150], stat: p99, under_s: 0.6, basis: goal}

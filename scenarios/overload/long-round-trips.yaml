@@ -1,0 +1,31 @@
+# Tight links with deep queues, and round trips of 2, 20 and 60 ms. Distance must not be taken for pressure.
+name: long-round-trips
+seed: 35
+duration_s: 120
+drain_s: 30
+store:
+  nodes: 6
+  shards: 24000
+  data:
+    - {range: [0, 24000], rows_per_shard: 90, value_bytes: [[100, 0.9], [600, 0.1]]}
+  initial_setup_ms: 10
+pullers: {count: 3, cores: 2, link_mbit_s: 70, link_queue_ms: 100, link_rtt_ms: [2, 20, 60]}
+writes:
+  - {id: shop, range: [0, 24000], changes_per_s: 20000, zipf_s: 0.7, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01}
+subscriptions:
+  - {id: search, count: 4, range: [0, 14400], stride: 3200}
+  - {id: cache, count: 10, range: [0, 4800], stride: 2133}
+  - {id: billing, count: 3, range: [500, 2900], stride: 8000, via: gateway}
+timeline:
+  - {at_s: 10, do: create_subscription, id: analyst, range: [2000, 18000], start: snapshot}
+  - {at_s: 20, do: change_leaders, range: [0, 24000], shards: 100, over_s: 1, every_s: 20, times: 3}
+pass:
+  - {check: safety, subs: all, basis: promise}
+  - {check: lag, subs: standing, window_s: [10, 120], stat: p99, under_s: 5, basis: promise}
+  - {check: no_silent_stall, subs: [analyst], within_s: 10, basis: derived}
+  - {check: live, subs: [analyst], by_s: 120, basis: derived}
+  - {check: drained, subs: all, basis: derived}
+  - {check: puller_limits, basis: derived}
+  - {check: over_capacity, subs: all, basis: promise}
+  - {check: spare_ratio, subs: [analyst], under: 1.25, basis: goal}
+  - {check: lag, subs: standing, window_s: [10, 120], stat: p99, under_s: 0.8, basis: goal}

@@ -1,0 +1,29 @@
+# Sixteen subscriptions follow every key, so the outbound links are four fifths full while the inbound ones have room.
+name: wide-fan-out
+seed: 31
+duration_s: 120
+drain_s: 30
+store:
+  nodes: 6
+  shards: 24000
+  data:
+    - {range: [0, 24000], rows_per_shard: 90, value_bytes: [[100, 0.9], [600, 0.1]]}
+  initial_setup_ms: 10
+pullers: {count: 3, cores: 2, link_mbit_s: 100}
+writes:
+  - {id: shop, range: [0, 24000], changes_per_s: 10000, zipf_s: 0.7, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01}
+subscriptions:
+  - {id: cache, count: 16, range: [0, 24000]}
+timeline:
+  - {at_s: 10, do: create_subscription, id: analyst, range: [0, 24000], start: snapshot}
+  - {at_s: 20, do: change_leaders, range: [0, 24000], shards: 100, over_s: 1, every_s: 20, times: 3}
+pass:
+  - {check: safety, subs: all, basis: promise}
+  - {check: lag, subs: standing, window_s: [10, 120], stat: p99, under_s: 5, basis: promise}
+  - {check: no_silent_stall, subs: [analyst], within_s: 10, basis: derived}
+  - {check: live, subs: [analyst], by_s: 120, basis: derived}
+  - {check: drained, subs: all, basis: derived}
+  - {check: puller_limits, basis: derived}
+  - {check: over_capacity, subs: all, basis: promise}
+  - {check: spare_ratio, subs: [analyst], under: 1.25, basis: goal}
+  - {check: lag, subs: standing, window_s: [10, 120], stat: p99, under_s: 0.6, basis: goal}
