@@ -166,7 +166,8 @@ func (p *Puller) assemble(now uint64) {
 		Disk: disk, DiskBytes: config.DiskLimit / 16 * 15, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger,
 	})
 	p.feed = feed.New(feed.Config{
-		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Logger: config.Logger, Metrics: config.Metrics,
+		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Lost: p.catalog.FailLost,
+		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.backfill = &backfill.Pool{Store: p.store, Slots: p.slots, Disk: disk, Memory: budget.New(p.memoryShare(backfillShare))}
 	p.legs = leg.NewService(leg.Config{

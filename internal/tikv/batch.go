@@ -3,6 +3,7 @@ package tikv
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"google.golang.org/grpc/mem"
@@ -17,7 +18,7 @@ type RowKind = cdcpb.Event_LogType
 // The kinds of row.
 const (
 	Prewrite    = cdcpb.Event_PREWRITE
-	Commit      = cdcpb.Event_COMMIT // its value is in its Prewrite
+	Commit      = cdcpb.Event_COMMIT // a long value is only in its Prewrite
 	Rollback    = cdcpb.Event_ROLLBACK
 	Committed   = cdcpb.Event_COMMITTED   // self-contained
 	Initialized = cdcpb.Event_INITIALIZED // ends a registration's catch-up
@@ -29,6 +30,14 @@ type Row struct {
 	Delete                        bool
 	StartTS, CommitTS, Generation uint64
 	Key, Value, OldValue          []byte
+}
+
+// Clone returns a copy that outlives the row's batch.
+func (r *Row) Clone() Row {
+	clone := *r
+	data, keyEnd, valueEnd := slices.Concat(r.Key, r.Value, r.OldValue), len(r.Key), len(r.Key)+len(r.Value)
+	clone.Key, clone.Value, clone.OldValue = data[:keyEnd], data[keyEnd:valueEnd], data[valueEnd:]
+	return clone
 }
 
 // Change returns the change that a committed row with its values makes.
@@ -43,7 +52,7 @@ func (r *Row) Change(previousValue bool) change.Change {
 	return c
 }
 
-// Event is some rows of one registration, or the error that ends it.
+// Event is some rows of one registration, or the error that ends it. Shard is the Name of its route.
 type Event struct {
 	Group, Shard uint64
 	Rows         []Row

@@ -42,12 +42,15 @@ type fakeStore struct {
 	// locks belong to dead transactions, except that of aliveTS.
 	locks   []*kvrpcpb.LockInfo
 	aliveTS uint64
+	// writingTS, unless 0, is the start of a one-phase commit that is in flight.
+	writingTS uint64
 	// splitInto is what the one shard has become, which only the node knows.
 	splitInto []*metapb.Region
 
 	mu         sync.Mutex
 	clock      int64
 	judgedAt   uint64
+	judgements int
 	rolledBack []uint64
 	resolvedIn []uint64
 }
@@ -157,14 +160,19 @@ func (f *fakeStore) KvScan(_ context.Context, r *kvrpcpb.ScanRequest) (*kvrpcpb.
 	return f.scan(r), nil
 }
 
-func (f *fakeStore) KvScanLock(context.Context, *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+func (f *fakeStore) KvScanLock(_ context.Context, r *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+	if f.writingTS != 0 && f.writingTS <= r.MaxVersion {
+		return &kvrpcpb.ScanLockResponse{Error: &kvrpcpb.KeyError{Locked: &kvrpcpb.LockInfo{LockVersion: f.writingTS}}}, nil
+	}
 	return &kvrpcpb.ScanLockResponse{Locks: f.locks}, nil
 }
 
 func (f *fakeStore) KvCheckTxnStatus(_ context.Context, r *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.judgedAt = r.CurrentTs; r.LockTs == f.aliveTS {
+	f.judgedAt = r.CurrentTs
+	f.judgements++
+	if r.LockTs == f.aliveTS {
 		return &kvrpcpb.CheckTxnStatusResponse{LockTtl: 20_000, LockInfo: &kvrpcpb.LockInfo{LockVersion: r.LockTs}}, nil
 	}
 	return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}, nil

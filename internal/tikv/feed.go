@@ -7,16 +7,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
 const protocolVersion = "8.5.0"
-
-// Unfed is the keys whose live writes the store leaves out of every feed, because
-// it takes them for raw keys. Snapshots and catch-ups do have them.
-var Unfed = keys.Set{keys.Prefix([]byte("r"))}
 
 // Request registers a shard on a stream, or ends that registration.
 type Request struct {
@@ -32,7 +26,14 @@ type Request struct {
 
 // Stream carries many shards' change feeds from one storage node. One
 // goroutine may send while another receives.
-type Stream struct {
+type Stream interface {
+	// Send sends one request. The store does not acknowledge it.
+	Send(Request) error
+	// Recv returns the next batch, which is valid until the next call.
+	Recv() (*Batch, error)
+}
+
+type feedStream struct {
 	stream grpc.ClientStream
 	header *cdcpb.Header
 	batch  Batch
@@ -40,7 +41,11 @@ type Stream struct {
 
 // OpenStream connects afresh, so success means that the node is answering.
 // The stream and its connection end with ctx.
-func (s *Store) OpenStream(ctx context.Context, node uint64) (*Stream, error) {
+func (s *Store) OpenStream(ctx context.Context, node uint64) (Stream, error) {
+	return s.dialStream(ctx, node)
+}
+
+func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error) {
 	address, err := s.locate(ctx, node)
 	if err != nil {
 		return nil, err
@@ -53,18 +58,17 @@ func (s *Store) OpenStream(ctx context.Context, node uint64) (*Stream, error) {
 	return s.openStream(ctx, conn)
 }
 
-func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn) (*Stream, error) {
+func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn) (*feedStream, error) {
 	ctx = metadata.AppendToOutgoingContext(ctx, "features", "stream-multiplexing")
 	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}))
 	if err != nil {
 		return nil, err
 	}
-	return &Stream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}, nil
+	return &feedStream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}, nil
 }
 
-// Send sends one request. The store does not acknowledge it.
-func (s *Stream) Send(r Request) error {
-	message := &cdcpb.ChangeDataRequest{Header: s.header, RequestId: r.Group, RegionId: r.Route.Shard}
+func (s *feedStream) Send(r Request) error {
+	message := &cdcpb.ChangeDataRequest{Header: s.header, RequestId: r.Group | r.Route.Name()&belowUnfed, RegionId: r.Route.Shard}
 	if r.Deregister {
 		message.Request = &cdcpb.ChangeDataRequest_Deregister_{Deregister: &cdcpb.ChangeDataRequest_Deregister{}}
 		return s.stream.SendMsg(message)
@@ -77,10 +81,10 @@ func (s *Stream) Send(r Request) error {
 	return s.stream.SendMsg(message)
 }
 
-// Recv returns the next batch, which is valid until the next call.
-func (s *Stream) Recv() (*Batch, error) {
+func (s *feedStream) Recv() (*Batch, error) {
 	if err := s.stream.RecvMsg(&s.batch); err != nil {
 		return nil, err
 	}
+	s.batch.rename()
 	return &s.batch, nil
 }

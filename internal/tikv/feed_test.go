@@ -31,7 +31,7 @@ func errorMessage(failure *cdcpb.Error) *cdcpb.ChangeDataEvent {
 	return &cdcpb.ChangeDataEvent{Events: []*cdcpb.Event{{RegionId: 1, RequestId: 1, Event: &cdcpb.Event_Error{Error: failure}}}}
 }
 
-func register(t *testing.T, fake *fakeStore, request Request) *Stream {
+func register(t *testing.T, fake *fakeStore, request Request) Stream {
 	stream, err := connect(t, fake).OpenStream(t.Context(), request.Route.Node)
 	if err != nil {
 		t.Fatal(err)
@@ -138,13 +138,67 @@ func TestHistoryIsTheScanBetweenItsTimestamps(t *testing.T) {
 	}
 }
 
-// Locks on these keys do not hold the resolved timestamp, so the scan is not the last word on them.
-func TestHistoryOfUnfedKeysWaitsForOpenTransactions(t *testing.T) {
-	for startTS, waits := range map[uint64]bool{200: true, 201: false} {
-		scan := rowsMessage(&cdcpb.Event_Row{Type: Prewrite, Key: []byte("refunds/1"), StartTs: startTS}, &cdcpb.Event_Row{Type: Initialized})
-		err := connect(t, answerWith(scan)).History(t.Context(), someHistory, func(*Row) bool { return true })
-		if _, open := errors.AsType[*OpenTransactionError](err); open != waits {
-			t.Errorf("a lock from %d gave error %v", startTS, err)
+// Each write to an unfed key may end the registration, so a long scan would never be whole.
+func TestHistoryResumesWhereAWriteEndedIt(t *testing.T) {
+	version := func(key string, ts uint64) *cdcpb.Event_Row {
+		return &cdcpb.Event_Row{Type: Committed, Key: []byte(key), CommitTs: ts}
+	}
+	all := []*cdcpb.Event_Row{version("order/1", 120), version("refund/1", 130), version("refund/1", 110), version("refund/2", 140), {Type: Initialized}}
+	for name, test := range map[string]struct {
+		rowsPerTry []int
+		want       error
+	}{
+		"now and then": {[]int{2, 0, 0, 1, 2, 4}, nil},
+		"always":       {make([]int, maxInterruptions), ErrInterrupted},
+	} {
+		fake := &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+			for _, count := range test.rowsPerTry {
+				request, err := stream.Recv()
+				if err != nil {
+					return err
+				}
+				_, start, _ := codec.DecodeBytes(request.StartKey, nil)
+				rows := slices.DeleteFunc(slices.Clone(all), func(r *cdcpb.Event_Row) bool { return r.Key != nil && string(r.Key) < string(start) })
+				for _, message := range []*cdcpb.ChangeDataEvent{rowsMessage(rows[:count]...), errorMessage(&cdcpb.Error{RegionNotFound: new(errorpb.RegionNotFound)})} {
+					message.Events[0].RequestId = request.RequestId
+					_ = stream.Send(message)
+				}
+			}
+			<-stream.Context().Done()
+			return nil
+		}}
+		var visited []uint64
+		err := connect(t, fake).History(t.Context(), someHistory, func(row *Row) bool {
+			visited = append(visited, row.CommitTS)
+			return true
+		})
+		if !errors.Is(err, test.want) || err == nil && !slices.Equal(visited, []uint64{120, 130, 110, 140}) {
+			t.Errorf("%s: visited %v, error %v", name, visited, err)
+		}
+	}
+}
+
+func TestBothSidesOfTheUnfedKeysShareAStream(t *testing.T) {
+	pieces := slices.Collect(wholeRoute.Pieces)
+	if len(pieces) != 3 || pieces[0].Unfed() || !pieces[1].Unfed() || pieces[2].Unfed() || pieces[0].Name() == pieces[2].Name() {
+		t.Fatalf("the pieces are %+v", pieces)
+	}
+	for _, piece := range []Route{pieces[0], pieces[2]} {
+		batch, err := register(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+			request, err := stream.Recv()
+			if err != nil || request.RegionId != wholeRoute.Shard {
+				return errors.New("no such shard")
+			}
+			return stream.Send(&cdcpb.ChangeDataEvent{
+				Events:     []*cdcpb.Event{{RegionId: request.RegionId, RequestId: request.RequestId}},
+				ResolvedTs: &cdcpb.ResolvedTs{Regions: []uint64{request.RegionId}, RequestId: request.RequestId},
+			})
+		}}, Request{Group: 5, Route: piece}).Recv()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if e, r := batch.Events[0], batch.Resolved; e.Group != 5 || r.Group != 5 || e.Shard != piece.Name() || r.Shards[0] != piece.Name() {
+			t.Errorf("%v was answered as %+v and %+v", piece.Range, e, r)
 		}
 	}
 }

@@ -1,16 +1,25 @@
 package tikv
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// historyGroup may be any: a history read has a stream to itself.
-const historyGroup = 1
+// A history read of a fragile shard is given up when writes have ended it this often in a row, with nothing gained.
+const maxInterruptions = 8
+
+var interruptionBackoff = wait.Backoff{First: 10 * time.Millisecond, Max: 200 * time.Millisecond}
+
+// ErrInterrupted means that a shard's unfed keys are written too often for a catch-up to get anywhere.
+var ErrInterrupted = errors.New(`writes to keys that begin with "r" end every catch-up`)
 
 // historyBatches keeps work space between reads, each of which is only a message or two.
 var historyBatches = sync.Pool{New: func() any { return new(Batch) }}
@@ -28,49 +37,83 @@ type HistoryRequest struct {
 	Heard func()
 }
 
+// historyRead is one call of History.
+type historyRead struct {
+	HistoryRequest
+	stream *feedStream
+	visit  func(*Row) bool
+	// group is new for each registration, so that one's last rows cannot pass for the next one's.
+	group uint64
+	// The last of the rows that were visited.
+	visited int
+	lastKey []byte
+	lastTS  uint64
+}
+
 // History calls visit with each change, until that returns false. Keys
 // ascend, and each key's changes come newest first.
 func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(*Row) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	route, from, to := request.Route, request.From, request.To
 	open := s.openReadStream
 	if request.Long {
-		open = s.OpenStream
+		open = s.dialStream
 	}
-	stream, err := open(ctx, route.Node)
+	stream, err := open(ctx, request.Route.Node)
 	if err != nil {
 		return err
 	}
 	spare := historyBatches.Get().(*Batch)
 	stream.batch = *spare
 	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
-	route.Range = request.Span
-	if err := stream.Send(Request{Group: historyGroup, Route: route, Checkpoint: from}); err != nil {
-		return fmt.Errorf("registering shard %d: %w", route.Shard, err)
+
+	read := historyRead{HistoryRequest: request, stream: stream, visit: visit}
+	for fruitless := 0; fruitless < maxInterruptions; {
+		before := read.visited
+		err := read.resume()
+		if refusal, ok := errors.AsType[*ShardError](err); !ok || refusal.Reason != ShardNotFound || !request.Route.Fragile() {
+			return err
+		}
+		if read.visited > before {
+			fruitless = 0
+			continue
+		}
+		fruitless++
+		// The feed gives the same reason when the shard really has gone.
+		if _, _, err := s.ScanLocks(ctx, request.Route, 0); err != nil {
+			return err
+		}
+		interruptionBackoff.Sleep(ctx, fruitless)
+	}
+	return ErrInterrupted
+}
+
+// resume registers for the rows that have not been visited yet, and visits them.
+func (r *historyRead) resume() error {
+	r.group++
+	request := Request{Group: r.group, Route: r.Route, Checkpoint: r.From}
+	request.Route.Range = keys.Range{Start: max(r.Span.Start, string(r.lastKey)), End: r.Span.End}
+	if err := r.stream.Send(request); err != nil {
+		return fmt.Errorf("registering shard %d: %w", r.Route.Shard, err)
 	}
 	for {
-		batch, err := stream.Recv()
+		batch, err := r.stream.Recv()
 		if err != nil {
 			return err
 		}
-		request.Heard()
+		r.Heard()
 		for _, event := range batch.Events {
+			if event.Group != r.group {
+				continue
+			}
 			if event.Err != nil {
 				return event.Err
 			}
 			for i := range event.Rows {
-				row := &event.Rows[i]
-				if row.Kind == Prewrite && row.StartTS <= to && Unfed.Contains(string(row.Key)) {
-					// Such a lock does not hold the resolved timestamp, and may yet commit below it.
-					return &OpenTransactionError{StartTS: row.StartTS}
-				}
-				if row.Kind == Initialized {
+				if row := &event.Rows[i]; row.Kind == Initialized {
 					return nil
-				}
-				// Live rows are above to, which is resolved, so only the scan's pass.
-				if row.Kind == Committed && from < row.CommitTS && row.CommitTS <= to && !visit(row) {
-					stream.withdraw(route)
+				} else if !r.take(row) {
+					r.stream.withdraw(request)
 					return nil
 				}
 			}
@@ -78,7 +121,19 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 	}
 }
 
-func (s *Store) openReadStream(ctx context.Context, node uint64) (*Stream, error) {
+// take reports whether to go on. Live rows are above To, which is resolved, so only the scan's pass.
+func (r *historyRead) take(row *Row) bool {
+	if row.Kind != Committed || row.CommitTS <= r.From || row.CommitTS > r.To {
+		return true
+	}
+	if r.visited > 0 && row.CommitTS >= r.lastTS && bytes.Equal(row.Key, r.lastKey) {
+		return true
+	}
+	r.visited, r.lastKey, r.lastTS = r.visited+1, append(r.lastKey[:0], row.Key...), row.CommitTS
+	return r.visit(row)
+}
+
+func (s *Store) openReadStream(ctx context.Context, node uint64) (*feedStream, error) {
 	conn, err := s.readConn(ctx, node)
 	if err != nil {
 		return nil, err
@@ -88,11 +143,13 @@ func (s *Store) openReadStream(ctx context.Context, node uint64) (*Stream, error
 
 // withdraw ends a history read's registration and waits until the node has, which
 // frees its scan slot. After a mere cancellation the next task could overlap it.
-func (s *Stream) withdraw(route Route) {
-	err := s.Send(Request{Group: historyGroup, Route: route, Deregister: true})
+func (s *feedStream) withdraw(registration Request) {
+	registration.Deregister = true
+	err := s.Send(registration)
 	for err == nil {
 		var batch *Batch
-		if batch, err = s.Recv(); err == nil && slices.ContainsFunc(batch.Events, func(e Event) bool { return e.Err != nil }) {
+		batch, err = s.Recv()
+		if err == nil && slices.ContainsFunc(batch.Events, func(e Event) bool { return e.Err != nil }) {
 			return
 		}
 	}

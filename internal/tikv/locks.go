@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 	pd "github.com/tikv/pd/client"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 const (
@@ -33,7 +36,10 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 	if err != nil {
 		return known, false, err
 	}
-	met := newLocks(locks)
+	var met []*txnlock.Lock
+	for _, transaction := range byTransaction(locks) {
+		met = append(met, transaction[0]) // the read bypasses the rest
+	}
 	resolver, err := resolverFor(ctx, kv, met)
 	if err != nil {
 		return known, false, err
@@ -45,49 +51,107 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 	return Bypass{later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
 }
 
-// ResolveLocks clears the shard's locks at or below ts whose transactions have
-// ended or expired. The feed never does, and until then they hold its resolved
-// timestamp. It stops at a transaction that is alive, and says for how long at least.
-// An older one does not speak for the transaction that began at ts, if that has locks here.
-func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive time.Duration, _ error) {
+// ScanLocks returns the first locks at or below ts that hold the shard's resolved timestamp, and the
+// keys that it did not get to. From then on the shard lets no new write commit at or below ts.
+func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []*Lock, rest keys.Range, _ error) {
+	conn, err := s.readConn(ctx, route.Node)
+	if err != nil {
+		return nil, rest, err
+	}
+	response, err := tikvpb.NewTikvClient(conn).KvScanLock(ctx, &kvrpcpb.ScanLockRequest{
+		Context: route.context(), MaxVersion: ts, Limit: locksPerScan,
+		StartKey: []byte(route.Range.Start), EndKey: route.Range.EndBytes(),
+	})
+	switch {
+	case err != nil:
+		return nil, rest, err
+	case response.RegionError != nil:
+		return nil, rest, regionError(response.RegionError)
+	case response.Error.GetLocked() != nil:
+		return nil, rest, &writeInFlightError{response.Error.Locked.LockVersion}
+	case response.Error != nil:
+		return nil, rest, fmt.Errorf("the store refused a scan for locks: %v", response.Error)
+	case len(response.Locks) >= locksPerScan:
+		rest = keys.Range{Start: keys.Next(string(response.Locks[len(response.Locks)-1].Key)), End: route.Range.End}
+	}
+	return slices.DeleteFunc(response.Locks, func(l *Lock) bool { return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del }), rest, nil
+}
+
+// writeInFlightError means that a one-phase or async commit has its timestamp, and is not on disk yet.
+type writeInFlightError struct{ startTS uint64 }
+
+func (e *writeInFlightError) Error() string {
+	return fmt.Sprintf("transaction %d is being written", e.startTS)
+}
+
+// Resolve does for one shard what a node does for its feeds. It returns a timestamp, from floor up to ts, at or
+// below which every commit has been applied and no other can come. It returns floor if it cannot get further.
+//
+// The placement server must have issued ts. A later two-phase commit then gets a higher timestamp,
+// ScanLocks sees to one-phase and async commits, and an open transaction commits above its start.
+func (s *Store) Resolve(ctx context.Context, route Route, floor, ts uint64) (uint64, error) {
+	for ts > floor && !route.Range.Empty() {
+		locks, rest, err := s.ScanLocks(ctx, route, ts)
+		if write, ok := errors.AsType[*writeInFlightError](err); ok {
+			ts = max(min(ts, write.startTS), 1) - 1
+			continue
+		}
+		if err != nil {
+			return floor, err
+		}
+		for _, l := range locks {
+			ts = min(ts, l.LockVersion)
+		}
+		route.Range = rest
+	}
+	return max(ts, floor), nil
+}
+
+// ClearLocks resolves those of locks whose transactions have ended or expired, which the feed never does.
+// It returns for how long at least the transaction that began at ts is alive, or, if that has no lock here, any other.
+func (s *Store) ClearLocks(ctx context.Context, locks []*Lock, ts uint64) (alive time.Duration, _ error) {
 	kv, err := s.transactional()
 	if err != nil {
 		return 0, err
 	}
-	conn, err := s.readConn(ctx, route.Node)
+	resolver, err := resolverFor(ctx, kv, newLocks(locks))
 	if err != nil {
 		return 0, err
 	}
-	request := &kvrpcpb.ScanLockRequest{
-		Context: route.context(), MaxVersion: ts, Limit: locksPerScan,
-		StartKey: []byte(route.Range.Start), EndKey: route.Range.EndBytes(),
-	}
-	for {
-		response, err := tikvpb.NewTikvClient(conn).KvScanLock(ctx, request)
+	hasOwn := slices.ContainsFunc(locks, func(l *Lock) bool { return l.LockVersion == ts })
+	for _, transaction := range byTransaction(locks) {
+		// A caller timestamp of 0 leaves a live transaction undisturbed.
+		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, transaction[:1])
+		if err == nil && aliveMS == 0 {
+			aliveMS, err = resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, transaction[1:])
+		}
 		if err != nil {
 			return 0, err
 		}
-		if response.RegionError != nil {
-			return 0, regionError(response.RegionError)
+		if left := time.Duration(aliveMS) * time.Millisecond; (transaction[0].TxnID == ts || !hasOwn) && left > 0 && (alive == 0 || left < alive) {
+			alive = left
 		}
-		// Only puts and deletes hold a feed. A caller timestamp of 0 leaves live transactions undisturbed.
-		holding := slices.DeleteFunc(newLocks(response.Locks), func(l *txnlock.Lock) bool {
-			return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del
-		})
-		resolver, err := resolverFor(ctx, kv, holding)
-		if err != nil {
-			return 0, err
-		}
-		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, holding)
-		own := slices.DeleteFunc(slices.Clone(holding), func(l *txnlock.Lock) bool { return l.TxnID != ts })
-		if err == nil && aliveMS > 0 && 0 < len(own) && len(own) < len(holding) {
-			aliveMS, err = resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, own)
-		}
-		if err != nil || aliveMS > 0 || len(response.Locks) < locksPerScan {
-			return time.Duration(aliveMS) * time.Millisecond, err
-		}
-		request.StartKey = append(response.Locks[locksPerScan-1].Key, 0)
 	}
+	return alive, nil
+}
+
+// ResolveLocks is ScanLocks and then ClearLocks.
+func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive time.Duration, _ error) {
+	locks, _, err := s.ScanLocks(ctx, route, ts)
+	if err != nil {
+		return 0, err
+	}
+	return s.ClearLocks(ctx, locks, ts)
+}
+
+// byTransaction groups locks. The client's resolver remembers only the transactions that
+// are over, and would ask a live one's primary key once for each lock that it is given.
+func byTransaction(locks []*Lock) map[uint64][]*txnlock.Lock {
+	transactions := make(map[uint64][]*txnlock.Lock)
+	for _, l := range newLocks(locks) {
+		transactions[l.TxnID] = append(transactions[l.TxnID], l)
+	}
+	return transactions
 }
 
 // transactional returns the official client, whose lock resolver is all that is used. It is made at the first lock.

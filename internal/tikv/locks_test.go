@@ -1,15 +1,59 @@
 package tikv
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/config"
 )
 
-func TestResolveLocks(t *testing.T) {
+func scanAndClear(t *testing.T, store *Store, ts uint64) (alive time.Duration, _ error) {
+	locks, _, err := store.ScanLocks(t.Context(), wholeRoute, ts)
+	if err != nil {
+		return 0, err
+	}
+	return store.ClearLocks(t.Context(), locks, ts)
+}
+
+func TestLiveTransactionIsAskedAfterOnce(t *testing.T) {
+	fake := &fakeStore{aliveTS: 10}
+	for i := range 500 {
+		fake.locks = append(fake.locks, &Lock{Key: fmt.Append(nil, i), PrimaryLock: []byte("primary"), LockType: kvrpcpb.Op_Put, LockVersion: 10, LockTtl: 3000})
+	}
+	store := connect(t, fake)
+	alive, err := scanAndClear(t, store, 10)
+	_, blocked, readErr := store.ResolveForRead(t.Context(), 20, fake.locks, Bypass{})
+	fake.mu.Lock()
+	defer fake.mu.Unlock()
+	if err != nil || readErr != nil || alive == 0 || !blocked || fake.judgements != 2 {
+		t.Fatalf("a feed and a read asked %d times; alive for %v, blocked %v, errors %v and %v", fake.judgements, alive, blocked, err, readErr)
+	}
+}
+
+func TestShardIsResolvedShortOfWhatMayStillCommit(t *testing.T) {
+	lock := func(kind kvrpcpb.Op, startTS uint64) []*Lock { return []*Lock{{LockType: kind, LockVersion: startTS}} }
+	for name, test := range map[string]struct {
+		fake *fakeStore
+		want uint64
+	}{
+		"nothing open":           {&fakeStore{}, 200},
+		"a prewrite":             {&fakeStore{locks: lock(kvrpcpb.Op_Del, 150)}, 150},
+		"a pessimistic lock":     {&fakeStore{locks: lock(kvrpcpb.Op_PessimisticLock, 150)}, 200},
+		"a lock below the floor": {&fakeStore{locks: lock(kvrpcpb.Op_Put, 50)}, 100},
+		"a write in flight":      {&fakeStore{writingTS: 170}, 169},
+		"a lock behind that":     {&fakeStore{writingTS: 170, locks: lock(kvrpcpb.Op_Put, 150)}, 150},
+	} {
+		if got, err := connect(t, test.fake).Resolve(t.Context(), wholeRoute, 100, 200); got != test.want || err != nil {
+			t.Errorf("%s: resolved to %d, with error %v; want %d", name, got, err, test.want)
+		}
+	}
+}
+
+func TestClearLocks(t *testing.T) {
 	// The fake serves single requests only.
 	t.Cleanup(config.UpdateGlobal(func(c *config.Config) { c.TiKVClient.MaxBatchSize = 0 }))
 	const aliveTS, deadTS = 10, 20
@@ -29,7 +73,7 @@ func TestResolveLocks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fake := &fakeStore{locks: []*kvrpcpb.LockInfo{test.before, lock(kvrpcpb.Op_Put, deadTS)}, aliveTS: aliveTS}
-			alive, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, test.ts)
+			alive, err := scanAndClear(t, connect(t, fake), test.ts)
 			fake.mu.Lock()
 			defer fake.mu.Unlock()
 			if err != nil || (alive > 0) != test.alive || !slices.Equal(slices.Compact(fake.rolledBack), []uint64{deadTS}) {
@@ -47,7 +91,7 @@ func TestLockJustAfterANewBoundaryIsResolvedInItsOwnShard(t *testing.T) {
 	lock := &kvrpcpb.LockInfo{Key: []byte(boundary + "3"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: deadTS, TxnSize: 10_000}
 	fake := &fakeStore{locks: []*kvrpcpb.LockInfo{lock}, splitInto: []*metapb.Region{left, right}}
 
-	_, err := connect(t, fake).ResolveLocks(t.Context(), wholeRoute, deadTS)
+	_, err := scanAndClear(t, connect(t, fake), deadTS)
 	fake.mu.Lock()
 	defer fake.mu.Unlock()
 	if err != nil || !slices.Equal(fake.resolvedIn, []uint64{right.Id}) {
@@ -64,7 +108,7 @@ func TestExpiryIsJudgedByAFreshTimestamp(t *testing.T) {
 	}
 	before, err := store.Now(t.Context())
 	if err == nil {
-		_, err = store.ResolveLocks(t.Context(), wholeRoute, deadTS)
+		_, err = scanAndClear(t, store, deadTS)
 	}
 	fake.mu.Lock()
 	defer fake.mu.Unlock()

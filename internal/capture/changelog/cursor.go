@@ -131,6 +131,9 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 }
 
 func (c *Cursor) stampOf(b *block) uint64 {
+	if len(c.ranges) == 0 {
+		return 0
+	}
 	ts := b.stampLimit
 	for _, step := range b.stamp {
 		if step.TS < ts && c.ranges.Overlaps(step.Range) {

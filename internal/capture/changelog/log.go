@@ -10,7 +10,6 @@ package changelog
 import (
 	"errors"
 	"log/slog"
-	"math"
 	"sort"
 	"sync"
 
@@ -86,7 +85,7 @@ func (l *Log) Stamp(resolved keys.Timeline) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := len(l.mu.blocks); n > 0 {
-		l.mu.blocks[n-1].stamp, l.mu.blocks[n-1].stampLimit = resolved, math.MaxUint64
+		l.mu.blocks[n-1].stamp, l.mu.blocks[n-1].stampLimit = resolved, resolved.Max()
 	}
 }
 

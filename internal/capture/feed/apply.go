@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -84,7 +83,7 @@ func (n *node) prewriteLocked(s *shard, row *tikv.Row) {
 	if s.shedding() && row.StartTS <= s.oddity.shedLockTS {
 		return
 	}
-	n.chargeLocked(s, n.locks.put(s, row))
+	n.chargeLocked(s, n.locks.put(s, row, n.pulse.highTS))
 }
 
 // holdLocked keeps a commit or rollback until the catch-up is whole: before
@@ -96,10 +95,7 @@ func (n *node) holdLocked(s *shard, row *tikv.Row) {
 			return
 		}
 	}
-	held := *row
-	data, keyEnd := bytes.Join([][]byte{row.Key, row.Value, row.OldValue}, nil), len(row.Key)
-	held.Key, held.Value, held.OldValue = data[:keyEnd], data[keyEnd:keyEnd+len(row.Value)], data[keyEnd+len(row.Value):]
-	s.attempt.held = append(s.attempt.held, held)
+	s.attempt.held = append(s.attempt.held, row.Clone())
 	n.chargeLocked(s, heldBytes(row))
 }
 
@@ -124,12 +120,14 @@ func (n *node) initializeLocked(s *shard) {
 
 	held := s.attempt.held
 	s.attempt.held = nil
-	slices.SortStableFunc(held, func(a, b tikv.Row) int { return cmp.Compare(a.CommitTS, b.CommitTS) })
+	slices.SortStableFunc(held, byCommit)
 	for i := range held {
 		n.chargeLocked(s, -heldBytes(&held[i]))
 		n.finishLocked(s, &held[i], true)
 	}
 }
+
+func byCommit(a, b tikv.Row) int { return cmp.Compare(a.CommitTS, b.CommitTS) }
 
 // finishLocked applies a commit or a rollback.
 func (n *node) finishLocked(s *shard, row *tikv.Row, catchUp bool) {
@@ -141,10 +139,9 @@ func (n *node) finishLocked(s *shard, row *tikv.Row, catchUp bool) {
 	l := n.locks.find(hash, row)
 	switch {
 	case row.Kind != tikv.Commit:
-	case l != nil:
-		row.Value, row.OldValue, row.Delete = l.value(), l.oldValue(), l.delete
+	case l != nil && l.complete(row):
 		n.commitLocked(s, hash, row, catchUp)
-	case catchUp && !s.shedding():
+	case l == nil && catchUp && !s.shedding():
 		// Its lock was gone before the scan, which therefore brought the change itself.
 	case n.isNewLocked(s, hash, row, catchUp):
 		n.gapLocked(s, row.CommitTS, "commit_without_prewrite")
@@ -166,7 +163,8 @@ func (n *node) commitLocked(s *shard, hash uint64, row *tikv.Row, catchUp bool) 
 	e.encoded = change.Append(e.encoded, &c)
 	e.changes++
 	e.highTS = max(e.highTS, row.CommitTS)
-	if n.commits++; n.commits%changesPerSample == 0 {
+	n.commits++
+	if n.commits%changesPerSample == 0 {
 		e.sampled = append(e.sampled, s)
 	}
 	s.seen.Add(hash, row.CommitTS)
@@ -186,7 +184,7 @@ func (n *node) isNewLocked(s *shard, hash uint64, row *tikv.Row, catchUp bool) b
 		}
 	}
 	verdict := seen.Repeat
-	if row.CommitTS > s.resolved {
+	if row.CommitTS > s.checkpoint() {
 		verdict = s.seen.Check(hash, row.CommitTS)
 	}
 	switch {
@@ -252,12 +250,13 @@ func (n *node) settleLocked(s *shard, ts uint64) bool {
 		if ts <= o.shedLockTS {
 			return false
 		}
-		if o.shedCommitTS > s.resolved {
+		if o.shedCommitTS > s.checkpoint() {
 			n.gapLocked(s, o.shedCommitTS, "out_of_memory")
 		}
 		*o = oddity{floors: o.floors}
 	}
-	if o.floors.Forget(ts); len(o.floors) == 0 {
+	o.floors.Forget(ts)
+	if len(o.floors) == 0 {
 		s.oddity = nil
 	}
 	return true

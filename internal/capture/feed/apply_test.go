@@ -10,7 +10,7 @@ import (
 )
 
 // Two neighbouring shards on one node.
-var left, right = route(1, 1, 1, "a", "m"), route(2, 1, 1, "m", "z")
+var left, right = route(1, 1, 1, "a", "m"), route(2, 1, 1, "m", "q")
 
 // interleavings yields every merge of a and b that keeps the order within each.
 func interleavings(a, b []tikv.Row) iter.Seq[[]tikv.Row] {
@@ -52,12 +52,11 @@ func TestCatchUpInEveryInterleaving(t *testing.T) {
 func TestChangesAreLoggedAtCommit(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
-		deletion := prewrite("d", "", 103)
-		deletion.Delete = true
+		deletion := erase(prewrite("d", "", 103))
 		r.send(left, prewrite("b", "long", 101), prewrite("c", "1", 102), deletion, prewrite("e", "no", 104))
 		r.wantLogged()
 		// TiKV leaves an empty row where a lock-only record was committed.
-		r.send(left, commit("d", 103, 112), tikv.Row{}, commit("c", 102, 111), rollback("e", 104), rollback("f", 105))
+		r.send(left, erase(commit("d", 103, 112)), tikv.Row{}, commit("c", 102, 111), rollback("e", 104), rollback("f", 105))
 		r.wantLogged("PUT c=1@111", "DELETE d=@112")
 	})
 }
@@ -88,7 +87,7 @@ func TestOnlyALiveRegistrationIsResolved(t *testing.T) {
 		r.send(left, initialized)
 		r.readSafepoint(0)
 		r.receive(1, tikv.Batch{Resolved: tikv.Resolved{Group: r.groups[left.Shard] + 1, TS: 120, Shards: []uint64{left.Shard}}})
-		r.wantCoverage(left.Range, 100, 100)
+		r.wantCoverage(left.Range, 100, 0)
 
 		r.resolve(130, left)
 		r.resolve(125, left) // a group's minimum can fall
@@ -137,7 +136,7 @@ func TestCommitThatCannotBeLoggedLeavesAGap(t *testing.T) {
 		t.Run(reason, func(t *testing.T) {
 			withRig(t, plentyOfMemory, func(r *rig) {
 				r.startLive(left, right)
-				affected, other := r.Watch(set("b", "n"), 100, false), r.Watch(set("m", "z"), 100, false)
+				affected, other := r.Watch(set("b", "n"), 100, false), r.Watch(set("m", "q"), 100, false)
 				r.send(left, committed("b", "later", 120), test.row, committed("b", "next", 140))
 				r.wantLogged("PUT b=later@120", "PUT b=next@140")
 				if affected.GapTS() != test.gapTS || other.GapTS() != 0 || r.gaps(reason) != 1 {
@@ -158,7 +157,7 @@ func TestHistoryCollectedUnderACatchUp(t *testing.T) {
 		r.readSafepoint(90)
 		r.send(left, committed("b", "survivor", 120), initialized)
 		r.resolve(200, left)
-		r.wantCoverage(left.Range, 100, 100) // the safepoint was read too early to prove anything
+		r.wantCoverage(left.Range, 100, 0) // the safepoint was read too early to prove anything
 
 		r.readSafepoint(150)
 		r.resolve(210, left)

@@ -7,11 +7,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// A node's usual transit time is taken from the best of each of the last transitPeriods.
-const (
-	transitPeriod  = 10 * time.Second
-	transitPeriods = 60
-)
+// A node's usual transit time is taken from the best in each of this many sample periods.
+const transitPeriods = 120
 
 // transit times a node's resolved timestamps on their way here. The times include the offset
 // between the store's clock and this one, so only their differences have a meaning.
@@ -29,7 +26,7 @@ func (t *transit) arrived(ts uint64, now time.Time) {
 	}
 	t.latest = now.Sub(t.origin) - tso.Time(ts).Sub(t.origin)
 	switch last := len(t.best) - 1; {
-	case now.Sub(t.periodBegan) >= transitPeriod:
+	case now.Sub(t.periodBegan) >= samplePeriod:
 		t.periodBegan, t.best = now, append(t.best[max(len(t.best)+1-transitPeriods, 0):], t.latest)
 	case t.latest < t.best[last]:
 		t.best[last] = t.latest

@@ -10,9 +10,9 @@ import (
 const (
 	// changesPerSample is how many commits one load sample stands for.
 	changesPerSample = 16
-	// A node that has gathered this much does not wait for the publisher.
-	maxUnpublishedBytes = 512 << 10
-	maxOutputBytes      = 32 << 20
+	// This much does not wait for the publisher's next tick, at a node or in the output.
+	largeBlockBytes = 512 << 10
+	maxOutputBytes  = 16 << 20
 )
 
 // effects is what a node's messages have changed that the rest of the feed has yet to see.
@@ -70,7 +70,7 @@ func (n *node) publishLocked() {
 		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0, nil
 		s.setState(live)
 		if s.locks != nil { // a failover brings the locks that the old leader stranded
-			n.reportLocksLocked(s, s.oldestLock())
+			n.reportLocksLocked(s)
 		}
 	}
 	for ids := range slices.Chunk(e.listed, shardsPerPass) {
@@ -86,7 +86,7 @@ func (n *node) publishLocked() {
 		f.rejectedLocked(r.shard, r.err)
 	}
 
-	if cap(e.encoded) > 2*maxUnpublishedBytes {
+	if cap(e.encoded) > 2*largeBlockBytes {
 		e.encoded = nil
 	}
 	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], sampled: e.sampled[:0], listed: e.listed[:0]}
@@ -106,6 +106,7 @@ func (f *Feed) warnLocked(ts uint64, affected func(*Watch) bool) {
 	for w := range f.watches {
 		if ts > w.gapTS.Load() && affected(w) {
 			w.gapTS.Store(ts)
+			w.wake.Raise()
 		}
 	}
 }

@@ -5,8 +5,10 @@
 // A shard goes round these states:
 //
 //	lookingUp → queued → catchingUp → live
-//	    ↑                    │          │ error, silence
-//	backingOff, parked ←─────┴──────────┘
+//	    ↑         │          │          │ error, silence
+//	    │         └→ polled  │          │
+//	    │               │    │          │
+//	backingOff, parked ←┴────┴──────────┘
 //
 // Whatever the feed cannot do in bounded memory or in order, it does not do. It
 // declares a gap instead, and the readers of that range fetch it from the store.
@@ -23,9 +25,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -33,25 +37,43 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
+// Store is the part of tikv.Store that a feed uses.
+type Store interface {
+	Now(ctx context.Context) (uint64, error)
+	Safepoint(ctx context.Context) (uint64, error)
+	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error)
+	Address(node uint64) string
+	OpenStream(ctx context.Context, node uint64) (tikv.Stream, error)
+	Disconnect(node uint64)
+	Resolve(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error)
+	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
+	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
+	ClearLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (alive time.Duration, _ error)
+}
+
 // Config connects a feed to its surroundings.
 type Config struct {
-	Store *tikv.Store
+	Store Store
 	Slots *slots.Broker
 	Log   *changelog.Log
-	// MemoryBytes bounds open transactions, held catch-ups and remembered commits together.
+	// MemoryBytes bounds open transactions, held catch-ups and remembered commits together. Polls may use a quarter more.
 	MemoryBytes int64
 	// Now is a recent timestamp from the store.
-	Now     uint64
+	Now uint64
+	// Lost must durably fail those who were following keys at ts, since the store has lost them.
+	Lost    func(ctx context.Context, keys keys.Range, ts uint64, reason string) error
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
 // Feed is safe for concurrent use.
 type Feed struct {
-	store       *tikv.Store
+	store       Store
 	slots       *slots.Broker
 	log         *changelog.Log
 	memoryLimit int64
+	pollMemory  *budget.Bytes
+	lost        func(context.Context, keys.Range, uint64, string) error
 	logger      *slog.Logger
 	metrics     *metrics
 
@@ -71,12 +93,13 @@ type Feed struct {
 	workers sync.WaitGroup
 
 	wakeRouter, wakeVerifier, wakeResolver wait.Signal
+	outdatedRoutes                         chan tikv.Route
 
 	mu      sync.Mutex
 	table   table
 	nodes   map[uint64]*node
 	retries retryQueue
-	random  *rand.Rand
+	backoff wait.Backoff
 	// nodeList only grows.
 	nodeList    []*node
 	watches     map[*Watch]struct{}
@@ -92,15 +115,17 @@ type Feed struct {
 func New(config Config) *Feed {
 	f := &Feed{
 		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
+		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, outdatedRoutes: make(chan tikv.Route),
 		logger: config.Logger, metrics: newMetrics(config.Metrics),
 		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(), wakeResolver: wait.NewSignal(),
 		table:   newTable(),
 		nodes:   make(map[uint64]*node),
-		random:  rand.New(rand.NewPCG(config.Now, 0)),
+		backoff: retryBackoff,
 		watches: make(map[*Watch]struct{}),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}
+	f.backoff.Random = rand.New(rand.NewPCG(config.Now, 0))
 	f.now.Store(config.Now)
 	f.standby.Store(new(keys.Set))
 	f.served.Store(new(keys.Timeline))
@@ -110,7 +135,7 @@ func New(config Config) *Feed {
 
 // Run works until ctx ends.
 func (f *Feed) Run(ctx context.Context) {
-	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolveLocks, f.publish} {
+	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolveLocks, f.detectLoss, f.publish} {
 		f.workers.Go(func() { loop(f.life) })
 	}
 	<-ctx.Done()

@@ -8,11 +8,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// heldOverheadBytes is a tikv.Row, with the slack of the slice that holds it.
-const heldOverheadBytes = 160
+// rowOverheadBytes is a lock and its map entry, or a tikv.Row with the slack of the slice that holds it.
+const rowOverheadBytes = 160
 
 func heldBytes(row *tikv.Row) int64 {
-	return heldOverheadBytes + int64(len(row.Key)+len(row.Value)+len(row.OldValue))
+	return rowOverheadBytes + int64(len(row.Key)+len(row.Value)+len(row.OldValue))
 }
 
 func (n *node) chargeLocked(s *shard, bytes int64) {

@@ -73,7 +73,7 @@ func TestResolvedTimestampsTakeNoMemory(t *testing.T) {
 			r.nodes[1].lock() // which publishes
 			r.nodes[1].unlock()
 		})
-		if r.wantCoverage(span("a", "z"), 100, batch.Resolved.TS); allocations != 0 {
+		if r.wantCoverage(span("a", "q"), 100, batch.Resolved.TS); allocations != 0 {
 			r.t.Fatalf("a round allocates %v times", allocations)
 		}
 	})

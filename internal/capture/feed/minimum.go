@@ -46,6 +46,9 @@ func (m *minimum) compute(t *table, set keys.Set) uint64 {
 			}
 		}
 	}
+	if lowest == never {
+		return 0 // nothing is known of keys that are not followed
+	}
 	return lowest
 }
 

@@ -43,7 +43,7 @@ type modelRegistration struct {
 
 func newModel(random *rand.Rand) *model {
 	return &model{
-		random: random, lastShard: 1, shards: []tikv.Route{route(1, 1, 1, "", "")},
+		random: random, lastShard: 1, shards: []tikv.Route{route(1, 1, 1, "", "q")},
 		versions: make(map[string][]tikv.Row), locks: make(map[string]tikv.Row),
 	}
 }
@@ -80,7 +80,9 @@ func (m *model) write(key string) {
 		lock.Kind = tikv.Committed
 		m.versions[key] = append(m.versions[key], lock)
 		delete(m.locks, key)
-		m.emit(commit(key, lock.StartTS, lock.CommitTS))
+		row := commit(key, lock.StartTS, lock.CommitTS)
+		row.Delete = lock.Delete
+		m.emit(row)
 	case m.random.IntN(5) == 0:
 		delete(m.locks, key)
 		m.emit(rollback(key, lock.StartTS))

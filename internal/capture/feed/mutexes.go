@@ -53,7 +53,7 @@ func (n *node) unlock() {
 func (n *node) unlockAndYield() {
 	f, e := n.feed, &n.effects
 	switch {
-	case n.overdue.Load() || int64(len(e.encoded))+e.memoryBytes >= maxUnpublishedBytes:
+	case n.overdue.Load() || int64(len(e.encoded))+e.memoryBytes >= largeBlockBytes:
 		f.mu.Lock()
 	case len(e.listed) >= shardsPerPass && f.mu.TryLock(): // while those shards are in this core's cache
 	default:
@@ -62,12 +62,17 @@ func (n *node) unlockAndYield() {
 	}
 	n.publishLocked()
 	n.mu.Unlock()
-	for len(f.output.encoded) > maxOutputBytes/2 && f.life.Err() == nil {
-		f.output.drained.Wait()
-	}
+	f.awaitLogLocked()
 	overLimit := f.memoryBytes > f.memoryLimit
 	f.mu.Unlock()
 	if overLimit {
 		f.shed()
+	}
+}
+
+// awaitLogLocked waits while the log is behind. The caller holds only the feed's mutex.
+func (f *Feed) awaitLogLocked() {
+	for len(f.output.encoded) > maxOutputBytes && f.life.Err() == nil {
+		f.output.drained.Wait()
 	}
 }

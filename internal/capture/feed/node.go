@@ -2,24 +2,22 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-const (
-	redialDelay = 200 * time.Millisecond
-	// Repeated failures on one node share this budget.
-	retriesPerSecond = 5000
-)
+// Repeated failures on one node share this budget.
+const retriesPerSecond = 5000
 
 // node is a storage node on which shards are followed, over one stream.
 type node struct {
@@ -37,7 +35,7 @@ type node struct {
 
 	// mu guards these, and the rows of the shards registered here.
 	mu     sync.Mutex
-	conn   *tikv.Stream // nil until connected
+	conn   tikv.Stream // nil until connected
 	shards roster
 	// retired holds the registrations that were ended from here and whose last
 	// event is still to come. A successor must not take their name.
@@ -55,17 +53,19 @@ type node struct {
 	warmth uint64
 
 	// These change under both mutexes. A doubted node is silent, but keeps its stream.
-	down, doubted bool
-	cancel        context.CancelCauseFunc
+	// It is probing while the routes of its shards are being looked up.
+	down, doubted, probing bool
+	cancel                 context.CancelCauseFunc
 
 	// Feed.mu guards these.
 	registrations int
 	// parked lists shards that wait for it to come back or fail over; some may have moved on.
 	parked []*shard
-	// failingOver says that look-ups have found its shards led elsewhere. While it is in doubt, departures counts this tick's.
-	failingOver bool
-	departures  int
-	retries     *rate.Limiter
+	// probes are registered shards for the router to look up. If departuresNeeded
+	// more of its shards are found led elsewhere in this tick, it has failed over.
+	probes           []keys.Range
+	departuresNeeded int
+	retries          *rate.Limiter
 }
 
 type grant struct {
@@ -84,7 +84,7 @@ func (f *Feed) nodeLocked(id uint64) *node {
 			id: id, feed: f, wakeSender: wait.NewSignal(), wakeDialer: wait.NewSignal(),
 			shards: newRoster(), retired: make(map[registration]struct{}),
 			locks: lockTable{open: make(map[lockID]*lock)}, pulse: newPulse(),
-			retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
+			cancel: func(error) {}, retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
 		}
 		f.nodes[id], f.nodeList = n, append(f.nodeList, n)
 		if f.life.Err() == nil {
@@ -103,7 +103,7 @@ func (n *node) receive(ctx context.Context) {
 			return
 		}
 		n.markDown(err)
-		if !wait.Sleep(ctx, redialDelay) || !n.wakeDialer.Wait(ctx) {
+		if !wait.Sleep(ctx, tickInterval) || !n.wakeDialer.Wait(ctx) {
 			return
 		}
 	}
@@ -148,7 +148,7 @@ func (n *node) send(ctx context.Context) {
 	}
 }
 
-func (n *node) takeRequests() (conn *tikv.Stream, requests []tikv.Request) {
+func (n *node) takeRequests() (conn tikv.Stream, requests []tikv.Request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.granted.Lock()
@@ -164,13 +164,13 @@ func (n *node) takeRequests() (conn *tikv.Stream, requests []tikv.Request) {
 	return n.conn, requests
 }
 
-func (n *node) markUp(conn *tikv.Stream, cancel context.CancelCauseFunc) {
+func (n *node) markUp(conn tikv.Stream, cancel context.CancelCauseFunc) {
 	n.lock()
 	defer n.unlock()
 	if n.down {
 		n.feed.logger.Info("storage node is back", "node", n.id)
 	}
-	n.conn, n.cancel, n.down = conn, cancel, false
+	n.conn, n.cancel, n.down, n.departuresNeeded = conn, cancel, false, 0
 	n.unparkLocked(len(n.parked))
 	n.wakeSender.Raise()
 }
@@ -186,16 +186,16 @@ func (n *node) markDown(cause error) {
 	f.logger.Warn("lost a storage node", "node", n.id, "shards", n.shards.count, "error", cause)
 	f.metrics.retries.WithLabelValues("node_down").Add(float64(n.shards.count))
 	f.store.Disconnect(n.id)
-	n.down, n.doubted, n.failingOver = true, false, n.doubted && n.failingOver
+	n.down, n.doubted = true, false
 	why := fmt.Sprintf("node %d went down", n.id)
 	for _, s := range slices.Collect(n.shards.all()) {
 		f.interruptLocked(s)
 		s.attempt.cause = why
 		n.parkLocked(s)
 	}
-	if n.failingOver {
+	if errors.Is(cause, errFailedOver) {
 		n.unparkLocked(len(n.parked))
 	}
 	clear(n.retired)
-	n.conn, n.cancel, n.outbox, n.pulse = nil, nil, nil, newPulse()
+	n.conn, n.outbox, n.pulse = nil, nil, newPulse()
 }

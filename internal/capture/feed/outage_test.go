@@ -13,15 +13,15 @@ func TestQuietStreamIsGivenUp(t *testing.T) {
 		placementSteady, rows bool
 		want                  error
 	}{
-		"no message":          {true, false, errNodeQuiet},
+		"no message":          {true, false, errNodeUnresolved},
 		"only rows":           {true, true, errNodeUnresolved},
 		"no placement server": {false, false, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, plentyOfMemory, func(r *rig) {
-				r.startLive(left)
+				r.startLive(left, right)
 				var cause error
-				r.nodes[1].markUp(new(tikv.Stream), func(err error) { cause = err })
+				r.nodes[1].markUp(idleStream{}, func(err error) { cause = err })
 				for tick := 0; tick < 60*ticksPerSecond && cause == nil; tick++ {
 					if test.rows {
 						r.send(left, rollback("b", 105))
@@ -42,7 +42,7 @@ type silentNode struct {
 	cause error
 }
 
-const silentShards = 40 * registrationsPerTick
+const silentShards = 1000
 
 func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 	withRig(t, plentyOfMemory, func(r *rig) {
@@ -56,7 +56,7 @@ func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 		}
 		n := &silentNode{rig: r}
 		n.registered(1)
-		r.nodes[1].markUp(new(tikv.Stream), func(err error) { n.cause = err })
+		r.nodes[1].markUp(idleStream{}, func(err error) { n.cause = err })
 		n.ticks(r.nodes[1].pulse.patience() + 5)
 		if nodes := r.Nodes("self"); n.cause != nil || len(nodes[0].UnreachableFrom) == 0 {
 			t.Fatalf("the stream ended with %v, and the nodes are %v", n.cause, nodes)
@@ -67,7 +67,7 @@ func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 
 func (n *silentNode) ticks(count int) {
 	for ; count > 0 && n.cause == nil; count-- {
-		n.nodes[1].check(true, true)
+		n.nodes[1].check(true, count%ticksPerSweep == 0)
 		n.pass(tickInterval)
 		n.routerTurn(tikv.MaxLookup)
 	}
@@ -88,14 +88,14 @@ func (n *silentNode) registered(node uint64) (count int) {
 
 func TestPausedNodeKeepsItsRegistrations(t *testing.T) {
 	withSilentNode(t, silentShards, func(n *silentNode) {
-		n.ticks(20)
+		n.ticks(6 * ticksPerSecond) // a round that waits for a frozen peer
 		if count := n.registered(1); count != 1 {
 			n.t.Fatalf("%d registrations took slots on a silent node", count)
 		}
 		n.resolve(n.Now(), n.directory[0])
 		n.ticks(1)
 		count := n.registered(1)
-		if shards := n.Count(set("a", "z")); n.cause != nil || count != parkedProbes-1 || shards.Live != silentShards {
+		if shards := n.Count(set("a", "q")); n.cause != nil || count != 0 || shards.Live != silentShards {
 			n.t.Fatalf("the stream ended with %v; after %d registrations the shards are {%v}", n.cause, count, shards)
 		}
 	})
@@ -111,7 +111,7 @@ func TestSoundNodeWhoseShardsAreAllSilentIsFoundOut(t *testing.T) {
 			n.resolve(n.Now(), scout)
 			n.ticks(2)
 		}
-		if shards := n.Count(set("a", "z")); n.cause != nil || shards.Live != 1 {
+		if shards := n.Count(set("a", "q")); n.cause != nil || shards.Live != 1 {
 			n.t.Fatalf("the stream ended with %v, and the shards are {%v}", n.cause, shards)
 		}
 	})
@@ -125,7 +125,7 @@ func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
 		if n.ticks(2); !errors.Is(n.cause, errFailedOver) {
 			n.t.Fatalf("the stream ended with %v", n.cause)
 		}
-		n.crash(1)
+		n.nodes[1].markDown(n.cause)
 		n.cause = nil
 		n.ticks(1)
 		if count := n.registered(2); count != silentShards {
@@ -137,14 +137,28 @@ func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
 // A node that is only cut off from this puller goes on handing shards over.
 func TestOrdinaryMovesOffASilentNodeAreNoFailover(t *testing.T) {
 	withSilentNode(t, silentShards, func(n *silentNode) {
-		const moves = 2 * failoverQuorum
-		for range moves {
-			polled := n.nodes[1].parked[0].route.Shard
-			n.directory[polled-1].Node = 2
-			n.ticks(1)
+		for i := 0; i < silentShards; i += 50 {
+			n.directory[i].Node = 2
 		}
-		if count := n.registered(2); n.cause != nil || count != moves {
-			n.t.Fatalf("the stream ended with %v, and %d shards followed their new leader", n.cause, count)
+		if n.ticks(5 * ticksPerSecond); n.cause != nil {
+			n.t.Fatalf("the stream ended with %v", n.cause)
+		}
+	})
+}
+
+// Its catch-up may take a minute, so only new leaders can show that the node is frozen.
+func TestNodeWithOnlyACatchUpIsGivenUpWhenThatFailsOver(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.start(left)
+		n := &silentNode{rig: r}
+		r.nodes[1].markUp(idleStream{}, func(err error) { n.cause = err })
+		n.ticks(50 * ticksPerSecond)
+		if sent := r.requests(1); n.cause != nil || len(sent) != 1 {
+			t.Fatalf("a quiet catch-up led to the requests %+v, and the stream ended with %v", sent, n.cause)
+		}
+		r.directory[0].Node = 2
+		if n.ticks(2); !errors.Is(n.cause, errFailedOver) {
+			t.Fatalf("the stream ended with %v", n.cause)
 		}
 	})
 }
@@ -153,8 +167,7 @@ func TestStandbysAreReroutedLast(t *testing.T) {
 	const shards = tikv.MaxLookup + 100
 	withSilentNode(t, shards, func(n *silentNode) {
 		n.SetStandby(set("k", n.directory[100].Range.Start))
-		n.nodes[1].failingOver = true
-		n.crash(1)
+		n.nodes[1].markDown(errFailedOver)
 		if asked := n.routerTurn(tikv.MaxLookup); asked.Span().Start != n.directory[100].Range.Start {
 			n.t.Fatalf("the first look-up asks for %v", asked.Span())
 		}
@@ -162,16 +175,10 @@ func TestStandbysAreReroutedLast(t *testing.T) {
 }
 
 func TestSilentNodeIsGivenUpInTheEnd(t *testing.T) {
-	for shards, grace := range map[int]int{
-		silentShards:                             silentShards / registrationsPerTick,
-		2 * maxDoubtTicks * registrationsPerTick: maxDoubtTicks,
-	} {
-		withSilentNode(t, shards, func(n *silentNode) {
-			n.ticks(3 * maxDoubtTicks)
-			p := &n.nodes[1].pulse
-			if doubted := p.quietTicks - p.patience(); !errors.Is(n.cause, errNodeQuiet) || doubted < grace-1 || doubted > grace+1 {
-				n.t.Fatalf("the stream of %d shards ended with %v after %d ticks of doubt, want %d", shards, n.cause, doubted, grace)
-			}
-		})
-	}
+	withSilentNode(t, silentShards, func(n *silentNode) {
+		n.ticks(2 * unresolvedTicks)
+		if ticks := n.nodes[1].pulse.unresolvedTicks; !errors.Is(n.cause, errNodeUnresolved) || ticks != unresolvedTicks+1 {
+			n.t.Fatalf("the stream ended with %v after %d ticks", n.cause, ticks)
+		}
+	})
 }

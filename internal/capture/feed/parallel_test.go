@@ -80,7 +80,7 @@ func (p *parallel) talk(n *node, random *rand.Rand) {
 		n.markDown(errors.New("crashed"))
 		p.withStore(func(m *model) { m.nodes[n.id] = modelStream{} })
 	}
-	n.markUp(new(tikv.Stream), nil)
+	n.markUp(idleStream{}, func(error) {})
 	_, requests := n.takeRequests()
 	var batches []tikv.Batch
 	p.withStore(func(m *model) {

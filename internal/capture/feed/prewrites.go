@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// lockOverheadBytes is a lock and its map entry.
-	lockOverheadBytes = 160
 	// Up to maxSpareLocks finished locks, of up to maxSpareLockBytes each, are reused.
 	maxSpareLocks     = 512
 	maxSpareLockBytes = 4096
@@ -23,16 +21,31 @@ type lock struct {
 	id             lockID
 	previous, next *lock
 	generation     uint64
+	// seenTS is the store's time when it came. An interactive transaction prewrites long after its start.
+	seenTS uint64
 	// data is the key, the value and the old value.
 	data             []byte
 	keyEnd, valueEnd uint32
 	delete           bool
+	// disputed says that the key was prewritten twice during a catch-up, when either may arrive first.
+	disputed bool
 }
 
 func (l *lock) key() []byte      { return l.data[:l.keyEnd] }
 func (l *lock) value() []byte    { return l.data[l.keyEnd:l.valueEnd] }
 func (l *lock) oldValue() []byte { return l.data[l.valueEnd:] }
-func (l *lock) bytes() int64     { return lockOverheadBytes + int64(cap(l.data)) }
+func (l *lock) bytes() int64     { return rowOverheadBytes + int64(cap(l.data)) }
+
+// complete gives a commit its values, and reports whether they are certain. A pipelined
+// transaction can write a key many times, and only the commit says which write was the last.
+func (l *lock) complete(commit *tikv.Row) bool {
+	commit.OldValue = l.oldValue()
+	if commit.Delete || len(commit.Value) > 0 {
+		return true
+	}
+	commit.Value = l.value()
+	return !l.delete && !l.disputed
+}
 
 // lockTable is one map for all of a node's shards: few have a lock at any moment.
 type lockTable struct {
@@ -43,15 +56,21 @@ type lockTable struct {
 }
 
 // put records a prewrite and returns the memory that it added.
-func (t *lockTable) put(s *shard, row *tikv.Row) (grown int64) {
+func (t *lockTable) put(s *shard, row *tikv.Row, now uint64) (grown int64) {
 	id := lockID{seen.Hash(row.Key), row.StartTS}
 	l := t.open[id]
 	switch {
 	case l == nil:
 		l = t.link(s, id)
-	case row.Generation < l.generation, row.Generation == l.generation && len(row.Value) == 0:
+		l.seenTS, l.disputed = row.StartTS, false
+		if s.initialized { // a catch-up's lock may be as old as its transaction
+			l.seenTS = max(row.StartTS, now)
+		}
+	case row.Generation < l.generation, row.Generation == l.generation && row.Delete == l.delete && len(row.Value) == 0:
 		return 0 // an older write, or a heartbeat
 	default:
+		differs := l.delete || len(l.value()) > 0 && !bytes.Equal(l.value(), row.Value)
+		l.disputed = !s.initialized && row.Generation == l.generation && (l.disputed || differs)
 		grown = -l.bytes()
 	}
 	size := len(row.Key) + len(row.Value) + len(row.OldValue)
@@ -90,7 +109,8 @@ func (t *lockTable) find(keyHash uint64, row *tikv.Row) *lock {
 
 // remove returns the memory that l took.
 func (t *lockTable) remove(s *shard, l *lock) int64 {
-	if delete(t.open, l.id); t.peak > 16*max(len(t.open), maxSpareLocks) {
+	delete(t.open, l.id)
+	if t.peak > 16*max(len(t.open), maxSpareLocks) {
 		t.open, t.peak = maps.Collect(maps.All(t.open)), len(t.open)
 	}
 	if l.previous != nil {

@@ -15,13 +15,10 @@ const (
 	// Each block costs every watch a look, and its cursor another. So while there are many, a small
 	// block waits one more tick for each watchesPerTick of them, up to maxTicksPerBlock.
 	watchesPerTick, maxTicksPerBlock = 1000, 10
-	smallBlockBytes                  = 256 << 10
 	// keptEditionBytes is the buffer that an edition keeps however little it held: a late tick is followed by a short one.
 	keptEditionBytes = 2 << 20
 	// Every ticksPerStamp, a block says how far each slice is resolved.
 	ticksPerStamp = 50
-	// A watch with no news is woken after this many stamps, so that it does not hold the log back.
-	maxIdleStamps = 3
 	// Marks are taken at most once in markCostMultiple times what they cost.
 	markCostMultiple = 5
 	minMarkInterval  = PublishInterval * 3 / 2
@@ -127,7 +124,7 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 	o.ticks++
 	o.unstamped++
 	*e = edition{encoded: e.encoded[:0], watches: e.watches[:0]}
-	if o.ticks > min(len(f.watches)/watchesPerTick, maxTicksPerBlock-1) || len(o.encoded) >= smallBlockBytes {
+	if o.ticks > min(len(f.watches)/watchesPerTick, maxTicksPerBlock-1) || len(o.encoded) >= largeBlockBytes {
 		f.cutLocked(e)
 	}
 	return f.memoryBytes > f.memoryLimit
@@ -145,7 +142,7 @@ func (f *Feed) cutLocked(e *edition) {
 	if o.unstamped >= ticksPerStamp {
 		o.unstamped, o.stampLimit = 0, never
 		for _, r := range o.slices {
-			e.stamp = append(e.stamp, keys.Step{Range: r, TS: min(f.table.lowestResolved(keys.Set{r}), f.Now())})
+			e.stamp = append(e.stamp, keys.Step{Range: r, TS: f.table.lowestResolved(keys.Set{r})})
 		}
 	}
 
@@ -175,11 +172,8 @@ func (f *Feed) release(e *edition) {
 	}
 	for _, marked := range e.watches {
 		w := marked.watch
-		if e.stamp != nil {
-			w.idleStamps++
-		}
-		if w.offer(marked.mark) || w.idleStamps >= maxIdleStamps || w.GapTS() != 0 || touches(w.span) {
-			w.idleStamps = 0
+		// A stamp wakes even a watch with no news, so that its cursor does not hold the log back.
+		if w.offer(marked.mark) || e.stamp != nil || touches(w.span) {
 			w.wake.Raise()
 		}
 	}

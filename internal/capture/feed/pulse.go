@@ -27,7 +27,8 @@ type roundSummary struct {
 // lagging reports whether it listed a shard that was already well behind.
 func (r roundSummary) lagging() bool { return tso.Sub(r.began, r.lowTS) >= regroupAfter/2 }
 
-func newPulse() pulse { return pulse{roundTicks: defaultRoundTicks} }
+// newPulse assumes TiKV's default interval until one is measured.
+func newPulse() pulse { return pulse{roundTicks: ticksPerSecond} }
 
 // heard reports whether ts is the highest so far.
 func (p *pulse) heard(ts uint64) bool {
@@ -59,16 +60,20 @@ func (p *pulse) suspect(shards int, now uint64) bool {
 	return p.last.listed != shards || tso.Sub(now, p.last.lowTS) >= regroupAfter && (p.last.lagging() || p.current.lagging())
 }
 
-// tick counts the stream's silence, if resolved timestamps are expected of it.
-func (p *pulse) tick(expected bool) {
-	if !expected {
-		p.quietTicks, p.unresolvedTicks, p.ticksInRound = 0, 0, 0
-		return
-	}
+// tick counts the stream's silence, as far as any message, or a resolved timestamp, is expected of it.
+func (p *pulse) tick(messages, rounds bool) {
 	p.quietTicks++
 	p.unresolvedTicks++
 	p.ticksInRound++
+	if !messages {
+		p.quietTicks = 0
+	}
+	if !rounds {
+		p.unresolvedTicks, p.ticksInRound = 0, 0
+	}
 }
+
+func (p *pulse) silent() bool { return max(p.quietTicks, p.unresolvedTicks) > p.patience() }
 
 // patience is how many ticks a sound stream may be silent for.
 func (p *pulse) patience() int { return max(silentRounds*p.roundTicks, ticksPerSecond) }

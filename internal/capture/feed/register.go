@@ -16,15 +16,18 @@ const (
 	// standbyHistory is the least that a standby catches up on.
 	standbyHistory = 5 * time.Second
 
-	// Shards that fail again within flapWindow take their turns at the scheduler
-	// as one owner, so that they cannot crowd out another shard's rare error.
-	flapWindow     = 10 * time.Second
-	flappingShards = 1
-	// So do those of long transactions, whose catch-ups bring every lock again.
-	heldShards = 2
+	// A shard that fails again within flapWindow is flapping.
+	flapWindow = 10 * time.Second
 
 	// sharedGroup is the group of every shard that no long transaction holds.
 	sharedGroup = 1
+)
+
+// Each of these kinds of shard takes its turns at the scheduler as one owner, so that it cannot crowd out another shard's rare error.
+const (
+	flappingShards uint64 = iota + 1
+	heldShards            // by long transactions, so that each catch-up brings every lock again
+	polledShards
 )
 
 // enqueueLocked asks the scheduler for a slot in which to register s.
@@ -38,13 +41,17 @@ func (f *Feed) enqueueLocked(s *shard) {
 	task := slots.Task{Node: s.route.Node, Since: a.began}
 	task.Class, task.Due = f.urgency(s)
 	switch {
+	case s.polls():
+		task.Owner = polledShards
 	case a.cause == heldByTransaction:
 		task.Owner = heldShards
 	case s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow:
 		task.Owner = flappingShards
 	}
 	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }
-	s.setState(queued)
+	if s.state != polled || !s.polls() {
+		s.setState(queued)
+	}
 	a.ticket = f.slots.Submit(task)
 }
 
@@ -52,7 +59,7 @@ func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
 	switch now := time.Now(); {
 	case f.onStandby(s):
 		return queue.Standby, now.Add(standbyDelay)
-	case s.attempt.cause == "":
+	case s.attempt.cause == "" && s.state != polled:
 		return queue.Start, now.Add(startDelay)
 	default:
 		return queue.Recovery, now
@@ -65,43 +72,49 @@ func (n *node) registerLocked(g grant) {
 	if g.attempt.abandoned {
 		return
 	}
-	if n.refuses(g.attempt) || n.shards.get(s.route.Shard) != nil {
+	polls := s.state == polled || s.polls()
+	if n.refuses(g.attempt) || !polls && n.shards.get(s.route.Name()) != nil {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
-		if g.ticket.Release(); n.refuses(g.attempt) {
+		g.ticket.Release()
+		if n.refuses(g.attempt) {
 			n.parkLocked(s)
 		} else { // one of the two has a stale route, and the store will say which
 			n.feed.failLocked(s, "another range is registered under its shard id")
 		}
 		return
 	}
-	if served := n.feed.servedElsewhere(s); s.resolved < served && s.attempt.cause != heldByTransaction {
+	if served := n.feed.servedElsewhere(s); s.checkpoint() < served && s.attempt.cause != heldByTransaction {
 		// Catching up on those changes would only slow the standby down.
 		n.gapLocked(s, served, "standby_behind")
-		s.resolved = served
+		s.start = served
 	}
-	if s.group < s.resolved { // the transaction that it was named after is over
+	if polls {
+		n.startPollLocked(s, g.ticket)
+		return
+	}
+	if s.group < s.checkpoint() { // the transaction that it was named after is over
 		s.group = sharedGroup
 	}
 	for n.isRetiredLocked(s) {
 		s.group++
 	}
 	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
-	n.shards.add(s.route.Shard, s)
+	n.shards.add(s.route.Name(), s)
 	n.effects.registered = append(n.effects.registered, s)
-	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.resolved})
+	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.checkpoint()})
 }
 
 func (n *node) isRetiredLocked(s *shard) bool {
-	_, retired := n.retired[registration{s.group, s.route.Shard}]
+	_, retired := n.retired[registration{s.group, s.route.Name()}]
 	return retired
 }
 
 // deregisterLocked tells the store, unless it was the store that ended the registration.
 func (n *node) deregisterLocked(s *shard) {
-	if n.shards.get(s.route.Shard) == s {
-		n.shards.remove(s.route.Shard)
-		n.retired[registration{s.group, s.route.Shard}] = struct{}{}
+	if n.shards.get(s.route.Name()) == s {
+		n.shards.remove(s.route.Name())
+		n.retired[registration{s.group, s.route.Name()}] = struct{}{}
 		n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Deregister: true})
 		n.wakeSender.Raise()
 	}
@@ -112,7 +125,7 @@ func (n *node) deregisterLocked(s *shard) {
 
 // interruptLocked takes s off its node and out of the scheduler, and drops what
 // the next registration will bring again. The caller holds the node's mutex too
-// if s is queued or registered, and gives s a new state.
+// if s is queued, registered or polled, and gives s a new state.
 func (f *Feed) interruptLocked(s *shard) {
 	if s.registered() {
 		f.nodes[s.route.Node].deregisterLocked(s)
@@ -124,7 +137,10 @@ func (f *Feed) interruptLocked(s *shard) {
 		if a.ticket != nil {
 			a.ticket.Release()
 		}
-		a.ticket, a.held, a.hinted = nil, nil, false
+		if a.stopPoll != nil {
+			a.stopPoll()
+		}
+		a.ticket, a.stopPoll, a.held, a.hinted = nil, nil, nil, false
 		s.setState(lookingUp)
 	}
 	f.recountLocked(s)

@@ -10,56 +10,52 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-const (
-	// maxLivenessCheck is the longest until a live transaction is asked after again.
-	maxLivenessCheck = 5 * time.Second
-	// The first briefTries are brief and follow each other at once, since the transaction's primary key
-	// may be on a frozen node that is just failing over. Each that fails after those gets twice as long.
-	briefTries                           = 4
-	minResolveTimeout, maxResolveTimeout = 250 * time.Millisecond, 30 * time.Second
-	// These bound the transactions that are resolved at once, and the shards of each.
-	maxInquiries, shardsPerInquiry = 64, 16
-)
+// maxResolving bounds the transactions that are resolved at once, and the shards of each.
+const maxResolving = 32
 
-// inquiry is the resolver's dealings with one transaction.
-type inquiry struct {
-	// open says that a goroutine is at work on it, and owns the other fields.
-	open    atomic.Bool
-	next    time.Time
-	timeout time.Duration
-	// failures counts its tries that have failed.
+// lockTimeout starts short, since a transaction's primary key may be on a frozen node that is just failing over.
+var lockTimeout = wait.Backoff{First: 250 * time.Millisecond, Max: 30 * time.Second}
+
+// blocker is a transaction that holds shards back.
+type blocker struct {
+	// busy says that a goroutine is resolving it, and owns the other fields.
+	busy atomic.Bool
+	// next is when to ask after it again.
+	next     time.Time
 	failures int
 }
 
 // resolveLocks clears the locks of dead transactions from the blocked shards.
-// It hardly retries: a shard that is still blocked comes again, with a fresh route.
+// It does not retry: a shard that is still blocked comes again, with a fresh route.
 func (f *Feed) resolveLocks(ctx context.Context) {
 	var running errgroup.Group
-	running.SetLimit(maxInquiries)
-	inquiries := make(map[uint64]*inquiry)
+	running.SetLimit(maxResolving)
+	blockers := make(map[uint64]*blocker)
 	for f.wakeResolver.Wait(ctx) {
-		maps.DeleteFunc(inquiries, func(_ uint64, q *inquiry) bool { return !q.open.Load() && time.Since(q.next) > maxLivenessCheck })
+		maps.DeleteFunc(blockers, func(_ uint64, b *blocker) bool { return !b.busy.Load() && time.Since(b.next) > resolveAfter })
 		for startTS, routes := range f.takeBlocked() {
-			q := inquiries[startTS]
-			if q == nil {
-				untilExpiry := min(max(resolveAfter-tso.Sub(f.Now(), startTS), 0), resolverNotice)
-				q = &inquiry{next: time.Now().Add(untilExpiry), timeout: minResolveTimeout}
-				inquiries[startTS] = q
+			b := blockers[startTS]
+			if b == nil {
+				b = new(blocker)
+				blockers[startTS] = b
 			}
-			if q.open.Load() || time.Until(q.next) > resolverNotice {
+			if b.busy.Load() || time.Until(b.next) > 0 {
 				continue
 			}
-			q.open.Store(true)
+			b.busy.Store(true)
 			running.Go(func() error {
-				defer q.open.Store(false)
-				if wait.Sleep(ctx, time.Until(q.next)) {
-					if err := q.inquire(ctx, f.store.ResolveLocks, startTS, slices.Collect(maps.Values(routes))); err != nil {
-						f.logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
-					}
+				defer b.busy.Store(false)
+				alive, err := f.resolveTransaction(ctx, startTS, slices.Collect(maps.Values(routes)), lockTimeout.Delay(b.failures+1))
+				b.next = time.Now().Add(min(alive, resolveAfter))
+				if err != nil && ctx.Err() == nil {
+					b.failures++
+					f.logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
 				}
 				return nil
 			})
@@ -76,45 +72,40 @@ func (f *Feed) takeBlocked() map[uint64]map[uint64]tikv.Route {
 	return blocked
 }
 
-// resolveFunc is tikv.Store.ResolveLocks.
-type resolveFunc func(ctx context.Context, route tikv.Route, startTS uint64) (alive time.Duration, _ error)
-
-// inquire resolves a transaction's locks unless it is alive, and decides when to ask again.
-func (q *inquiry) inquire(ctx context.Context, resolve resolveFunc, startTS uint64, routes []tikv.Route) error {
-	for {
-		began := time.Now()
-		alive, err := q.try(ctx, resolve, startTS, routes)
-		if q.next = time.Now().Add(min(alive, maxLivenessCheck)); err == nil {
-			return nil
-		}
-		if q.failures++; q.failures >= briefTries {
-			q.timeout = min(2*q.timeout, maxResolveTimeout)
-			return err
-		}
-		if time.Since(began) < q.timeout { // it was refused, and would be again
-			return err
-		}
-	}
-}
-
-// try asks one shard whether the transaction is alive, and clears the others if not.
-func (q *inquiry) try(ctx context.Context, resolve resolveFunc, startTS uint64, routes []tikv.Route) (alive time.Duration, _ error) {
-	resolveIn := func(route tikv.Route) (time.Duration, error) {
-		ctx, cancel := context.WithTimeout(ctx, q.timeout)
-		defer cancel()
-		return resolve(ctx, route, startTS)
-	}
-	alive, err := resolveIn(routes[0])
-	if err != nil {
-		return 0, err
-	}
-	if alive > 0 {
-		return alive, nil
+// resolveTransaction asks one shard whether the transaction is alive, and clears the others if not.
+func (f *Feed) resolveTransaction(ctx context.Context, startTS uint64, routes []tikv.Route, timeout time.Duration) (alive time.Duration, _ error) {
+	alive, err := f.clearShard(ctx, routes[0], startTS, timeout)
+	if err != nil || alive > 0 {
+		return alive, err
 	}
 	var group errgroup.Group
-	group.SetLimit(shardsPerInquiry)
+	group.SetLimit(maxResolving)
 	for _, route := range routes[1:] {
-		group.Go(func() error { _, err := resolveIn(route); return err })
+		group.Go(func() error { _, err := f.clearShard(ctx, route, startTS, timeout); return err })
 	}
 	return 0, group.Wait()
+}
+
+// clearShard resolves a shard's locks at or below startTS, and stops if it finds the transaction alive.
+func (f *Feed) clearShard(ctx context.Context, route tikv.Route, startTS uint64, timeout time.Duration) (alive time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for err == nil && alive == 0 && !route.Range.Empty() {
+		var locks []*tikv.Lock
+		locks, route.Range, err = f.scanLocks(ctx, route, startTS)
+		if len(locks) > 0 {
+			alive, err = f.store.ClearLocks(ctx, locks, startTS)
+		}
+	}
+	return alive, err
+}
+
+// scanLocks waits for a slot, like every read of a shard.
+func (f *Feed) scanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error) {
+	granted := wait.NewSignal()
+	defer f.slots.Submit(slots.Task{Node: route.Node, Class: queue.Recovery, Owner: heldShards, Start: func(*slots.Ticket) { granted.Raise() }}).Release()
+	if !granted.Wait(ctx) {
+		return nil, rest, ctx.Err()
+	}
+	return f.store.ScanLocks(ctx, route, ts)
 }

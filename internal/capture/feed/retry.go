@@ -1,24 +1,21 @@
 package feed
 
 import (
-	"math"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
+// The first retry is immediate. After it, a shard is refused about fourteen times in five seconds at most.
+var retryBackoff = wait.Backoff{First: 20 * time.Millisecond, Max: time.Second}
+
 const (
-	// The first retry is immediate. After it, a shard is refused about fourteen times in five seconds at most.
-	firstBackoff  = 20 * time.Millisecond
-	backoffGrowth = 1.5
-	maxBackoff    = time.Second
 	// sameRouteBackoff is the least wait before trying a route that just failed.
 	sameRouteBackoff = 60 * time.Millisecond
 	// goneBackoff replaces it when the shard has left its node: a try would only be
 	// in the way when the placement server learns where it went.
 	goneBackoff = 400 * time.Millisecond
-	// overloadBackoff is the least wait after a node says that it is overloaded.
-	overloadBackoff = 250 * time.Millisecond
 )
 
 // failLocked ends s's registration, or its wait for one, and schedules the next.
@@ -27,10 +24,8 @@ func (f *Feed) failLocked(s *shard, cause string) {
 	a, now := s.attempt, time.Now()
 	a.cause = cause
 	a.failures++
-	var pause time.Duration
-	if a.failures > 1 {
-		pause = time.Duration(min(float64(firstBackoff)*math.Pow(backoffGrowth, float64(a.failures-2)), float64(maxBackoff)))
-		pause += time.Duration(f.random.Int64N(int64(pause / 4)))
+	pause := f.backoff.Delay(a.failures - 1)
+	if pause > 0 {
 		pause = max(pause, f.nodes[s.route.Node].retries.ReserveN(now, 1).DelayFrom(now))
 	}
 	a.retrySameAt = now.Add(max(sameRouteBackoff, 2*pause))
@@ -40,20 +35,23 @@ func (f *Feed) failLocked(s *shard, cause string) {
 // rejectedLocked follows the hint in the error that ended s's registration.
 func (f *Feed) rejectedLocked(s *shard, failure *tikv.ShardError) {
 	f.metrics.retries.WithLabelValues(string(failure.Reason)).Inc()
-	old := s.route
+	old, wasPolled := s.route, s.attempt != nil && s.attempt.stopPoll != nil
 	f.failLocked(s, string(failure.Reason))
 	due := s.attempt.due
 
 	switch {
 	case failure.Reason == tikv.Busy || failure.Reason == tikv.Congested:
-		f.backOffLocked(s, due.Add(overloadBackoff))
+		f.backOffLocked(s, due.Add(goneBackoff))
 	case failure.LeaderNode != 0:
 		s.route.Node, s.route.Peer, s.attempt.hinted = failure.LeaderNode, failure.LeaderPeer, true
+	case failure.Reason == tikv.ShardNotFound && old.Fragile() && !wasPolled:
+		// A write to the shard's unfed keys may have ended it. If the shard has gone, the poll finds out.
+		s.attempt.hinted, s.attempt.pollUntil = true, due.Add(flapWindow)
 	case failure.Reason != tikv.NotLeader && s.attempt.failures == 1:
 		s.attempt.retrySameAt = due.Add(goneBackoff)
 	}
 	// A split's children start on their parent's node, long before the placement server knows of them.
-	for _, route := range failure.Current(old.Node) {
+	for _, route := range pieces(failure.Current(old.Node)) {
 		if route.Version <= old.Version || route.Range.Intersect(old.Range).Empty() {
 			continue
 		}

@@ -41,6 +41,9 @@ type rig struct {
 	groups map[uint64]uint64
 }
 
+// idleStream stands for a connection that the test reads and writes by hand.
+type idleStream struct{ tikv.Stream }
+
 func withRig(t *testing.T, memoryBytes int64, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		quiet := slog.New(slog.DiscardHandler)
@@ -83,7 +86,7 @@ func (r *rig) settle() {
 		busy = false
 		for _, n := range r.nodeList {
 			if n.conn == nil && !n.down {
-				n.markUp(new(tikv.Stream), nil)
+				n.markUp(idleStream{}, func(error) {})
 			}
 			select {
 			case <-n.wakeSender:
@@ -116,7 +119,7 @@ func (r *rig) answer(asked keys.Set, limit int) {
 
 // reroute waits out every back-off, and looks up what is due.
 func (r *rig) reroute() {
-	r.pass(3 * maxBackoff)
+	r.pass(3 * retryBackoff.Max)
 	r.routerTurn(tikv.MaxLookup)
 }
 
@@ -245,6 +248,12 @@ func prewrite(key, value string, startTS uint64) tikv.Row {
 
 func commit(key string, startTS, commitTS uint64) tikv.Row {
 	return tikv.Row{Kind: tikv.Commit, Key: []byte(key), StartTS: startTS, CommitTS: commitTS}
+}
+
+// erase makes a prewrite or a commit that of a delete.
+func erase(row tikv.Row) tikv.Row {
+	row.Delete = true
+	return row
 }
 
 func rollback(key string, startTS uint64) tikv.Row {

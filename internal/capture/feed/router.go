@@ -11,14 +11,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-const (
-	// lookupSpacing gathers retries into one look-up.
-	lookupSpacing = 10 * time.Millisecond
-	// routePoll is how often a shard asks whether a stale route has changed.
-	routePoll = 8 * time.Millisecond
-	// routesPerLock keeps a large look-up from holding up the rows.
-	routesPerLock = 128
-)
+// lookupSpacing gathers retries into one look-up. A shard asks that often whether a stale route has changed.
+const lookupSpacing = 10 * time.Millisecond
 
 // retry is stale, and skipped, if its shard has since moved on.
 type retry struct {
@@ -43,6 +37,10 @@ func (q *retryQueue) Pop() any {
 
 func (f *Feed) backOffLocked(s *shard, due time.Time) {
 	s.setState(backingOff)
+	f.wakeAtLocked(s, due)
+}
+
+func (f *Feed) wakeAtLocked(s *shard, due time.Time) {
 	s.attempt.due = due
 	heap.Push(&f.retries, retry{due, s})
 	if f.retries[0].shard == s {
@@ -76,7 +74,7 @@ func (f *Feed) lookUp(ctx context.Context, asked keys.Set) (unanswered keys.Set)
 		f.logger.Warn("cannot look up shards", "error", err)
 		unanswered = nil
 	}
-	for some := range slices.Chunk(routes, routesPerLock) {
+	for some := range slices.Chunk(routes, shardsPerPass) { // a large look-up must not hold up the rows
 		f.useRoutes(some)
 	}
 	f.retryUnrouted(asked, unanswered)
@@ -91,7 +89,7 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 	for len(f.retries) > 0 && len(recoveries)+len(starts) < tikv.MaxLookup && !f.retries[0].due.After(now) {
 		r := heap.Pop(&f.retries).(retry)
 		switch s := r.shard; {
-		case s.state != backingOff || !s.attempt.due.Equal(r.due):
+		case s.state != backingOff && s.state != polled || !s.attempt.due.Equal(r.due):
 		case s.attempt.hinted:
 			f.enqueueLocked(s)
 		case s.attempt.cause != "":
@@ -102,6 +100,9 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 			starts = append(starts, s.span())
 		}
 	}
+	for _, n := range f.nodeList {
+		recoveries, n.probes = append(recoveries, n.probes...), n.probes[:0]
+	}
 	idle = time.Hour
 	if len(f.retries) > 0 {
 		idle = f.retries[0].due.Sub(now)
@@ -109,21 +110,29 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 	return keys.NewSet(recoveries...), keys.NewSet(starts...), idle
 }
 
+// pieces cuts routes where the unfed keys begin and end, so that an entry of the table has either those or others.
+func pieces(routes []tikv.Route) []tikv.Route {
+	cut := make([]tikv.Route, 0, len(routes))
+	for _, route := range routes {
+		cut = slices.AppendSeq(cut, route.Pieces)
+	}
+	return cut
+}
+
 // useRoutes queues the shards for which routes bring news.
 func (f *Feed) useRoutes(routes []tikv.Route) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, route := range routes {
+	for _, route := range pieces(routes) {
 		old := f.table.at(route.Range.Start)
 		if route.Node == 0 || old.route == route {
 			continue
 		}
-		oldNode := old.route.Node
+		if n := f.nodes[old.route.Node]; n != nil && n.id != route.Node && old.route.Version <= route.Version {
+			n.noteDepartureLocked()
+		}
 		if s := f.adoptLocked(route); s != nil {
 			f.enqueueLocked(s)
-			if n := f.nodes[oldNode]; n != nil && oldNode != route.Node {
-				n.noteDepartureLocked()
-			}
 		}
 	}
 }
@@ -142,7 +151,7 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):
 			f.enqueueLocked(s)
 		default:
-			f.backOffLocked(s, now.Add(min(max(routePoll, now.Sub(s.attempt.began)/32), maxBackoff)))
+			f.backOffLocked(s, now.Add(min(max(lookupSpacing, now.Sub(s.attempt.began)/32), retryBackoff.Max)))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -20,20 +21,24 @@ const (
 	queued           // waiting for a scan slot
 	catchingUp       // registered, and not yet initialized
 	live
+	polled   // kept up by catch-ups alone
 	replaced // no longer in the table
 )
 
-// never is the resolved and since timestamps of an unfollowed range, so that a
-// minimum of the first ignores it and a maximum of the second reveals it.
+// never is the resolved and since timestamps of an unfollowed range, so that a minimum
+// of the first ignores it and a maximum of the second reveals it. It never leaves the package.
 const never = math.MaxUint64
 
 // shard is one entry of the table: a shard of the store, or a range for which
 // no route is known. There are millions, so what a healthy one does not need
 // hangs off two pointers, and what each resolved round touches fits a cache line.
 type shard struct {
-	// While it is queued or registered, its node's mutex guards resolved, oddity, round,
+	// While it is queued, registered or polled, its node's mutex guards resolved, start, oddity, round,
 	// initialized, behindLock, seen, locks and bytes, and other fields change under both mutexes.
-	resolved uint64 // published as chunk.resolved[slot]
+
+	// resolved is the store's word that no more commits will come at or below it, or 0 before the store
+	// has spoken for all of the range. It is published as chunk.resolved[slot], and is all that readers see.
+	resolved uint64
 	group    uint64
 	oddity   *oddity
 	chunk    *chunk
@@ -46,7 +51,9 @@ type shard struct {
 	recovered bool
 	// behindLock says that a transaction may have held it when it was last registered.
 	behindLock bool
-	// seen is its logged changes above resolved.
+	// start is where this feed chose to begin. A transaction may still commit below it.
+	start uint64
+	// seen is its logged changes above its checkpoint.
 	seen    seen.Set
 	locks   *lock
 	attempt *attempt // nil while live or unfollowed
@@ -74,14 +81,17 @@ type attempt struct {
 	ticket, slot *slots.Ticket
 	// nodeTS is the highest timestamp that its node had resolved when it was registered there.
 	nodeTS uint64
-	// scout says that it may be registered on a node that is in doubt.
-	scout bool
+	// evenInDoubt says that it is registered again to test a silent node.
+	evenInDoubt bool
 	// abandoned says that the shard is no longer followed.
 	abandoned bool
 	// quietTicks counts watchdog ticks since its catch-up last brought a row.
 	quietTicks, stalls int
 	// held is the commits and rollbacks that arrived before it was initialized.
 	held []tikv.Row
+	// Until pollUntil it is polled rather than registered. stopPoll ends the poll that is under way.
+	pollUntil time.Time
+	stopPoll  context.CancelFunc
 	// inDoubt says that its catch-up is whole, and is held until its history check is over.
 	inDoubt bool
 }
@@ -107,6 +117,9 @@ func (s *shard) published() uint64 { return s.chunk.resolved[s.slot] }
 func (s *shard) registered() bool  { return s.state == catchingUp || s.state == live }
 func (s *shard) shedding() bool    { return s.oddity != nil && s.oddity.shedding }
 
+// checkpoint returns the timestamp above which its changes are still wanted.
+func (s *shard) checkpoint() uint64 { return max(s.start, s.resolved) }
+
 func (s *shard) setResolved(ts uint64) {
 	s.resolved = ts
 	s.publishResolved()
@@ -114,7 +127,8 @@ func (s *shard) setResolved(ts uint64) {
 
 func (s *shard) publishResolved() {
 	c := s.chunk
-	if c.resolved[s.slot] = s.resolved; c.lowestKnown { // a needless write would take the chunk from the other cores' caches
+	c.resolved[s.slot] = s.resolved
+	if c.lowestKnown { // a needless write would take the chunk from the other cores' caches
 		c.lowestKnown = false
 	}
 }

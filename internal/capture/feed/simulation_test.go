@@ -142,7 +142,7 @@ func (s *simulation) toggle(node uint64) {
 	switch n := s.nodes[node]; {
 	case n == nil:
 	case n.down:
-		n.markUp(new(tikv.Stream), nil)
+		n.markUp(idleStream{}, func(error) {})
 	case s.dice.IntN(3) == 0:
 		s.crash(node)
 		s.store.nodes[node] = modelStream{}
@@ -220,7 +220,7 @@ func (s *simulation) wantComplete(ranges keys.Set, from, to uint64) {
 
 // heal ends the faults and the writes. Every key must then catch up, and all memory be free.
 func (s *simulation) heal() {
-	m, all := s.store, keys.Set{keys.Everything}
+	m, all := s.store, set("", "q")
 	for len(s.asked) > 0 {
 		s.routerStep()
 	}
@@ -238,7 +238,7 @@ func (s *simulation) heal() {
 		s.readSafepoint(0)
 		for node := uint64(1); node <= modelNodes; node++ {
 			if n := s.nodes[node]; n != nil {
-				n.markUp(new(tikv.Stream), nil)
+				n.markUp(idleStream{}, func(error) {})
 			}
 			for m.publishResolved(node); s.exchange(node); {
 				s.check()

@@ -39,8 +39,9 @@ func (f *Feed) promoteLocked(w *Watch) {
 // setStandbyLocked also moves the queued registrations whose urgency that changes.
 func (f *Feed) setStandbyLocked(set keys.Set) {
 	old := *f.standby.Swap(&set)
-	for _, s := range f.table.find(old.Subtract(set).Union(set.Subtract(old)), func(c *chunk) bool { return c.summarize().states[queued] > 0 }) {
-		if s.state == queued {
+	waiting := func(c *chunk) bool { return c.summarize().states[queued]+c.summary.states[polled] > 0 }
+	for _, s := range f.table.find(old.Subtract(set).Union(set.Subtract(old)), waiting) {
+		if (s.state == queued || s.state == polled) && s.attempt.ticket != nil {
 			class, due := f.urgency(s)
 			f.slots.Reclassify(s.attempt.ticket, class, due)
 		}

@@ -12,15 +12,28 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // Count counts the followed shards that overlap set. A range with no route yet counts as one.
 func (f *Feed) Count(set keys.Set) *fairfeedv1.ShardCounts {
 	f.mu.Lock()
 	states := f.table.countStates(set)
+	// A shard that spans an end of the unfed keys is two or three entries.
+	var last *shard
+	for _, key := range tikv.PieceKeys {
+		s := f.table.at(key)
+		if s.route.Shard == 0 || !set.Overlaps(s.span()) {
+			continue
+		}
+		if last != nil && last != s && last.route.Shard == s.route.Shard {
+			states[last.state]--
+		}
+		last = s
+	}
 	f.mu.Unlock()
 	counts := &fairfeedv1.ShardCounts{
-		Live: uint64(states[live]), Queued: uint64(states[queued]), CatchingUp: uint64(states[catchingUp]),
+		Live: uint64(states[live] + states[polled]), Queued: uint64(states[queued]), CatchingUp: uint64(states[catchingUp]),
 		Retrying: uint64(states[lookingUp] + states[backingOff] + states[parked]),
 	}
 	counts.Total = counts.Live + counts.Queued + counts.CatchingUp + counts.Retrying
@@ -83,7 +96,7 @@ func (f *Feed) describe(s *shard, n *node) *fairfeedv1.ShardStatus {
 		return nil
 	}
 	return &fairfeedv1.ShardStatus{
-		ShardId: s.route.Shard, Range: s.span().Proto(), ResolvedTs: s.resolved, WaitingFor: f.waitingForLocked(s),
+		ShardId: s.route.Shard, Range: s.span().Proto(), ResolvedTs: s.checkpoint(), WaitingFor: f.waitingForLocked(s),
 		NodeId: s.route.Node, NodeAddress: f.store.Address(s.route.Node),
 	}
 }
@@ -99,10 +112,18 @@ func (f *Feed) waitingForLocked(s *shard) string {
 			return "the placement server to confirm that its history was whole"
 		}
 		return "the node's next resolved timestamp"
+	case polled:
+		if s.attempt.cause == heldByTransaction {
+			return fmt.Sprintf("a transaction, open for at least %s", tso.Sub(f.Now(), s.checkpoint()).Round(time.Second))
+		}
+		return `its next poll: the store's feed does not carry the writes of a shard with keys that begin with "r"`
 	case catchingUp:
 		what = "its catch-up scan"
 	case queued:
 		what = "a scan slot"
+		if s.attempt.stopPoll != nil {
+			what = "its catch-up scan"
+		}
 	case parked:
 		what = "its node to return or a new leader"
 	default:
@@ -122,7 +143,7 @@ func (f *Feed) Nodes(self string) []*fairfeedv1.NodeStatus {
 	var statuses []*fairfeedv1.NodeStatus
 	for _, n := range f.nodes {
 		status := &fairfeedv1.NodeStatus{Id: n.id, Address: f.store.Address(n.id), Registrations: uint64(n.registrations)}
-		if (n.down || n.doubted) && len(n.parked) > 0 {
+		if n.doubted || n.down && len(n.parked) > 0 {
 			status.UnreachableFrom = []string{self}
 		}
 		if !n.down || len(n.parked) > 0 {
@@ -176,12 +197,28 @@ func (f *Feed) sampleLoad(period time.Duration) {
 	f.metrics.memory.Set(float64(f.memoryBytes))
 }
 
-// Resolved returns how far every followed shard is resolved, or 0 if there are none.
-func (f *Feed) Resolved() uint64 {
+// Checkpoint is for reports of lag. It returns the timestamp up to which the feed wants
+// nothing more of set, which for a shard that is only starting is where it starts. It is 0 if none of set is followed.
+func (f *Feed) Checkpoint(set keys.Set) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if resolved := f.table.lowestResolved(keys.Set{keys.Everything}); resolved != never {
-		return resolved
+	lowest := uint64(never)
+	for c, ranges := range f.table.overlapping(set) {
+		for from, to := range c.runs(ranges) {
+			var start uint64 // neighbours start together
+			for slot := from; slot < to; slot++ {
+				if c.resolved[slot] == 0 && start == 0 {
+					start = c.shards[slot].since
+				}
+				lowest = min(lowest, cmp.Or(c.resolved[slot], start))
+			}
+		}
 	}
-	return 0
+	if lowest == never {
+		return 0
+	}
+	return lowest
 }
+
+// Resolved returns the Checkpoint of all followed shards.
+func (f *Feed) Resolved() uint64 { return f.Checkpoint(keys.Set{keys.Everything}) }

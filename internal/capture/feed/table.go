@@ -170,7 +170,7 @@ func (t *table) find(set keys.Set, visit func(*chunk) bool) []*shard {
 	return found
 }
 
-// lowestResolved returns the minimum over the followed shards that overlap set.
+// lowestResolved returns the minimum over the followed shards that overlap set, or 0 if there are none.
 func (t *table) lowestResolved(set keys.Set) uint64 {
 	return new(minimum).compute(t, set)
 }
@@ -209,7 +209,7 @@ func (t *table) highestSince(set keys.Set) (since uint64) {
 
 // split ends s at key, and returns a new entry for the rest of its range, resolved as far.
 func (t *table) split(s *shard, key string) *shard {
-	right := &shard{resolved: s.resolved, route: tikv.Route{Range: keys.Range{Start: key, End: s.span().End}}}
+	right := &shard{resolved: s.resolved, start: s.start, route: tikv.Route{Range: keys.Range{Start: key, End: s.span().End}}}
 	s.route.Range.End = key
 	c, slot := s.chunk, int(s.slot)+1
 	c.shards = slices.Insert(c.shards, slot, right)

@@ -9,13 +9,13 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// These keep a very large subscription from holding up the rows as it comes and goes.
-const rangesPerLock, dropsPerLock = 1024, 2048
+// entriesPerLock keeps a very large subscription from holding up the rows as it comes and goes.
+const entriesPerLock = 1024
 
 // Follow starts following the keys of set that are not followed yet, from ts.
 // A feed that is already running never moves back.
 func (f *Feed) Follow(set keys.Set, ts uint64) {
-	for some := range slices.Chunk(set, rangesPerLock) {
+	for some := range slices.Chunk(set, entriesPerLock) {
 		f.mu.Lock()
 		f.followLocked(some, ts)
 		f.mu.Unlock()
@@ -33,15 +33,20 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 	now := time.Now()
 	for _, hole := range holes {
 		s := f.isolateLocked(hole)[0]
-		s.attempt = &attempt{began: now}
+		s.attempt, s.start = &attempt{began: now}, ts
 		s.setSince(ts)
-		s.setResolved(ts)
+		s.setResolved(0)
 		f.backOffLocked(s, now)
 	}
 	if len(holes) > 0 {
-		f.output.stampLimit = min(f.output.stampLimit, ts)
-		f.log.Retract(ts)
+		f.retractLocked(ts)
 	}
+}
+
+// retractLocked follows the start, at ts, of keys that were not followed. The stamps so far knew nothing of them.
+func (f *Feed) retractLocked(ts uint64) {
+	f.output.stampLimit = min(f.output.stampLimit, ts)
+	f.log.Retract(ts)
 }
 
 // Retain stops following the shards that overlap neither set nor a watch.
@@ -49,9 +54,9 @@ func (f *Feed) Retain(set keys.Set) {
 	var spans []keys.Range
 	f.mu.Lock()
 	unwanted := f.unwantedLocked(set, keys.Everything)
-	for i := 0; i < len(unwanted); i += dropsPerLock {
+	for i := 0; i < len(unwanted); i += entriesPerLock {
 		// Each span ends with the next one's first entry, so that what they free is joined.
-		last := unwanted[min(i+dropsPerLock, len(unwanted)-1)]
+		last := unwanted[min(i+entriesPerLock, len(unwanted)-1)]
 		spans = append(spans, keys.Range{Start: unwanted[i].span().Start, End: last.span().End})
 	}
 	f.mu.Unlock()
@@ -108,7 +113,11 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 	overlapped := f.table.find(keys.Set{route.Range}, nil)
 	wanted := false
 	for _, s := range overlapped {
-		if s.state >= queued || s.route.Version > route.Version {
+		if s.route.Version > route.Version {
+			f.suspectLossLocked(s, route)
+			return nil
+		}
+		if s.state >= queued {
 			return nil
 		}
 		wanted = wanted || s.state != unfollowed
@@ -158,34 +167,36 @@ func (f *Feed) splitLocked(s *shard, key string) *shard {
 	return right
 }
 
-// mergeLocked joins neighbours into one entry, which resumes from the least resolved of them.
+// mergeLocked joins neighbours into one entry, which resumes from the lowest of their checkpoints.
 func (f *Feed) mergeLocked(parts []*shard) *shard {
 	s := parts[0]
 	if len(parts) == 1 {
 		return s
 	}
 	var floors keys.Timeline
-	resolved, since := uint64(never), uint64(0)
+	start, resolved, since := uint64(never), uint64(never), uint64(0)
 	for _, part := range parts {
-		resolved = min(resolved, part.resolved)
+		start, resolved = min(start, part.checkpoint()), min(resolved, part.resolved)
 	}
 	for _, part := range parts {
 		if part.state == unfollowed {
-			since = max(since, resolved, f.forgottenTS)
-			if f.forgottenTS > resolved {
+			resolved, since = 0, max(since, start, f.forgottenTS)
+			f.retractLocked(start)
+			if f.forgottenTS > start {
 				floors.Raise(part.span(), f.forgottenTS)
 			}
 			continue
 		}
 		since = max(since, part.since)
-		if part.resolved > resolved {
-			floors.Raise(part.span(), part.resolved)
+		if part.checkpoint() > start {
+			floors.Raise(part.span(), part.checkpoint())
 		}
 		if s.attempt == nil || part.attempt.began.Before(s.attempt.began) {
 			s.attempt = part.attempt
 		}
 	}
 	f.table.join(s, parts[len(parts)-1].span().End)
+	s.start = start
 	s.setSince(since)
 	s.setResolved(resolved)
 	for _, floor := range floors {

@@ -36,7 +36,7 @@ func TestMergedShardResumesFromItsSlowerHalf(t *testing.T) {
 		r.published()
 
 		// One half is told long before the other.
-		merged := route(2, 2, 1, "a", "z")
+		merged := route(2, 2, 1, "a", "q")
 		r.directory = []tikv.Route{merged}
 		r.reject(right, outdated())
 		r.routerTurn(tikv.MaxLookup)
@@ -52,14 +52,14 @@ func TestMergedShardResumesFromItsSlowerHalf(t *testing.T) {
 
 func TestHoleInTheRoutesHoldsTheWatermark(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		r.Follow(set("a", "z"), 100)
+		r.Follow(set("a", "q"), 100)
 		r.startLive(left)
 		for range 100 {
 			r.reroute()
 		}
 		r.resolve(200, left)
-		r.wantCoverage(span("a", "z"), 100, 100)
-		if slowest := r.Slowest(set("a", "z"), 1)[0]; string(slowest.Range.Start) != "m" || slowest.WaitingFor == "" {
+		r.wantCoverage(span("a", "q"), 100, 0)
+		if slowest := r.Slowest(set("a", "q"), 1)[0]; string(slowest.Range.Start) != "m" || slowest.WaitingFor == "" {
 			r.t.Fatalf("the slowest shard is %v", slowest)
 		}
 
@@ -85,7 +85,7 @@ func TestRangeFollowedAgainIsNotLoggedAgain(t *testing.T) {
 func TestManyRangesComeAndGoInSteps(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		var many keys.Set
-		for i := range 3 * dropsPerLock {
+		for i := range 3 * entriesPerLock {
 			many = append(many, keys.Prefix(fmt.Appendf(nil, "k%05d/", i)))
 		}
 		everything := keys.Set{keys.Everything}
@@ -183,7 +183,7 @@ func TestRecoveryIsNotLookedUpBehindANewRange(t *testing.T) {
 		r.startLive(right)
 		r.Follow(set("a", "m"), 100)
 		r.reject(right, tikv.ShardError{Reason: tikv.ShardNotFound})
-		r.directory = []tikv.Route{route(3, 1, 1, "a", "f"), route(4, 1, 1, "f", "m"), route(2, 1, 2, "m", "z")}
+		r.directory = []tikv.Route{route(3, 1, 1, "a", "f"), route(4, 1, 1, "f", "m"), route(2, 1, 2, "m", "q")}
 		r.routerTurn(1)
 		r.wantRegistrations(2, "2 from 100")
 	})

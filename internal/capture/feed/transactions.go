@@ -10,16 +10,12 @@ import (
 const (
 	// regroupAfter is the age at which a transaction's shards stop holding back their group.
 	regroupAfter = time.Second
-	// resolveAfter is the age at which a transaction may be dead: the store's shortest lock lifetime.
+	// resolveAfter is the age at which a lock's transaction may be dead: the store's shortest lock lifetime.
 	resolveAfter = 3 * time.Second
-	// resolverNotice is how long before that the resolver hears of it, so that it need not wait for a sweep.
-	resolverNotice = time.Second
 	// hiddenLockAfter is how far a shard with no known lock may trail before one is looked for.
 	hiddenLockAfter = 30 * time.Second
 	// reregisterAfter is the least time between registrations behind a lock: five seconds, by a clock that is read ten times a second.
 	reregisterAfter = 5500 * time.Millisecond
-	// groupSlack allows for the groups that were skipped because their names were in use.
-	groupSlack = 16
 
 	heldByTransaction = "a long transaction holds it"
 )
@@ -32,22 +28,21 @@ func (n *node) examineLocksLocked(s *shard) {
 	if startTS == never {
 		// The store hides the prewrites of some transactions, but not their hold. A
 		// shard that has only just caught up is as far behind, and a slow start has millions.
-		if n.heldForLocked(s.resolved) >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= resolveAfter {
-			f.blockLocked(s, s.resolved)
+		if n.heldForLocked(s.checkpoint()) >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= resolveAfter {
+			f.blockLocked(s, s.checkpoint())
 		}
 		return
 	}
-	if n.heldForLocked(startTS) < regroupAfter {
+	if n.reportLocksLocked(s) < regroupAfter {
 		return
 	}
-	n.reportLocksLocked(s, startTS)
-	groupFits := s.group > groupSlack && tso.Sub(startTS, s.group) < reregisterAfter
+	groupFits := tso.Sub(startTS, s.group) < reregisterAfter
 	if groupFits || s.behindLock && tso.Sub(f.Now(), s.liveAt) < reregisterAfter {
 		return
 	}
 	f.metrics.retries.WithLabelValues("long_transaction").Inc()
 	f.interruptLocked(s)
-	s.group, s.attempt.cause = max(startTS, s.resolved), heldByTransaction
+	s.group, s.attempt.cause = max(startTS, s.checkpoint()), heldByTransaction
 	f.enqueueLocked(s)
 }
 
@@ -57,20 +52,25 @@ func (n *node) noteLocksLocked(s *shard) {
 	s.behindLock = s.attempt.cause != "" || tso.Sub(max(n.feed.Now(), n.pulse.highTS), s.oldestLock()) >= regroupAfter/2
 }
 
-// reportLocksLocked tells the resolver of each transaction in s that may soon be dead.
-// A frozen node strands many at once, and they must not wait for each other.
-func (n *node) reportLocksLocked(s *shard, oldest uint64) {
-	last := uint64(never)
-	report := func(startTS uint64) {
-		if startTS != last && n.heldForLocked(startTS) >= resolveAfter-resolverNotice {
+// reportLocksLocked tells the resolver of each transaction in s that may be dead, and returns the age of
+// the oldest lock. A frozen node strands many at once, and they must not wait for each other.
+func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
+	var last uint64
+	report := func(startTS, seenTS uint64) {
+		age := n.heldForLocked(seenTS)
+		if startTS != last && age >= resolveAfter {
 			n.feed.blockLocked(s, startTS)
+			last = startTS
 		}
-		last = startTS
+		oldest = max(oldest, age)
 	}
-	report(oldest) // its locks may have been shed
+	if s.shedding() && s.oddity.shedLockTS != 0 {
+		report(s.oddity.shedLockTS, s.oddity.shedLockTS)
+	}
 	for l := s.locks; l != nil; l = l.next {
-		report(l.id.startTS)
+		report(l.id.startTS, l.seenTS)
 	}
+	return oldest
 }
 
 // heldForLocked returns the age of ts. A stream may itself be behind, so it goes
@@ -89,6 +89,6 @@ func (f *Feed) blockLocked(s *shard, startTS uint64) {
 	if f.blocked[startTS] == nil {
 		f.blocked[startTS] = make(map[uint64]tikv.Route)
 	}
-	f.blocked[startTS][s.route.Shard] = s.route
+	f.blocked[startTS][s.route.Name()] = s.route
 	f.wakeResolver.Raise()
 }

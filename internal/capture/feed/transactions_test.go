@@ -24,13 +24,13 @@ func (r *rig) hold(rounds int, startTS uint64, locks ...tikv.Row) (registrations
 	return registrations
 }
 
-func TestEveryOldTransactionOfAShardGoesToTheResolverBeforeItExpires(t *testing.T) {
+func TestEveryOldTransactionOfAShardGoesToTheResolver(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left, right)
 		first, young := r.Now(), tso.Add(r.Now(), 1500*time.Millisecond)
 		locks := []tikv.Row{prewrite("b", "1", first), prewrite("c", "1", first+1), prewrite("d", "1", young)}
 		r.send(left, locks...)
-		r.hold(2, first, locks...)
+		r.hold(3, first, locks...)
 		if blocked := r.takeBlocked(); len(blocked) != 2 || blocked[young] != nil {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
@@ -61,4 +61,57 @@ func TestOldLockInACatchUpGoesToTheResolverAtOnce(t *testing.T) {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
+}
+
+// An interactive transaction prewrites long after its start, and commits a moment later.
+func TestLockIsAsOldAsItsPrewrite(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		startTS := r.Now()
+		r.pass(time.Minute)
+		r.resolve(r.Now(), right)
+		r.send(left, prewrite("b", "1", startTS))
+		for range 3 {
+			r.pass(regroupAfter / 4)
+			r.resolve(startTS, left)
+			r.resolve(r.Now(), right)
+			r.watchdogTurn()
+		}
+		if sent := r.requests(1); len(sent) > 0 || len(r.blocked) > 0 {
+			t.Fatalf("a brief lock led to the requests %+v, and the resolver is given %v", sent, r.blocked)
+		}
+	})
+}
+
+// Each flush of a pipelined transaction replaces the key's lock, and TiKV does not say which is the later.
+func TestKeyWrittenTwiceInOneTransaction(t *testing.T) {
+	first, second, deletion, end := prewrite("b", "first", 110), prewrite("b", "second", 110), erase(prewrite("b", "", 110)), commit("b", 110, 120)
+	short := end
+	short.Value = second.Value
+	for name, test := range map[string]struct {
+		rows []tikv.Row
+		want []string // or else a gap
+	}{
+		"put, delete":                      {[]tikv.Row{initialized, first, deletion, erase(end)}, []string{"DELETE b=@120"}},
+		"delete, put":                      {[]tikv.Row{initialized, deletion, second, end}, []string{"PUT b=second@120"}},
+		"put, put":                         {[]tikv.Row{initialized, first, second, end}, []string{"PUT b=second@120"}},
+		"a delete overtakes the scan":      {[]tikv.Row{deletion, first, initialized, erase(end)}, []string{"DELETE b=@120"}},
+		"a short put overtakes the scan":   {[]tikv.Row{second, first, initialized, short}, []string{"PUT b=second@120"}},
+		"a long put overtakes the scan":    {[]tikv.Row{second, first, initialized, end}, nil},
+		"a put overtakes a scanned delete": {[]tikv.Row{second, deletion, end, initialized}, nil},
+		"a later put settles it":           {[]tikv.Row{deletion, first, initialized, second, end}, []string{"PUT b=second@120"}},
+		"the same put twice":               {[]tikv.Row{second, second, initialized, end}, []string{"PUT b=second@120"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.start(left)
+				watch := r.Watch(set("a", "m"), 100, false)
+				r.send(left, test.rows...)
+				r.wantLogged(test.want...)
+				if gap := watch.GapTS() == 120; gap != (test.want == nil) {
+					t.Fatalf("the watch has a gap up to %d", watch.GapTS())
+				}
+			})
+		})
+	}
 }

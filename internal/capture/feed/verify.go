@@ -4,12 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
-
-const verifyRetryDelay = 100 * time.Millisecond
 
 // historyChecks guards against the store's one silent loss: a catch-up from below
 // the GC safepoint just lacks the collected versions. So a shard that has caught
@@ -39,7 +36,7 @@ func (n *node) awaitVerificationLocked(s *shard) {
 // low. The catch-up was read later still, by a leader, so it has the change or its lock.
 func (n *node) admitVerifiedLocked() {
 	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
-		if n.shards.get(s.route.Shard) != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
+		if n.shards.get(s.route.Name()) != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
 			return true
 		}
 		if !n.verifyLocked(s) {
@@ -62,10 +59,15 @@ func (n *node) verifyLocked(s *shard) bool {
 	if check.number < s.oddity.verifiedBy {
 		return false
 	}
-	if s.oddity.verifiedBy = 0; s.resolved < check.safepoint {
-		n.gapLocked(s, check.safepoint, "history_collected")
-	}
+	s.oddity.verifiedBy = 0
+	n.noteSafepointLocked(s, check.safepoint)
 	return true
+}
+
+func (n *node) noteSafepointLocked(s *shard, safepoint uint64) {
+	if s.checkpoint() < safepoint {
+		n.gapLocked(s, safepoint, "history_collected")
+	}
 }
 
 func (f *Feed) verifyHistory(ctx context.Context) {
@@ -73,7 +75,7 @@ func (f *Feed) verifyHistory(ctx context.Context) {
 		number := f.history.started.Add(1)
 		safepoint, err := f.store.Safepoint(ctx)
 		if err != nil {
-			wait.Sleep(ctx, verifyRetryDelay)
+			wait.Sleep(ctx, tickInterval)
 			f.wakeVerifier.Raise()
 			continue
 		}

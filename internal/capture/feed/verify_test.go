@@ -27,7 +27,7 @@ func TestCaughtUpShardTakesItsNodesTimestamp(t *testing.T) {
 			withRig(t, plentyOfMemory, func(r *rig) {
 				r.joinAfterRound()
 				r.send(right, append(test.catchUp, initialized)...)
-				r.wantCoverage(right.Range, 100, 100)
+				r.wantCoverage(right.Range, 100, 0)
 				r.readSafepoint(0)
 				r.publishOnce()
 				r.wantCoverage(right.Range, 100, test.want)
@@ -54,7 +54,7 @@ func TestRoundDuringAHistoryCheckCountsOnceItIsOver(t *testing.T) {
 		r.joinAfterRound()
 		r.send(right, initialized)
 		r.resolve(300, right)
-		r.wantCoverage(right.Range, 100, 100)
+		r.wantCoverage(right.Range, 100, 0)
 		r.readSafepoint(0)
 		r.publishOnce()
 		r.wantCoverage(right.Range, 100, 300)
@@ -67,6 +67,6 @@ func TestShardThatShedItsLocksWaitsToBeListed(t *testing.T) {
 		r.send(right, prewrite("n", "1", 160), prewrite("o", "1", 180), initialized)
 		r.readSafepoint(0)
 		r.publishOnce()
-		r.wantCoverage(right.Range, 100, 100)
+		r.wantCoverage(right.Range, 100, 0)
 	})
 }

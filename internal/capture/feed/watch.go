@@ -17,8 +17,7 @@ type Watch struct {
 	wake           wait.Signal
 	mark           atomic.Pointer[Mark]
 
-	minimum    minimum // under Feed.mu
-	idleStamps int     // the publisher's own
+	minimum minimum // under Feed.mu
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
@@ -27,7 +26,7 @@ type Mark struct{ Blocks, TS uint64 }
 
 // Watch follows ranges, from ts where they are not followed yet.
 func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
-	if len(ranges) > rangesPerLock {
+	if len(ranges) > entriesPerLock {
 		f.Follow(ranges, ts) // so that little is left to do under the mutex
 	}
 	f.mu.Lock()
@@ -58,7 +57,7 @@ func (w *Watch) Mark() Mark { return *w.mark.Load() }
 
 // offer shows the reader a mark, if that is an advance.
 func (w *Watch) offer(mark Mark) bool {
-	if mark.TS == 0 || mark.TS <= w.mark.Load().TS {
+	if mark.TS <= w.mark.Load().TS {
 		return false
 	}
 	w.mark.Store(new(mark))
@@ -107,8 +106,8 @@ func (f *Feed) floorLocked(previousValues bool) uint64 {
 	}
 }
 
-// Coverage returns the timestamps between which the log holds every change of
-// set, or zeros if not all of it is followed.
+// Coverage returns the timestamp above which the log was given every change of set, and how far the store has
+// resolved set. That can be the lower, and is 0 until the store has spoken. Both are 0 if not all of set is followed.
 func (f *Feed) Coverage(set keys.Set, previousValues bool) (since, resolved uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

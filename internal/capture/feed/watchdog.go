@@ -16,34 +16,29 @@ const (
 
 	// silentRounds is how many resolved intervals a shard or a node may miss.
 	silentRounds = 5
-	// defaultRoundTicks is TiKV's default interval, assumed until one is measured.
-	defaultRoundTicks = ticksPerSecond
-	// catchUpTicks is how long a registration may bring nothing. It may be waiting
-	// in the node's own queue, so this doubles each time that it runs out.
-	catchUpTicks = 10 * ticksPerSecond
-	// Nodes cannot resolve without the placement server, and get this long to find it again.
-	placementGraceTicks = 2 * ticksPerSecond
+	// quietCatchUp is how long a catch-up may bring nothing while its node is not known to have failed.
+	// It may be waiting in the node's own queue, or stepping over a whole shard's old versions.
+	quietCatchUp = time.Minute
 
-	ticksPerSweep  = 4
-	ticksPerSample = 5 * ticksPerSecond
+	ticksPerSweep = 4
+	// samplePeriod is the time over which load and transit times are measured.
+	samplePeriod = 5 * time.Second
 )
+
+func catchUpPatience(stalls int) time.Duration { return quietCatchUp << min(stalls, 3) }
 
 // guard notices the failures that raise no error.
 func (f *Feed) guard(ctx context.Context) {
 	var placementUp atomic.Bool
 	f.workers.Go(func() { f.readClock(ctx, &placementUp) })
-	placementTicks, sampled := placementGraceTicks, time.Now()
-	for tick := 1; wait.Sleep(ctx, tickInterval); tick++ {
-		if placementTicks++; !placementUp.Load() {
-			placementTicks = 0
-		}
+	sampled := time.Now()
+	for tick := uint64(1); wait.Sleep(ctx, tickInterval); tick++ {
 		for _, n := range f.allNodes() {
-			n.check(placementTicks >= placementGraceTicks, (tick+int(n.id%ticksPerSweep))%ticksPerSweep == 0)
+			n.check(placementUp.Load(), (tick+n.id)%ticksPerSweep == 0)
 		}
 		f.measureDelay()
-		if tick%ticksPerSample == 0 {
-			// Ticks stretch on a busy puller.
-			f.sampleLoad(time.Since(sampled))
+		if period := time.Since(sampled); period >= samplePeriod {
+			f.sampleLoad(period)
 			sampled = time.Now()
 		}
 	}
@@ -54,7 +49,8 @@ func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
 		late := time.AfterFunc(silentRounds*tickInterval, func() { up.Store(false) })
 		now, err := f.store.Now(ctx)
 		late.Stop()
-		if up.Store(err == nil); err == nil {
+		up.Store(err == nil)
+		if err == nil {
 			f.now.Store(now)
 		}
 		if !wait.Sleep(ctx, tickInterval) {
@@ -63,30 +59,29 @@ func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
 	}
 }
 
-// check judges the stream's silence, or looks for the new leaders of a dead node's shards.
-func (n *node) check(placementSteady, sweep bool) {
+// check is one tick of the watchdog. A node cannot resolve without the placement server.
+func (n *node) check(placementUp, sweep bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.conn == nil {
-		n.probeParked()
-		return
-	}
-	n.pulse.tick(placementSteady && n.anyInitializedLocked())
-	if err := n.judgeSilenceLocked(); err != nil {
-		n.cancel(err)
+	n.pulse.tick(placementUp && n.shards.count > 0, placementUp && n.anyInitializedLocked() != nil)
+	if n.down || n.doubted || n.pulse.silent() || n.probing {
+		n.lockFeed()
+		n.judgeSilenceLocked()
+		n.probing = n.departuresNeeded > 0
+		n.feed.mu.Unlock()
 	}
 	if sweep && !n.doubted && n.pulse.suspect(n.shards.count, n.feed.Now()) {
 		n.sweepLocked()
 	}
 }
 
-func (n *node) anyInitializedLocked() bool {
+func (n *node) anyInitializedLocked() *shard {
 	for s := range n.shards.all() {
 		if s.initialized {
-			return true
+			return s
 		}
 	}
-	return false
+	return nil
 }
 
 // sweepLocked finds the shards that are silent or held back.
@@ -96,10 +91,11 @@ func (n *node) sweepLocked() {
 	for s := range n.shards.all() {
 		switch {
 		case !s.initialized:
-			if s.attempt.quietTicks += ticksPerSweep; s.attempt.quietTicks > catchUpTicks<<min(s.attempt.stalls, 5) {
+			s.attempt.quietTicks += ticksPerSweep
+			if time.Duration(s.attempt.quietTicks)*tickInterval > catchUpPatience(s.attempt.stalls) {
 				stalled = append(stalled, s)
 			}
-		case s.resolved >= behind:
+		case s.checkpoint() >= behind:
 		case n.pulse.round-s.round <= silentRounds:
 			held = append(held, s)
 		case n.pulse.highTS <= s.liveAt:

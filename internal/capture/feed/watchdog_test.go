@@ -29,7 +29,7 @@ func TestSilentShardIsRegisteredAgain(t *testing.T) {
 			r.send(right, committed("n", "rows prove nothing", r.Now()))
 			r.round(left)
 		}
-		if slowest := r.Slowest(set("a", "z"), 1)[0]; slowest.ShardId != right.Shard || !strings.Contains(slowest.WaitingFor, "silent") {
+		if slowest := r.Slowest(set("a", "q"), 1)[0]; slowest.ShardId != right.Shard || !strings.Contains(slowest.WaitingFor, "silent") {
 			r.t.Fatalf("the slowest shard is %v", slowest)
 		}
 		r.reroute()
@@ -48,7 +48,7 @@ func TestRoundsOlderThanARegistrationAreNotItsSilence(t *testing.T) {
 			r.resolve(behind+n, left)
 			r.watchdogTurn()
 		}
-		if counts := r.Count(set("a", "z")); counts.Live != 2 {
+		if counts := r.Count(set("a", "q")); counts.Live != 2 {
 			r.t.Fatalf("the shards are {%v}", counts)
 		}
 	})
@@ -99,7 +99,7 @@ func TestLongTransactionIsSetApartOnceAndReported(t *testing.T) {
 		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
-		if slowest := r.Slowest(set("a", "z"), 1)[0]; !strings.Contains(slowest.WaitingFor, "transaction") {
+		if slowest := r.Slowest(set("a", "q"), 1)[0]; !strings.Contains(slowest.WaitingFor, "transaction") {
 			r.t.Fatalf("the slowest shard is %v", slowest)
 		}
 	})

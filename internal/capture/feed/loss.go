@@ -1,0 +1,67 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// suspectLossLocked follows a look-up that gave s a route older than one that it has had.
+// Usually the placement server is only behind, and that passes.
+func (f *Feed) suspectLossLocked(s *shard, route tikv.Route) {
+	if s.state == lookingUp && time.Since(s.attempt.began) > flapWindow {
+		select {
+		case f.outdatedRoutes <- route:
+		default: // it will be looked up again
+		}
+	}
+}
+
+// detectLoss asks the nodes about outdated routes. A key's version never falls, so if a leader
+// serves such a route, an unsafe recovery has put a new or an older shard in place of a lost one.
+func (f *Feed) detectLoss(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case route := <-f.outdatedRoutes:
+			limited, cancel := context.WithTimeout(ctx, resolveAfter)
+			_, _, err := f.store.ScanLocks(limited, route, 0)
+			cancel()
+			if err == nil {
+				f.startOver(ctx, route)
+			} else {
+				wait.Sleep(ctx, retryBackoff.Max)
+			}
+		}
+	}
+}
+
+// startOver lets route's keys advance again, once their subscriptions have been failed.
+func (f *Feed) startOver(ctx context.Context, route tikv.Route) {
+	reason := fmt.Sprintf("the store has rebuilt the keys in %s, as after an unsafe recovery, so committed changes may be lost", route.Range)
+	f.logger.Error("the store has lost a shard", "range", route.Range, "new_shard", route.Shard)
+	now := f.Now()
+	for failures := 1; f.lost(ctx, route.Range, now, reason) != nil; failures++ {
+		if !retryBackoff.Sleep(ctx, failures) {
+			return
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// The gap ends the streams that are open, which the failure then keeps from opening again.
+	f.warnLocked(now, func(w *Watch) bool { return w.ranges.Overlaps(route.Range) })
+	for _, s := range f.table.find(keys.Set{route.Range}, nil) {
+		if s.state < queued && s.route.Version > route.Version {
+			s.route = tikv.Route{Range: s.span()}
+			if s.state != unfollowed {
+				f.interruptLocked(s)
+				f.backOffLocked(s, time.Now())
+			}
+		}
+	}
+}
