@@ -66,6 +66,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 		case row.Kind == tikv.Prewrite:
 			n.prewriteLocked(s, row)
 		case s.initialized:
+			n.transit.commitTS = max(n.transit.commitTS, row.CommitTS)
 			n.finishLocked(s, row, false)
 		case row.Kind == tikv.Initialized:
 			n.endCatchUpLocked(s)

@@ -14,6 +14,8 @@ const transitPeriods = 120
 // between the store's clock and this one, so only their differences have a meaning.
 type transit struct {
 	latest time.Duration
+	// commitTS is the highest of a live row. A frozen peer makes a sound node's resolved timestamps old, but not these.
+	commitTS uint64
 	// origin is the first arrival, from which the monotonic clock counts.
 	origin, periodBegan time.Time
 	best                []time.Duration
@@ -24,7 +26,7 @@ func (t *transit) arrived(ts uint64, now time.Time) {
 	if t.origin.IsZero() {
 		t.origin = now
 	}
-	t.latest = now.Sub(t.origin) - tso.Time(ts).Sub(t.origin)
+	t.latest = now.Sub(t.origin) - tso.Time(max(ts, t.commitTS)).Sub(t.origin)
 	switch last := len(t.best) - 1; {
 	case now.Sub(t.periodBegan) >= samplePeriod:
 		t.periodBegan, t.best = now, append(t.best[max(len(t.best)+1-transitPeriods, 0):], t.latest)

@@ -40,6 +40,13 @@ func TestInboundDelayFollowsOnlyAQueueThatMostNodesShare(t *testing.T) {
 				r.send(route, rollback(route.Range.Start, stamp(queue)))
 			})
 		}, 0},
+		"a frozen peer": {func(r *rig) {
+			r.pass(5 * time.Second)
+			rounds(r, 20, func(route tikv.Route) {
+				r.send(route, committed(route.Range.Start, "1", stamp(0)))
+				r.resolve(stamp(5*time.Second), route)
+			})
+		}, 0},
 		"a pause of this process": {func(r *rig) {
 			r.pass(time.Minute)
 			rounds(r, 1, func(route tikv.Route) { r.resolve(stamp(time.Minute), route) })

@@ -40,6 +40,7 @@ func TestQuietStreamIsGivenUp(t *testing.T) {
 type silentNode struct {
 	*rig
 	cause error
+	tick  int
 }
 
 const silentShards = 1000
@@ -67,7 +68,8 @@ func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 
 func (n *silentNode) ticks(count int) {
 	for ; count > 0 && n.cause == nil; count-- {
-		n.nodes[1].check(true, count%ticksPerSweep == 0)
+		n.nodes[1].check(true, n.tick%ticksPerSweep == 0)
+		n.tick++
 		n.pass(tickInterval)
 		n.routerTurn(tikv.MaxLookup)
 	}
