@@ -17,9 +17,7 @@ func (n *node) startCatchUpLocked(reg *registration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	snap := n.snapshotLocked(reg.shard)
 	keys, _ := n.keysOf(reg.shard, nil, nil)
-	if !reg.shard.observed() {
-		reg.shard.pinned = snap.rawLocks(keys)
-	}
+	n.pinLocked(reg.shard, snap, keys)
 	reg.phase, reg.cancelScan = scanning, cancel
 	if reg.keys != nil {
 		keys = *reg.keys

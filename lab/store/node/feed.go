@@ -219,7 +219,7 @@ func (n *node) withdrawLocked(reg *registration) {
 	s := reg.shard
 	n.endLocked(reg)
 	if s.registrations = slices.DeleteFunc(s.registrations, func(r *registration) bool { return r == reg }); len(s.registrations) == 0 {
-		s.pinned = nil
+		delete(n.pinned, s)
 		n.noteLocked(link.Unwatched, s, reg.stream.endpoint)
 	}
 }
@@ -230,7 +230,8 @@ func (n *node) failAllLocked(s *shard, err *cdcpb.Error) {
 		reg.stream.addError(reg.identity, err)
 	}
 	clear(s.registrations)
-	s.registrations, s.blocked, s.pinned = s.registrations[:0], nil, nil
+	s.registrations, s.blocked = s.registrations[:0], nil
+	delete(n.pinned, s)
 }
 
 func (n *node) endLocked(reg *registration) {

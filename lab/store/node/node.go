@@ -58,8 +58,11 @@ type node struct {
 	byID   map[uint64]*shard
 	// successors holds the next leader of shards that keep a peer here.
 	successors map[uint64]topology.Node
-	due        agenda[*shard]
-	data       mvcc.Store
+	// pinned holds the locks on raw-looking keys that a shard's first registration
+	// found. No live write removes one, so they last as long as any registration does.
+	pinned map[*shard][]storedLock
+	due    agenda[*shard]
+	data   mvcc.Store
 
 	streams  map[*stream]struct{}
 	unsealed []*stream
@@ -89,7 +92,8 @@ func Run(ctx context.Context, config store.Config) error {
 	n := &node{
 		scenario: config.Scenario, config: &config.Scenario.Store, layout: workload.NewLayout(config.Scenario), number: topology.Node(config.Node),
 		wantTick: make(chan struct{}, 1), ticked: make(chan struct{}), clock: clock{started: time.Now()},
-		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
+		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, pinned: map[*shard][]storedLock{},
+		streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
 	}
 	n.slots = slots{size: n.config.ScanSlotsPerNode, queueLimit: n.config.ScanQueueLimit, recorder: &n.recorder}
 	alive, fail := context.WithCancelCause(ctx)

@@ -33,16 +33,15 @@ func (s *shard) observed() bool {
 	return slices.ContainsFunc(s.registrations, func(r *registration) bool { return r.phase != waiting })
 }
 
-// rawLocks returns the locks on those of the keys that look raw.
-func (s *snapshot) rawLocks(keys keyRange) (locks []storedLock) {
+// pinLocked fills the shard's lock table, which TiKV does for the first registration and with every key.
+func (n *node) pinLocked(s *shard, snap *snapshot, keys keyRange) {
 	raw := keys.intersect(keyRange{[]byte{workload.RawLetter}, []byte{workload.RawLetter + 1}})
-	if !raw.contains(raw.start) {
-		return nil
+	if s.observed() || !raw.contains(raw.start) {
+		return
 	}
-	for h := range s.histories(raw) {
+	for h := range snap.histories(raw) {
 		if lock, _, _ := h.state(); lock != nil && lock.Op != kvrpcpb.Op_Lock {
-			locks = append(locks, storedLock{slices.Clone(h.key()), lock.StartTS})
+			n.pinned[s] = append(n.pinned[s], storedLock{slices.Clone(h.key()), lock.StartTS})
 		}
 	}
-	return locks
 }

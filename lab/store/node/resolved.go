@@ -91,8 +91,8 @@ func (h *holds) oldest(s *shard, keys *keyRange) uint64 {
 	if s.inversion != nil {
 		ts = min(ts, s.inversion.version.StartTS)
 	}
-	if len(h.stored)+len(s.pinned) > 0 {
-		ts = min(ts, oldestOf(h.stored[s], keys), oldestOf(s.pinned, keys))
+	if len(h.stored)+len(n.pinned) > 0 {
+		ts = min(ts, oldestOf(h.stored[s], keys), oldestOf(n.pinned[s], keys))
 	}
 	for _, run := range h.runs {
 		lo, hi := run.Over(s.Span)

@@ -27,7 +27,7 @@ type rounds struct {
 // has left never is. So after a departure, a frozen peer costs the whole timeout.
 func (n *node) runRoundLocked(tick link.Tick, due bool) {
 	r := &n.rounds
-	if due && r.checking == 0 {
+	if due && !tick.Leaderless && r.checking == 0 {
 		r.checking = tick.TS
 	}
 	patient := tick.TS < r.checking+workload.Ticks(n.config.LeaderCheckTimeout.Duration())

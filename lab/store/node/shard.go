@@ -26,9 +26,6 @@ type shard struct {
 	locks   []rowLock
 	// inversion is a commit that is being kept back, or nil.
 	inversion *inversion
-	// pinned holds the locks on raw-looking keys that the first registration found.
-	// No live write removes one, so they last as long as any registration does.
-	pinned []storedLock
 	// The first few registrations and locks are kept inline: on a cold shard, cache misses are most of a row's cost.
 	fewRegistrations [2]*registration
 	fewLocks         [1]rowLock

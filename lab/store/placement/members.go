@@ -193,7 +193,7 @@ func (s *server) join(hello *link.Hello, current *session) (*member, error) {
 }
 
 func (s *server) tickLocked() *link.Tick {
-	return &link.Tick{TS: s.oracle.next(1), SafePoint: s.gc.safePoint.Load(), Frozen: s.frozen}
+	return &link.Tick{TS: s.oracle.next(1), SafePoint: s.gc.safePoint.Load(), Leaderless: s.etcd.full.Load(), Frozen: s.frozen}
 }
 
 func (s *server) handle(m *member, from *session, r *link.Request) {

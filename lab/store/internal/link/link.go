@@ -91,6 +91,8 @@ type Upset struct {
 // Tick is a fresh timestamp.
 type Tick struct {
 	TS, SafePoint uint64
+	// Leaderless is set while PD would issue no timestamp, so that no round can begin.
+	Leaderless bool
 	// Frozen lists the nodes that neither answer nor refuse, if the scenario lets that matter.
 	Frozen []topology.Node
 }
