@@ -1,0 +1,124 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	defaultBatchMemoryBytes = 64 << 20
+	defaultBatchDiskBytes   = 10 << 30
+)
+
+// BatchOptions bounds the changes that wait for their watermark.
+type BatchOptions struct {
+	// MemoryBytes is how much waits in memory. The default is 64 MiB.
+	MemoryBytes int64
+	// DiskBytes is how much more may wait in Dir, before Next fails. The default is 10 GiB.
+	DiskBytes int64
+	// Dir is by default in the system's temporary directory. Nothing in it is needed after a restart.
+	Dir string
+}
+
+// Batches regroups a stream by commit time. It belongs to one goroutine.
+type Batches struct {
+	next func(context.Context) (Event, error)
+	held held
+	// handed is the batch that Next returned last. Its changes are dropped at the next call.
+	handed *Batch
+	err    error
+}
+
+// Batch is what one position covers beyond the last. Store both in one transaction, and resume
+// from the stored position: each change is then applied once, and no transaction in part.
+type Batch struct {
+	Position []byte
+	// TS is the highest commit timestamp that this batch and the earlier ones cover.
+	TS uint64
+	// Watermark, unless 0, equals TS, and says that a copy is now exactly the store as of then.
+	// It is 0 during the snapshot, and while the stream withholds it.
+	Watermark uint64
+
+	// chunks is nil once the batch has expired.
+	chunks *[]*chunk
+}
+
+// Batches takes over the reading of s, whose Next must not be called again. Close the result.
+func (s *Stream) Batches(options BatchOptions) *Batches { return newBatches(s.Next, options) }
+
+func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
+	dir := cmp.Or(options.Dir, filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())))
+	return &Batches{next: next, held: held{
+		memoryLeft: cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes),
+		disk:       scratch.Open(dir, cmp.Or(options.DiskBytes, defaultBatchDiskBytes)),
+	}}
+}
+
+// Next blocks until the stream's next checkpoint. An error other than ctx's is final.
+func (b *Batches) Next(ctx context.Context) (*Batch, error) {
+	if b.handed != nil {
+		b.held.dropThrough(b.handed.TS)
+		b.handed.chunks, b.handed = nil, nil
+	}
+	for b.err == nil {
+		event, err := b.next(ctx)
+		if err != nil {
+			return nil, err
+		}
+		switch event.Kind {
+		case Opened:
+			b.held.dropAll()
+		case Rows:
+			b.err = b.held.add(event)
+		case Rewind:
+			b.held.rewind(keys.SetFromProto(event.Ranges), event.TS)
+		case Checkpoint:
+			b.handed = &Batch{Position: event.Position, TS: event.TS, Watermark: event.Watermark, chunks: &b.held.chunks}
+			return b.handed, nil
+		}
+	}
+	return nil, b.err
+}
+
+// Close frees the changes that are waiting. It leaves the stream open.
+func (b *Batches) Close() {
+	b.held.dropAll()
+	b.err = errClosed
+	if b.handed != nil {
+		b.handed.chunks = nil
+	}
+}
+
+// Changes yields the snapshot rows that came since the last batch, and the changes up to TS,
+// each key's in commit order. It ends with an error if the disk fails, or after the next call of Next.
+func (b *Batch) Changes() iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		if b.chunks == nil {
+			yield(Change{}, errExpired)
+			return
+		}
+		for _, chunk := range *b.chunks {
+			if !chunk.hasAnyThrough(b.TS) {
+				continue
+			}
+			encoded, err := chunk.read()
+			if err != nil {
+				yield(Change{}, err)
+				return
+			}
+			for c := range change.All(encoded) {
+				if chunk.belongs(&c, b.TS) && !yield(c, nil) {
+					return
+				}
+			}
+		}
+	}
+}
