@@ -33,6 +33,20 @@ groups:
         annotations:
           summary: "Nobody reads {{ $labels.subscription }}, and the store keeps history for it."
 
+      - alert: FairfeedSinkFailing
+        expr: sum without (state) (max without (instance) (fairfeed_sink_parts{state!="delivering"})) > 0 unless ignoring (state) max without (instance) (fairfeed_subscription_state{state="paused"})
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The sink of {{ $labels.subscription }} is not delivering. `fairfeed subscription describe` gives its last error."
+
+      - alert: FairfeedSinkLags
+        expr: min without (instance) (fairfeed_sink_lag_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The destination of {{ $labels.subscription }} is over five minutes behind."
+
       - alert: FairfeedHoldExpiring
         expr: max without (instance) (fairfeed_hold_expiry_timestamp_seconds unless ignoring (state) fairfeed_subscription_state{state="failed"}) - time() < 4 * 3600
         for: 5m

@@ -18,6 +18,7 @@ func newCreateCommand() *cobra.Command {
 By default it delivers the present rows, then every later change. Repeating an
 identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGITS.`,
 		Example: `  fairfeed subscription create orders --prefix order/
+  fairfeed subscription create events --prefix order/ --sink kafka://kafka1:9092/orders
   fairfeed subscription create lake --range .. --snapshot=rolling
   fairfeed subscription create recent --range a..m --range hex:7480..hex:7481 --start 10m
   fairfeed subscription create --file orders.yaml --wait`,
@@ -56,7 +57,9 @@ func (s *session) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error {
 		p.keys(sub.GetSpec().GetRanges())
 		p.row("Snapshot:", snapshotPromises[spec.GetStart()])
 		p.forecast(sub.GetScan())
-		if !wait {
+		if spec.GetSink() != "" {
+			p.row("Sink:", spec.GetSink())
+		} else if !wait {
 			p.linef("Read it with: fairfeed consume %s", spec.GetName())
 		}
 	})
@@ -90,13 +93,14 @@ func newDraft(flags *pflag.FlagSet) *draft {
 	flags.Func("prefix", "follow the keys that begin with `KEY`; may be repeated", d.addPrefix)
 	flags.Func("range", "follow the keys in `START..END`, END excluded, either one optional; may be repeated", d.addRange)
 	flags.Func("start", "`TIME` above which changes are delivered: "+timeHelp, d.start.parse)
-	flags.BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default yes, but no with --start)", d.snapshot.parse)
+	flags.BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default yes, but rolling with --sink, and no with --start)", d.snapshot.parse)
 	flags.BoolFunc("previous-values", "deliver the value that each change replaced", func(text string) (err error) {
 		d.spec.PreviousValues, err = parseYesNo(text)
 		return err
 	})
 	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
 	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)
+	flags.StringVar(&d.spec.Sink, "sink", "", sinkHelp)
 	acceptPeerSpellings(flags)
 	return d
 }
@@ -127,7 +131,7 @@ func (d *draft) finish(args []string) (*fairfeedv1.SubscriptionSpec, error) {
 	switch spec.StartTs = d.start.ts; {
 	case d.snapshot == rollingSnapshot && d.start.ts != 0:
 		return nil, usagef("a rolling snapshot starts now: leave out the start, or ask for an exact snapshot")
-	case d.snapshot == rollingSnapshot:
+	case d.snapshot == rollingSnapshot, d.snapshot == unsaid && !d.start.set && spec.Sink != "":
 		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
 	case d.snapshot == exactSnapshot, d.snapshot == unsaid && !d.start.set:
 		spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT

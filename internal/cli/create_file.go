@@ -26,6 +26,7 @@ var fileFields = map[string]struct {
 	"snapshot":        {flag: "snapshot"},
 	"previous_values": {flag: "previous-values"},
 	"parts":           {flag: "parts"},
+	"sink":            {flag: "sink"},
 	"scan_rate":       {flag: "scan-rate"},
 }
 

@@ -40,6 +40,7 @@ func newDescribeCommand() *cobra.Command {
 				p.row()
 				p.parts(sub)
 			}
+			p.sink(sub)
 			if len(sub.GetSlowestShards()) > 0 {
 				p.row()
 				p.row("Slowest shards:")

@@ -132,4 +132,4 @@ func acceptPeerSpellings(flags *pflag.FlagSet) {
 	})
 }
 
-var peerSpellings = map[string]string{"span": "range", "start-ts": "start", "initial-scan": "snapshot", "diff": "previous-values"}
+var peerSpellings = map[string]string{"span": "range", "start-ts": "start", "initial-scan": "snapshot", "diff": "previous-values", "sink-uri": "sink"}

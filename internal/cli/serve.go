@@ -28,6 +28,7 @@ const minMemoryLimit = 64 << 20
 type serveOptions struct {
 	puller              puller.Config
 	server              server.Config
+	sinks               sinkOptions
 	credentials         security.Files
 	logFormat, logLevel string
 }
@@ -70,6 +71,7 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	flags.Var((*byteSize)(&o.puller.DiskLimit), "disk-limit", "disk space to stay within")
 	flags.DurationVar(&o.puller.ConnectTimeout, "connect-timeout", time.Minute, "how long to wait at start for a store that does not answer")
 	flags.DurationVar(&o.puller.HoldTTL, "hold-ttl", 24*time.Hour, "how long history is held for a subscription that does not acknowledge")
+	o.sinks.addFlags(flags, &o.puller.Sinks)
 	flags.StringVar(&o.credentials.Cert, "tls-cert", "", "this puller's PEM certificate `file`; turns on TLS")
 	flags.StringVar(&o.credentials.Key, "tls-key", "", "that certificate's key `file`")
 	flags.StringVar(&o.credentials.CA, "tls-ca", "", "`file` of authorities that verify other pullers (default: the system's)")
@@ -98,6 +100,9 @@ func (o *serveOptions) validate() error {
 	case (store.CA == "") != (store.Cert == "") || (store.CA == "") != (store.Key == ""):
 		// Given only an authority, the placement client would use plain text.
 		return usagef("--store-ca, --store-cert and --store-key go together")
+	}
+	if err := o.sinks.validate(); err != nil {
+		return err
 	}
 	if err := normalizeEndpoints("--pd", o.puller.PD, store.CA != ""); err != nil {
 		return err
@@ -144,7 +149,12 @@ func (o *serveOptions) serve(ctx context.Context, logger *slog.Logger) error {
 		// One for each address, since pullers may share a machine.
 		config.DataDir = filepath.Join(cache, "fairfeed", url.QueryEscape(config.Advertise))
 	}
-	p, err := puller.Start(ctx, config)
+	var p server.Puller
+	if o.sinks.only {
+		p, err = puller.StartSinks(ctx, config)
+	} else {
+		p, err = puller.Start(ctx, config)
+	}
 	switch {
 	case err == nil:
 		return port.Serve(ctx, p)

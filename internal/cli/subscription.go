@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -30,15 +31,23 @@ func newPauseCommand(paused bool, verb, summary string) *cobra.Command {
 func newUpdateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "update NAME",
-		Short:   "Change the rate limit of the initial scan",
-		Example: "  fairfeed subscription update orders --scan-rate 50000",
+		Short:   "Change the sink, or the rate limit of the initial scan",
+		Example: "  fairfeed subscription update orders --scan-rate 50000\n  fairfeed subscription update orders --sink kafka://kafka2:9092/orders",
 	}
 	rate := cmd.Flags().Uint64("scan-rate", 0, scanRateHelp)
+	sink := cmd.Flags().String("sink", "", sinkHelp+"; '' removes the sink. The position is kept")
 	return remote(cmd, func(s *session, args []string) error {
-		if !cmd.Flags().Changed("scan-rate") {
-			return usagef("nothing to change: give --scan-rate")
+		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0]}
+		if cmd.Flags().Changed("scan-rate") {
+			request.ScanRowsPerSecond = rate
 		}
-		return s.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ScanRowsPerSecond: rate})
+		if cmd.Flags().Changed("sink") {
+			request.Sink = sink
+		}
+		if request.ScanRowsPerSecond == nil && request.Sink == nil {
+			return usagef("nothing to change: give --scan-rate or --sink")
+		}
+		return s.update(request)
 	})
 }
 
@@ -49,6 +58,9 @@ func (s *session) update(request *fairfeedv1.UpdateSubscriptionRequest) error {
 	}
 	return s.show(sub, func(p page) {
 		p.linef("Subscription %s is %s. Scan rate: %s.", request.GetName(), state(sub), scanRate(sub.GetSpec()))
+		if request.Sink != nil {
+			p.row("Sink:", cmp.Or(request.GetSink(), "none"))
+		}
 	})
 }
 

@@ -49,6 +49,8 @@ func (s *session) waitUntilRunning(name string) (*fairfeedv1.Subscription, error
 // obstacle says what slows or stops a scan, if anything does.
 func obstacle(sub *fairfeedv1.Subscription) string {
 	switch name := sub.GetSpec().GetName(); {
+	case sub.GetSpec().GetSink() != "" && sub.GetState() == fairfeedv1.Subscription_PENDING:
+		return sinkObstacle(sub)
 	case sub.GetState() == fairfeedv1.Subscription_PENDING:
 		return fmt.Sprintf("The scan advances only while a consumer reads it. Start one, such as: fairfeed consume %s --ack", name)
 	case sub.GetState() == fairfeedv1.Subscription_PAUSED:

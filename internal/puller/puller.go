@@ -33,6 +33,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -66,6 +67,7 @@ type Config struct {
 	HoldTTL                time.Duration
 	// ConnectTimeout is how long Start keeps trying while the store or etcd is away.
 	ConnectTimeout time.Duration
+	Sinks          SinkConfig
 	// PeerOptions secure the calls to other pullers.
 	PeerOptions []grpc.DialOption
 	Logger      *slog.Logger
@@ -86,6 +88,7 @@ type Puller struct {
 	backfill *backfill.Pool
 	legs     *leg.Service
 	gateway  *gateway
+	sinks    *sink.Host
 	draining atomic.Bool
 
 	hugePages *hugePages
@@ -96,16 +99,28 @@ type Puller struct {
 // Start connects to the store and joins the cluster. The caller then serves the
 // services of Register and calls Run.
 func Start(ctx context.Context, config Config) (*Puller, error) {
+	var now uint64
+	p, err := keepConnecting(ctx, config, func(p *Puller) (err error) {
+		now, err = p.connect(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.hugePages = preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
+	debug.SetMemoryLimit(p.memoryShare(heapShare))
+	debug.SetGCPercent(gcPercent)
+	p.assemble(now)
+	// Before any leg can, start the shared feeds from where most consumers will resume.
+	p.followAssigned()
+	return p, nil
+}
+
+func keepConnecting(ctx context.Context, config Config, connect func(*Puller) error) (*Puller, error) {
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
 		p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
-		now, err := p.connect(ctx)
+		err := connect(p)
 		if err == nil {
-			p.hugePages = preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
-			debug.SetMemoryLimit(p.memoryShare(heapShare))
-			debug.SetGCPercent(gcPercent)
-			p.assemble(now)
-			// Before any leg can, start the shared feeds from where most consumers will resume.
-			p.followAssigned()
 			return p, nil
 		}
 		p.close()
@@ -128,10 +143,10 @@ func (p *Puller) memoryShare(sixteenths int64) int64 {
 	return max(p.config.MemoryLimit-programBytes, minWorkingBytes) / 16 * sixteenths
 }
 
-func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
+func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
 	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup}); err != nil {
-		return 0, err
+		return err
 	}
 	etcd := clientv3.Config{
 		Endpoints: config.Etcd, Logger: zap.L(), DialOptions: []grpc.DialOption{tikv.Reconnect},
@@ -141,12 +156,18 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 		etcd.Endpoints = config.PD
 	}
 	if etcd.TLS, err = config.StoreTLS.Load(); err != nil {
-		return 0, err
+		return err
 	}
 	if p.etcd, err = clientv3.New(etcd); err != nil {
-		return 0, fmt.Errorf("connecting to etcd: %w", err)
+		return fmt.Errorf("connecting to etcd: %w", err)
 	}
-	if p.catalog, err = catalog.Open(ctx, catalog.Config{Etcd: p.etcd, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger}); err != nil {
+	p.catalog, err = catalog.Open(ctx, catalog.Config{Etcd: p.etcd, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger})
+	return err
+}
+
+func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
+	config := &p.config
+	if err := p.openCatalog(ctx); err != nil {
 		return 0, err
 	}
 	if now, err = p.store.Now(ctx); err != nil {
@@ -174,7 +195,9 @@ func (p *Puller) assemble(now uint64) {
 		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Metrics: config.Metrics,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
+	p.sinks = p.newSinkHost(sinkShare)
 	p.gateway = newGateway(p, admin.New(admin.Config{
+		Sinks:   adminSinks{p.sinks},
 		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,
 	}))
 
@@ -193,6 +216,7 @@ func (p *Puller) Register(server grpc.ServiceRegistrar) {
 	pullerv1.RegisterPullerServer(server, p.legs)
 	peerv1.RegisterPeerServer(server, inspector{puller: p})
 	p.slots.Register(server)
+	p.sinks.Register(server)
 }
 
 // API returns the public service.
@@ -205,7 +229,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.log.Run, p.feed.Run, p.followCluster, p.collectGarbage} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.feed.Run, p.followCluster, p.collectGarbage} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
@@ -224,6 +248,7 @@ func (p *Puller) keepHolds(ctx context.Context) error {
 // Drain hands the puller's slices over, and gives their streams time to follow. Run must be running.
 func (p *Puller) Drain(ctx context.Context) error {
 	p.draining.Store(true)
+	p.sinks.Leave()
 	return p.member.Drain(ctx)
 }
 

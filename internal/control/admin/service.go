@@ -45,6 +45,7 @@ type Config struct {
 	Peers   interface {
 		Conn(addr string) grpc.ClientConnInterface
 	}
+	Sinks Sinks
 	// ScanCap is this puller's own, which applies while the catalog sets none.
 	ScanCap int
 	Logger  *slog.Logger

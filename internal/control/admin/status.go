@@ -107,6 +107,7 @@ func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint
 	default:
 		out.State, out.StateReason = fairfeedv1.Subscription_SCANNING, join(scanReason, o.missingConsumers())
 	}
+	s.addSinkStatus(out, sub)
 	if len(o.silent) > 0 {
 		out.StateReason = join(out.StateReason,
 			fmt.Sprintf("no answer from puller %s, whose share is missing from these figures", strings.Join(o.silent, ", ")))

@@ -24,6 +24,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
+	if err := s.checkSink(ctx, req.Spec, 0); err != nil {
+		return nil, s.refuse(err)
+	}
 	var census admission.Census
 	switch {
 	case spec.Snapshot():
@@ -60,8 +63,11 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	return s.describeAccepted(sub), nil
 }
 
-// UpdateSubscription pauses, resumes, or changes the scan's rate limit.
+// UpdateSubscription pauses, resumes, or changes the sink or the scan's rate limit.
 func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if err := s.updateSink(ctx, req); err != nil {
+		return nil, err
+	}
 	sub, err := s.cfg.Catalog.Update(ctx, req.GetName(), req.Paused, req.ScanRowsPerSecond)
 	if err != nil {
 		return nil, err
@@ -95,6 +101,9 @@ func (s *Service) ExportSubscriptions(ctx context.Context, _ *fairfeedv1.ExportS
 // ImportSubscriptions lists the export's subscriptions. They were admitted once
 // already, so a long snapshot is paced and never refused.
 func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Export) (*fairfeedv1.ListSubscriptionsResponse, error) {
+	if err := s.validateSinks(export); err != nil {
+		return nil, s.refuse(err)
+	}
 	subs, err := s.cfg.Catalog.Import(ctx, export, s.countShards)
 	if err != nil {
 		return nil, s.refuse(err)

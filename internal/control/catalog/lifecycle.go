@@ -159,12 +159,21 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
+	return c.takeOver(ctx, name, part, func(sub *Subscription) error {
+		if session != nil && *session != sub.Parts[part].Session {
+			return &OtherSessionError{Current: sub.Parts[part].Session}
+		}
+		return sub.admitConsumer()
+	})
+}
+
+func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.checkPart(part); err != nil {
 			return err
 		}
-		if session != nil && *session != head.Sessions[part] {
-			return &OtherSessionError{Current: head.Sessions[part]}
+		if err := check(sub); err != nil {
+			return err
 		}
 		head.Sessions[part]++
 		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())

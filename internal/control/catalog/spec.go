@@ -64,6 +64,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		PreviousValues:    spec.PreviousValues,
 		Parts:             max(spec.Parts, 1),
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
+		Sink:              spec.Sink,
 	}}, nil
 }
 
@@ -140,6 +141,8 @@ func (s Spec) conflict(sub *Subscription) error {
 		setting = "previous_values"
 	case ours.Parts != theirs.Parts:
 		setting = "parts"
+	case ours.Sink != theirs.Sink:
+		setting = "sink"
 	// A program that repeats its create at every start must survive an operator's change of rate.
 	case ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond:
 		setting = "scan_rows_per_second"

@@ -55,6 +55,9 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	g := gauges(out)
 	g.set(buildInfo, 1, version.String(), runtime.Version())
+	if c.monitor.api == nil {
+		return
+	}
 	sample := c.monitor.Sample()
 	if sample.Err != nil {
 		g.set(statusUp, 0)
@@ -130,6 +133,7 @@ func (g gauges) cluster(cluster *fairfeedv1.ClusterStatus) {
 func (g gauges) subscription(s Subscription) {
 	name := s.GetSpec().GetName()
 	g.set(subscriptionState, 1, name, s.StateName())
+	g.sink(s)
 	g.set(consumers, float64(s.Consumers()), name)
 	for desc, ts := range map[*prometheus.Desc]uint64{
 		watermarkLag: s.GetWatermarkTs(), resolvedLag: s.GetResolvedTs(), checkpointLag: s.GetCheckpointTs(),

@@ -70,7 +70,7 @@ type Point struct {
 	Watermark, Resolved float32
 }
 
-// New returns a monitor that has taken no sample yet.
+// New returns a monitor that has taken no sample yet. Without an api it serves only for the process's own metrics.
 func New(api API) *Monitor { return &Monitor{api: api} }
 
 // Sample returns the current status. It may block for a few seconds.

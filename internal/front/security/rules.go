@@ -29,7 +29,7 @@ var callers = map[string]Role{
 	fairfeedv1.Fairfeed_GetClusterStatus_FullMethodName:     Admin | Monitor,
 	fairfeedv1.Fairfeed_DescribeSubscription_FullMethodName: Admin | Monitor | Consumer,
 	fairfeedv1.Fairfeed_Subscribe_FullMethodName:            Admin | Consumer,
-	fairfeedv1.Fairfeed_Ack_FullMethodName:                  Admin | Consumer,
+	fairfeedv1.Fairfeed_Ack_FullMethodName:                  Admin | Consumer | Peer, // A sink acknowledges as a peer.
 
 	pullerv1.Puller_Open_FullMethodName:      Admin | Consumer | Peer,
 	pullerv1.Puller_GetLayout_FullMethodName: Admin | Consumer | Peer,
@@ -41,9 +41,10 @@ var callers = map[string]Role{
 	pullerv1.Leases_Vacate_FullMethodName:    Peer,
 	pullerv1.Leases_Witness_FullMethodName:   Peer,
 
-	peerv1.Peer_Inspect_FullMethodName: Peer,
-	peerv1.Peer_Load_FullMethodName:    Peer,
-	peerv1.Slots_Borrow_FullMethodName: Peer,
+	peerv1.Peer_Inspect_FullMethodName:    Peer,
+	peerv1.Peer_Load_FullMethodName:       Peer,
+	peerv1.Slots_Borrow_FullMethodName:    Peer,
+	peerv1.Sinks_CheckSink_FullMethodName: Peer,
 
 	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      AnyRole,
 	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: AnyRole,

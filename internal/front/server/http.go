@@ -33,6 +33,11 @@ func (s *Server) newHTTPServer(puller Puller, self fairfeedv1.FairfeedClient) (*
 	errorLog := slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn)
 	metrics := promhttp.HandlerFor(s.config.Metrics, promhttp.HandlerOpts{ErrorLog: errorLog, ErrorHandling: promhttp.ContinueOnError})
 	page := s.allow(observers, statuspage.New(cluster, s.Advertise()))
+	if puller.API() == nil {
+		page = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "This process runs only sinks. Any puller has the status page.", http.StatusNotFound)
+		})
+	}
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })

@@ -54,6 +54,7 @@ type Puller interface {
 	Drain(ctx context.Context) error
 	// Ready says why the puller should get no traffic, or nil.
 	Ready() error
+	// API is nil in a process that runs only sinks.
 	API() fairfeedv1.FairfeedServer
 }
 

@@ -21,6 +21,7 @@ const maxKeyBytes = 48
 var formats = template.FuncMap{
 	"chart":       newChart,
 	"pullerState": monitor.PullerState,
+	"sinkState":   monitor.SinkState,
 	"seconds":     seconds,
 	"estimate":    estimate,
 	"lag":         func(now, ts uint64) string { return seconds(monitor.Lag(now, ts)) },

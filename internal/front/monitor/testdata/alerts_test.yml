@@ -75,3 +75,26 @@ tests:
           - { labels: '{alertname="FairfeedSchedulerInvariantViolated",instance="ill"}', value: 1 }
           - { labels: '{alertname="FairfeedCredentialsStale",instance="ill"}', value: 1 }
           - { labels: '{alertname="FairfeedCertificateExpiring",instance="ill"}', value: 1 }
+
+  - name: sinks
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="well",state="running"}', values: 1x10 }
+      - { series: 'fairfeed_sink_parts{instance="a",subscription="well",state="delivering"}', values: 1x10 }
+      - { series: 'fairfeed_sink_parts{instance="a",subscription="well",state="retrying"}', values: 0x9 1 }
+      - { series: 'fairfeed_sink_lag_seconds{instance="a",subscription="well"}', values: 6x10 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="paused",state="paused"}', values: 1x10 }
+      - { series: 'fairfeed_sink_parts{instance="a",subscription="paused",state="waiting"}', values: 1x10 }
+      - { series: 'fairfeed_sink_lag_seconds{instance="a",subscription="paused"}', values: 900x10 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="ill",state="running"}', values: 1x10 }
+      - { series: 'fairfeed_sink_parts{instance="a",subscription="ill",state="retrying"}', values: 1 0 1 0 1 0 1 0 1 0 1 }
+      - { series: 'fairfeed_sink_parts{instance="a",subscription="ill",state="waiting"}', values: 0 1 0 1 0 1 0 1 0 1 0 }
+      - { series: 'fairfeed_sink_lag_seconds{instance="a",subscription="ill"}', values: 900x10 }
+    promql_expr_test:
+      - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FairfeedSinkFailing",subscription="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedSinkLags",subscription="ill"}', value: 1 }

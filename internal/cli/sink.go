@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/puller"
+)
+
+const sinkHelp = "`URI` to which the cluster delivers: kafka://HOSTS/TOPIC, https://HOST/PATH, s3://BUCKET/PREFIX or file:NAME"
+
+// sinkOptions are the flags of serve that concern sinks.
+type sinkOptions struct {
+	config *puller.SinkConfig
+	only   bool
+}
+
+func (o *sinkOptions) addFlags(flags *pflag.FlagSet, config *puller.SinkConfig) {
+	o.config = config
+	flags.Func("sinks", "`WHETHER` to run sinks: also (beside the puller; the default), only or none", func(text string) error {
+		o.only, config.Off = text == "only", text == "none"
+		if !o.only && !config.Off && text != "also" {
+			return errors.New("it must be also, only or none")
+		}
+		return nil
+	})
+	flags.StringVar(&config.FileDir, "sink-dir", "", "`directory` under which file sinks may write; without it they are refused")
+	flags.StringVar(&config.SecretDir, "sink-secrets", "", "`directory` with a file for each secret:NAME that sinks' URIs refer to")
+}
+
+func (o *sinkOptions) validate() error {
+	for flag, dir := range map[string]string{"--sink-dir": o.config.FileDir, "--sink-secrets": o.config.SecretDir} {
+		if info, err := os.Stat(dir); dir != "" && (err != nil || !info.IsDir()) {
+			return usagef("%s %s is not a directory", flag, dir)
+		}
+	}
+	return nil
+}
+
+// sink shows where a subscription is delivered, and how each part fares.
+func (p page) sink(sub *fairfeedv1.Subscription) {
+	if sub.GetSpec().GetSink() == "" {
+		return
+	}
+	p.row()
+	p.row("Sink:", sub.GetSpec().GetSink())
+	p.row()
+	p.row("PART", "SINK", "RUN BY", "LAG", "LAST ERROR")
+	for i, part := range sub.GetParts() {
+		sink, lastError := part.GetSink(), "-"
+		if sink.GetLastError() != "" {
+			lastError = fmt.Sprintf("%s: %s", sink.GetLastErrorTime().AsTime().Format(notation.TimeLayout), sink.GetLastError())
+		}
+		p.row(i, strings.ToLower(sink.GetState().String()), cmp.Or(sink.GetRunner(), "-"), notation.Lag(sub.GetNowTs(), part.GetCheckpointTs()), lastError)
+	}
+}
+
+// sinkObstacle says nothing of a sink that is only starting.
+func sinkObstacle(sub *fairfeedv1.Subscription) string {
+	for _, part := range sub.GetParts() {
+		if part.GetSink().GetState() == fairfeedv1.SinkStatus_RETRYING {
+			return "The sink is retrying: " + notation.Message(part.GetSink().GetLastError())
+		}
+	}
+	return ""
+}

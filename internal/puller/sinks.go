@@ -1,0 +1,107 @@
+package puller
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/sink"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// The sixteenths of memory that sinks may take in a puller, and in a process of their own.
+const (
+	sinkShare     = 4
+	sinkOnlyShare = 12
+)
+
+const lookupTimeout = 5 * time.Second
+
+// SinkConfig says whether a process runs sinks, and what they may use.
+type SinkConfig struct {
+	Off                bool
+	FileDir, SecretDir string
+}
+
+func (p *Puller) newSinkHost(sixteenths int64) *sink.Host {
+	config := &p.config
+	if config.Sinks.Off {
+		sixteenths = 0
+	}
+	return sink.New(sink.Config{
+		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Connect: p.newClient, Peer: p.peers.Conn,
+		Environment: destination.Environment{
+			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"),
+		},
+		MemoryBytes: p.memoryShare(sixteenths), DiskBytes: config.DiskLimit, Logger: config.Logger, Metrics: config.Metrics,
+	})
+}
+
+func (p *Puller) newClient(ctx context.Context) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	addresses, err := cluster.Addresses(ctx, p.etcd)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Addrs: addresses, DialOptions: p.config.PeerOptions})
+}
+
+func sinkOf(sub *catalog.Subscription) sink.Sink {
+	uri, version := sub.Sink()
+	return sink.Sink{
+		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.PreviousValues},
+		URI:    uri, Generation: sub.Generation, Version: version, Parts: len(sub.Parts),
+	}
+}
+
+// sinkCatalog is the catalog as sinks see it.
+type sinkCatalog struct{ *catalog.Catalog }
+
+func (c sinkCatalog) Sinks() (sinks []sink.Sink) {
+	for _, sub := range c.All() {
+		if uri, _ := sub.Sink(); uri != "" && !sub.Paused && sub.Failure == "" {
+			sinks = append(sinks, sinkOf(sub))
+		}
+	}
+	return sinks
+}
+
+func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (uint64, error) {
+	sub, err := c.TakeOverSink(ctx, s.Name, uint32(part), func(sub *catalog.Subscription) error {
+		if sinkOf(sub) != s {
+			return status.Error(codes.Aborted, "the sink has changed")
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return sub.Parts[part].Session, nil
+}
+
+func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {
+	sub, err := c.Refresh(ctx, s.Name)
+	if err == nil && (sinkOf(sub) != s || sub.Parts[part].Session != session) {
+		return status.Error(codes.Aborted, "the part has another owner")
+	}
+	return err
+}
+
+// adminSinks is the sinks as administration sees them.
+type adminSinks struct{ *sink.Host }
+
+func (a adminSinks) Check(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) error {
+	return a.Host.Check(ctx, sink.Sink{Source: destination.Source{Name: spec.Name, ID: id}, URI: spec.Sink, Parts: max(int(spec.Parts), 1)})
+}
+
+func (a adminSinks) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {
+	return a.Host.Status(sinkOf(sub))
+}

@@ -1,0 +1,51 @@
+package puller
+
+import (
+	"context"
+	"runtime/debug"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// SinkProcess runs sinks, and follows no shard. It is no member of the cluster.
+type SinkProcess struct{ p *Puller }
+
+// StartSinks is Start for a process that runs only sinks.
+func StartSinks(ctx context.Context, config Config) (SinkProcess, error) {
+	p, err := keepConnecting(ctx, config, func(p *Puller) error { return p.openCatalog(ctx) })
+	if err != nil {
+		return SinkProcess{}, err
+	}
+	debug.SetMemoryLimit(p.memoryShare(heapShare))
+	p.sinks = p.newSinkHost(sinkOnlyShare)
+	return SinkProcess{p}, nil
+}
+
+// Register adds the service with which pullers check a destination.
+func (s SinkProcess) Register(server grpc.ServiceRegistrar) { s.p.sinks.Register(server) }
+
+// API returns nil: the public service is the pullers'.
+func (s SinkProcess) API() fairfeedv1.FairfeedServer { return nil }
+
+// Ready always returns nil, since no consumer comes here.
+func (s SinkProcess) Ready() error { return nil }
+
+// Drain hands the parts to the other processes.
+func (s SinkProcess) Drain(context.Context) error {
+	s.p.sinks.Leave()
+	return nil
+}
+
+// Run works until ctx ends, and then closes the process's connections.
+func (s SinkProcess) Run(ctx context.Context) error {
+	defer s.p.close()
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { s.p.sinks.Run(ctx) })
+	return s.p.catalog.Run(ctx)
+}

@@ -1,0 +1,110 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/roster"
+)
+
+// A runner has checkTimeout for the destination, and a little more to answer. Both end before the command line gives up.
+const (
+	checkTimeout  = 8 * time.Second
+	answerTimeout = checkTimeout + time.Second
+)
+
+// Validate is Parse with a gRPC status.
+func (h *Host) Validate(uri string) error {
+	if _, err := Parse(uri); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
+}
+
+// Check says what would keep a sink from running. It asks every runner, since a
+// part may move to any, and each has its own secrets, directory and network.
+func (h *Host) Check(ctx context.Context, sink Sink) error {
+	if err := h.Validate(sink.URI); err != nil {
+		return err
+	}
+	runners, err := h.roster.Read(ctx)
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "etcd did not answer: %v", err)
+	}
+	if err := h.checkRoom(sink, runners); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	request := &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID}
+	replies, failures := make([]*peerv1.CheckSinkResponse, len(runners)), make([]error, len(runners))
+	var asking sync.WaitGroup
+	for i, runner := range runners {
+		asking.Go(func() {
+			replies[i], failures[i] = peerv1.NewSinksClient(h.Peer(runner.Address)).CheckSink(ctx, request)
+		})
+	}
+	asking.Wait()
+	for i, reply := range replies {
+		if reply.GetProblem() != "" {
+			return status.Errorf(codes.FailedPrecondition, "the sink does not work from %s: %s", runners[i].Address, reply.Problem)
+		}
+	}
+	// One that is silent is about to lose its place.
+	if !slices.Contains(failures, nil) {
+		return status.Errorf(codes.Unavailable, "no process that runs sinks answered: %s", status.Convert(failures[0]).Message())
+	}
+	return nil
+}
+
+func (h *Host) checkRoom(sink Sink, runners []roster.Runner) error {
+	if len(runners) == 0 {
+		return status.Error(codes.FailedPrecondition, "no process runs sinks; start one without --sinks=none")
+	}
+	room := 0
+	for _, runner := range runners {
+		room += runner.Capacity
+	}
+	for _, other := range h.Catalog.Sinks() {
+		if other.ID != sink.ID {
+			room -= other.Parts
+		}
+	}
+	if sink.Parts > room {
+		return status.Errorf(codes.ResourceExhausted,
+			"the sink has %d parts, and the cluster has room for %d more; raise --memory-limit, or add a process with --sinks=only", sink.Parts, max(room, 0))
+	}
+	return nil
+}
+
+// Register adds the service that Check calls.
+func (h *Host) Register(server grpc.ServiceRegistrar) {
+	peerv1.RegisterSinksServer(server, checker{env: h.Environment})
+}
+
+type checker struct {
+	peerv1.UnimplementedSinksServer
+	env destination.Environment
+}
+
+func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest) (*peerv1.CheckSinkResponse, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, fmt.Errorf("no answer within %s", checkTimeout))
+	defer cancel()
+	parsed, err := Parse(request.GetUri())
+	if err == nil {
+		err = parsed.Check(ctx, c.env, destination.Source{Name: request.Subscription, ID: request.SubscriptionId})
+	}
+	if err != nil {
+		return &peerv1.CheckSinkResponse{Problem: describe(err)}, nil
+	}
+	return &peerv1.CheckSinkResponse{}, nil
+}

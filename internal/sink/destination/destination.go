@@ -1,0 +1,98 @@
+// Package destination says what every kind of sink does, and holds what the
+// kinds share: their URIs' parameters, their secrets and their dialer.
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+)
+
+// Destination is a parsed sink URI. It holds no connection and no secret.
+type Destination interface {
+	// Check says what would keep source from being delivered. It delivers no row.
+	Check(ctx context.Context, env Environment, source Source) error
+	// Open begins one part's delivery. The writer works until ctx ends.
+	Open(ctx context.Context, env Environment, part Part) (Writer, error)
+	// FlushInterval is how long what was written may wait for a Flush.
+	FlushInterval() time.Duration
+}
+
+// Writer belongs to one goroutine. After an error it can only be closed, and the
+// next one is given again whatever came after the last Flush that succeeded.
+type Writer interface {
+	// Write may buffer, and blocks to slow the stream. It keeps each key's order.
+	Write(changes iter.Seq[change.Change]) error
+	// Clear tells readers to drop the rows that they hold in ranges.
+	Clear(ranges []*fairfeedv1.KeyRange) error
+	// Flush returns once all that was written is durable. That covers at least checkpoint.
+	Flush(checkpoint Checkpoint) error
+	Close()
+}
+
+// Ledger is a Writer that stores each checkpoint together with its rows. It is written
+// exactly what each checkpoint covers, so that resuming from its own repeats nothing.
+type Ledger interface {
+	Writer
+	// Last returns the checkpoint that was stored before Open, if any.
+	Last() Checkpoint
+}
+
+// Checkpoint is how far a stream has come. It is zero until the stream's first.
+type Checkpoint struct {
+	Position []byte
+	// ResumeTS is the timestamp up to which Position covers every change.
+	ResumeTS uint64
+	// Watermark is 0 during a snapshot, and while a stream withholds it.
+	Watermark uint64
+}
+
+// Source is the subscription that a sink delivers.
+type Source struct {
+	Name string
+	// ID is 0 in the check of a subscription that does not exist yet.
+	ID             uint64
+	PreviousValues bool
+}
+
+// Part is one owner's turn at one part of a subscription.
+type Part struct {
+	Source
+	Generation    uint64
+	Number, Count int
+	// Session is higher for each later owner.
+	Session uint64
+	// Confirm asks etcd, and fails unless Session is still the part's owner.
+	Confirm func(context.Context) error
+	// Report is told each error that the writer retries by itself.
+	Report func(error)
+}
+
+// Environment is what the operator has given a process for its sinks.
+type Environment struct {
+	// FileDir holds the file sinks, and SecretDir a file for each secret. Either may be empty.
+	FileDir, SecretDir string
+	// TempDir is for files on their way elsewhere.
+	TempDir string
+}
+
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
+
+// Permanentf returns an error that stops the sink, because trying again would only repeat it.
+func Permanentf(format string, args ...any) error { return permanentError{fmt.Errorf(format, args...)} }
+
+// IsPermanent reports whether err comes from Permanentf.
+func IsPermanent(err error) bool {
+	_, permanent := errors.AsType[permanentError](err)
+	return permanent
+}
+
+// Row names a change in an error.
+func Row(c *change.Change) string { return fmt.Sprintf("key %.200q at %d", c.Key, c.CommitTS) }

@@ -1,0 +1,91 @@
+package destination
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+var secretReference = regexp.MustCompile(`^secret:([A-Za-z0-9][A-Za-z0-9._-]{0,127})$`)
+
+// Secret is the name of a file in Environment.SecretDir, or "" if the parameter was not given.
+type Secret string
+
+// Secret reads a reference, and refuses the secret itself: URIs are stored, exported and shown.
+func (p *Params) Secret(name string) Secret {
+	text := p.Text(name)
+	if match := secretReference.FindStringSubmatch(text); match != nil {
+		return Secret(match[1])
+	}
+	if text != "" {
+		p.Failf("%s must be secret:NAME, where NAME is a file in the directory given to `fairfeed serve --sink-secrets`", name)
+	}
+	return ""
+}
+
+// Read returns a secret without the space around it, or "" if there is no reference.
+func (e Environment) Read(secret Secret) (string, error) {
+	if secret == "" {
+		return "", nil
+	}
+	if e.SecretDir == "" {
+		return "", fmt.Errorf("secret %q cannot be read, since the process was started without --sink-secrets", secret)
+	}
+	data, err := os.ReadFile(filepath.Join(e.SecretDir, string(secret)))
+	// The name is left out, since the likeliest wrong name is the secret itself.
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", fmt.Errorf("the URI names a secret that is not a file in %s", e.SecretDir)
+	}
+	if err != nil {
+		return "", fmt.Errorf("read secret %q: %w", secret, err)
+	}
+	text := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	if text == "" {
+		return "", fmt.Errorf("secret %q is empty", secret)
+	}
+	return text, nil
+}
+
+// TLS names the PEM files of a connection. Without CA, the system's authorities verify the server.
+type TLS struct{ CA, Cert, Key Secret }
+
+// TLS reads the parameters ca, cert and key.
+func (p *Params) TLS() TLS {
+	files := TLS{CA: p.Secret("ca"), Cert: p.Secret("cert"), Key: p.Secret("key")}
+	if (files.Cert == "") != (files.Key == "") {
+		p.Failf("cert and key go together")
+	}
+	return files
+}
+
+// LoadTLS reads the files.
+func (e Environment) LoadTLS(files TLS) (*tls.Config, error) {
+	ca, caErr := e.Read(files.CA)
+	cert, certErr := e.Read(files.Cert)
+	key, keyErr := e.Read(files.Key)
+	if err := cmp.Or(caErr, certErr, keyErr); err != nil {
+		return nil, err
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if ca != "" {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM([]byte(ca)) {
+			return nil, fmt.Errorf("secret %q holds no PEM certificate", files.CA)
+		}
+	}
+	if cert != "" {
+		pair, err := tls.X509KeyPair([]byte(cert), []byte(key))
+		if err != nil {
+			return nil, fmt.Errorf("secrets %q and %q: %w", files.Cert, files.Key, err)
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
+	return config, nil
+}

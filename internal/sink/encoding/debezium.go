@@ -1,0 +1,120 @@
+package encoding
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// envelope is the text that all of a subscription's envelopes share.
+type envelope struct {
+	// With schemas, these go around each key and each envelope. Without, they are empty.
+	keyOpening, opening, closing string
+	// source runs from the end of after to the commit's time, and ending from the end of op.
+	source, ending string
+}
+
+func newEnvelope(options Options, name string) envelope {
+	e := envelope{source: fmt.Sprintf(`,"source":{"version":%s,"connector":"fairfeed","name":%s,"db":"","ts_ms":`,
+		marshal(version.String()), marshal(name))}
+	if options.Schemas {
+		key, value := schemas(options, name)
+		const opening = `{"schema":%s,"payload":`
+		e.keyOpening, e.opening, e.closing = fmt.Sprintf(opening, marshal(key)), fmt.Sprintf(opening, marshal(value)), "}"
+	}
+	return e
+}
+
+// SetTime sets when the following changes were processed, which Debezium calls ts_ms.
+func (e *Encoder) SetTime(now time.Time) {
+	e.envelope.ending = `","ts_ms":` + strconv.FormatInt(now.UnixMilli(), 10) + `,"transaction":null}` + e.envelope.closing
+}
+
+// AppendKey appends the key of c's Kafka record in Debezium's encoding.
+func (e *Encoder) AppendKey(dst []byte, c *change.Change) ([]byte, error) {
+	dst, err := e.appendKey(append(append(dst, e.envelope.keyOpening...), '{'), c)
+	return append(append(dst, '}'), e.envelope.closing...), err
+}
+
+func (e *Encoder) appendEnvelope(dst []byte, c *change.Change) ([]byte, error) {
+	deleted := c.Op == fairfeedv1.Change_DELETE
+	dst = append(append(dst, e.envelope.opening...), `{"before":`...)
+	dst, err := e.appendImage(dst, c, thePrevious, deleted || len(c.PreviousValue) > 0)
+	if err != nil {
+		return dst, err
+	}
+	dst, err = e.appendImage(append(dst, `,"after":`...), c, theValue, !deleted)
+	return e.appendSource(dst, c.CommitTS, e.debeziumOp(c)), err
+}
+
+func (e *Encoder) appendImage(dst []byte, c *change.Change, value field, present bool) ([]byte, error) {
+	if !present {
+		return append(dst, "null"...), nil
+	}
+	dst, err := e.appendRow(append(dst, '{'), c, value)
+	return append(dst, '}'), err
+}
+
+// appendSource appends all that follows after.
+func (e *Encoder) appendSource(dst []byte, ts uint64, op byte) []byte {
+	dst = strconv.AppendInt(append(dst, e.envelope.source...), tso.Time(ts).UnixMilli(), 10)
+	dst = strconv.AppendBool(append(dst, `,"snapshot":"`...), op == 'r')
+	dst = strconv.AppendUint(append(dst, `","commit_ts":"`...), ts, 10)
+	return append(append(append(dst, `"},"op":"`...), op), e.envelope.ending...)
+}
+
+// debeziumOp can tell an insert from an update only by the previous value.
+func (e *Encoder) debeziumOp(c *change.Change) byte {
+	switch {
+	case c.Op == fairfeedv1.Change_SNAPSHOT:
+		return 'r'
+	case c.Op == fairfeedv1.Change_DELETE:
+		return 'd'
+	case e.previousValues && len(c.PreviousValue) == 0:
+		return 'c'
+	}
+	return 'u'
+}
+
+// schema is a Kafka Connect schema, as its JSON converter reads it.
+type schema struct {
+	Type     string   `json:"type"`
+	Name     string   `json:"name,omitempty"`
+	Field    string   `json:"field,omitempty"`
+	Optional bool     `json:"optional"`
+	Fields   []schema `json:"fields,omitempty"`
+}
+
+func schemas(options Options, name string) (key, envelope schema) {
+	connectType := map[Format]string{Bytes: "bytes", Base64: "bytes", Text: "string"}
+	required := func(field, kind string) schema { return schema{Type: kind, Field: field} }
+	optional := func(field, kind string) schema { return schema{Type: kind, Field: field, Optional: true} }
+	record := func(field, name string, fields ...schema) schema {
+		return schema{Type: "struct", Name: name, Field: field, Optional: true, Fields: fields}
+	}
+	row := []schema{required("key", connectType[options.Keys]), optional("value", connectType[options.Values])}
+	return schema{Type: "struct", Name: name + ".Key", Fields: row[:1]}, schema{Type: "struct", Name: name + ".Envelope", Fields: []schema{
+		record("before", name+".Value", row...),
+		record("after", name+".Value", row...),
+		record("source", "fairfeed.Source",
+			required("version", "string"), required("connector", "string"), required("name", "string"), required("db", "string"),
+			required("ts_ms", "int64"), optional("snapshot", "string"), required("commit_ts", "string")),
+		required("op", "string"),
+		optional("ts_ms", "int64"),
+	}}
+}
+
+// marshal is for values that cannot fail to be JSON.
+func marshal(value any) []byte {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}

@@ -1,0 +1,150 @@
+// Package encoding writes changes as their raw bytes or in Debezium's envelope.
+//
+// A row is a key and a value, and this is the only code that looks inside them.
+// Decoding a table's columns would be one more Format.
+package encoding
+
+import (
+	"strconv"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// Options is a URI's choice of encoding.
+type Options struct {
+	Debezium bool
+	// Schemas wraps Debezium's keys and envelopes with their Kafka Connect schemas.
+	Schemas      bool
+	Keys, Values Format
+}
+
+// Parse reads the parameters protocol, key-format, value-format and schemas.
+func Parse(params *destination.Params) Options {
+	format := func(name string) Format {
+		return Format(params.Choice(name, string(Bytes), string(Text), string(JSON), string(Base64)))
+	}
+	o := Options{
+		Debezium: params.Choice("protocol", "raw", "raw", "debezium") == "debezium",
+		Keys:     format("key-format"), Values: format("value-format"), Schemas: params.Bool("schemas", false),
+	}
+	switch {
+	case o.Schemas && !o.Debezium:
+		params.Failf("schemas=true needs protocol=debezium")
+	case o.Schemas && (o.Keys == JSON || o.Values == JSON):
+		params.Failf("schemas=true cannot describe the format json; use text")
+	}
+	return o
+}
+
+// Encoder writes one subscription's changes. It belongs to one goroutine.
+type Encoder struct {
+	Options
+	previousValues bool
+	envelope       envelope
+}
+
+// New returns an encoder for source.
+func New(options Options, source destination.Source) *Encoder {
+	e := &Encoder{Options: options, previousValues: source.PreviousValues, envelope: newEnvelope(options, source.Name)}
+	e.SetTime(time.Now())
+	return e
+}
+
+// OpName returns the name of an operation in the raw encoding.
+func OpName(op fairfeedv1.Change_Op) string {
+	switch op {
+	case fairfeedv1.Change_DELETE:
+		return "delete"
+	case fairfeedv1.Change_SNAPSHOT:
+		return "snapshot"
+	default:
+		return "put"
+	}
+}
+
+// Fields is a change's bytes, for a destination that keeps each in a field of its own. An absent one is nil.
+type Fields struct{ Key, Value, Previous []byte }
+
+// Fields returns c in the raw encoding. The result may point into c.
+func (e *Encoder) Fields(c *change.Change) (f Fields, err error) {
+	if f.Key, err = e.Keys.plain(c.Key); err != nil {
+		return f, misfit(c, theKey, err)
+	}
+	if c.Op != fairfeedv1.Change_DELETE {
+		if f.Value, err = e.Values.plain(c.Value); err != nil {
+			return f, misfit(c, theValue, err)
+		}
+		if f.Value == nil {
+			f.Value = []byte{}
+		}
+	}
+	if len(c.PreviousValue) > 0 {
+		if f.Previous, err = e.Values.plain(c.PreviousValue); err != nil {
+			return f, misfit(c, thePrevious, err)
+		}
+	}
+	return f, nil
+}
+
+// AppendJSON appends c as one JSON object, with no line break.
+func (e *Encoder) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
+	if e.Debezium {
+		return e.appendEnvelope(dst, c)
+	}
+	dst = append(append(append(dst, `{"op":"`...), OpName(c.Op)...), `","commit_ts":"`...)
+	dst = append(strconv.AppendUint(dst, c.CommitTS, 10), `",`...)
+	dst, err := e.appendRow(dst, c, theValue)
+	if err == nil && e.previousValues {
+		dst, err = e.appendValue(append(dst, `,"previous_value":`...), c, thePrevious)
+	}
+	return append(dst, '}'), err
+}
+
+// field names one of a change's fields.
+type field string
+
+const (
+	theKey      field = "key"
+	theValue    field = "value"
+	thePrevious field = "previous value"
+)
+
+// appendRow appends the members key and value.
+func (e *Encoder) appendRow(dst []byte, c *change.Change, value field) ([]byte, error) {
+	dst, err := e.appendKey(dst, c)
+	if err != nil {
+		return dst, err
+	}
+	return e.appendValue(append(dst, `,"value":`...), c, value)
+}
+
+func (e *Encoder) appendKey(dst []byte, c *change.Change) ([]byte, error) {
+	dst, err := e.Keys.appendJSON(append(dst, `"key":`...), c.Key)
+	return dst, misfit(c, theKey, err)
+}
+
+func (e *Encoder) appendValue(dst []byte, c *change.Change, which field) ([]byte, error) {
+	data, absent := c.Value, c.Op == fairfeedv1.Change_DELETE
+	if which == thePrevious {
+		data, absent = c.PreviousValue, len(c.PreviousValue) == 0
+	}
+	if absent {
+		return append(dst, "null"...), nil
+	}
+	dst, err := e.Values.appendJSON(dst, data)
+	return dst, misfit(c, which, err)
+}
+
+func misfit(c *change.Change, which field, err error) error {
+	if err == nil {
+		return nil
+	}
+	parameter := "value-format"
+	if which == theKey {
+		parameter = "key-format"
+	}
+	return destination.Permanentf("%s: its %s %w; choose another %s", destination.Row(c), which, err, parameter)
+}

@@ -1,0 +1,91 @@
+package encoding
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// Format is how a key's or a value's bytes are written.
+type Format string
+
+// The formats.
+const (
+	// Bytes leaves them as they are, or in base64 where the destination holds only JSON.
+	Bytes  Format = ""
+	Text   Format = "text"
+	JSON   Format = "json"
+	Base64 Format = "base64"
+)
+
+var (
+	errNotText = errors.New("is not UTF-8 text")
+	errNotJSON = errors.New("is not JSON")
+)
+
+// plain returns data as a field of its own, such as a Kafka value or a Parquet cell.
+func (f Format) plain(data []byte) ([]byte, error) {
+	switch {
+	case f == Base64:
+		return base64.StdEncoding.AppendEncode(nil, data), nil
+	case f != Bytes && !utf8.Valid(data):
+		return nil, errNotText
+	case f == JSON && !json.Valid(data):
+		return nil, errNotJSON
+	}
+	return data, nil
+}
+
+// appendJSON appends data as one JSON value, on one line.
+func (f Format) appendJSON(dst, data []byte) ([]byte, error) {
+	switch {
+	case f == Bytes || f == Base64:
+		return append(base64.StdEncoding.AppendEncode(append(dst, '"'), data), '"'), nil
+	case !utf8.Valid(data):
+		return dst, errNotText
+	case f == Text:
+		return appendString(dst, data), nil
+	}
+	buffer := bytes.NewBuffer(dst)
+	if json.Compact(buffer, data) != nil {
+		return dst, errNotJSON
+	}
+	return buffer.Bytes(), nil
+}
+
+var escapes = func() (table [256]string) {
+	for control := range ' ' {
+		table[control] = fmt.Sprintf(`\u%04x`, control)
+	}
+	table['"'], table['\\'], table['\n'], table['\r'], table['\t'] = `\"`, `\\`, `\n`, `\r`, `\t`
+	return table
+}()
+
+// appendString appends UTF-8 text as a JSON string.
+func appendString(dst, text []byte) []byte {
+	dst = append(dst, '"')
+	copied := 0
+	for i := 0; i < len(text); {
+		if i+8 <= len(text) && !needsEscape(binary.LittleEndian.Uint64(text[i:])) {
+			i += 8
+			continue
+		}
+		for end := min(i+8, len(text)); i < end; i++ {
+			if escape := escapes[text[i]]; escape != "" {
+				dst, copied = append(append(dst, text[copied:i]...), escape...), i+1
+			}
+		}
+	}
+	return append(append(dst, text[copied:]...), '"')
+}
+
+// needsEscape reports whether any of a word's eight bytes is a control character, a quote or a backslash.
+func needsEscape(word uint64) bool {
+	const ones = 0x0101010101010101
+	anyBelow := func(x, limit uint64) uint64 { return (x - ones*limit) &^ x & (ones * 0x80) }
+	return anyBelow(word, ' ')|anyBelow(word^(ones*'"'), 1)|anyBelow(word^(ones*'\\'), 1) != 0
+}

@@ -1,0 +1,64 @@
+package encoding
+
+import (
+	"encoding/json"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// Notice is what a sink says besides rows. Every kind of sink writes it with these names.
+type Notice struct {
+	Subscription string `json:"subscription"`
+	Part         int    `json:"part"`
+	Parts        int    `json:"parts"`
+	Generation   uint64 `json:"generation"`
+	// Session is higher for each later owner of the part.
+	Session   uint64 `json:"session"`
+	Watermark uint64 `json:"watermark,omitempty,string"`
+	// Clear lists the ranges whose earlier rows readers must drop.
+	Clear []Range `json:"clear,omitempty"`
+}
+
+// Range is in base64 whatever the keys' format, since a bound need not be text. An empty End is unbounded.
+type Range struct {
+	Start []byte `json:"start"`
+	End   []byte `json:"end"`
+}
+
+// NewNotice returns one that only says whom it is from.
+func NewNotice(part destination.Part) Notice {
+	return Notice{Subscription: part.Name, Part: part.Number, Parts: part.Count, Generation: part.Generation, Session: part.Session}
+}
+
+// AddClear adds ranges to n.Clear.
+func (n *Notice) AddClear(ranges []*fairfeedv1.KeyRange) {
+	for _, r := range ranges {
+		n.Clear = append(n.Clear, Range{Start: append([]byte{}, r.Start...), End: append([]byte{}, r.End...)})
+	}
+}
+
+// JSON returns n as one object.
+func (n Notice) JSON() []byte { return marshal(n) }
+
+// Message returns n as a record among the rows. In Debezium's encoding that is an envelope
+// whose op is m, with the watermark as its commit timestamp.
+func (e *Encoder) Message(n Notice) []byte {
+	if !e.Debezium {
+		return n.JSON()
+	}
+	dst := append([]byte(e.envelope.opening), `{"before":null,"after":null,"message":`...)
+	return e.appendSource(append(dst, n.JSON()...), n.Watermark, 'm')
+}
+
+// MessageKey returns the key of a Kafka record that holds a Message.
+func (e *Encoder) MessageKey(name string) []byte {
+	if !e.Debezium {
+		return []byte(name)
+	}
+	key := marshal(map[string]string{"message": name})
+	if e.Schemas {
+		return marshal(map[string]any{"schema": nil, "payload": json.RawMessage(key)})
+	}
+	return key
+}

@@ -1,0 +1,184 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+const (
+	requestTries = 3
+	// A request gets callTimeout, and a second more for each slowestBytesPerSecond that it sends.
+	callTimeout           = 10 * time.Second
+	slowestBytesPerSecond = 1 << 20
+)
+
+// bucketConfig is an s3 URI.
+type bucketConfig struct {
+	name, prefix, region string
+	endpoint             *url.URL
+	lookup               minio.BucketLookupType
+	tls                  destination.TLS
+
+	accessKey, secretKey, sessionToken destination.Secret
+}
+
+func parseBucket(uri *url.URL, params *destination.Params) (func(destination.Environment) (store, error), error) {
+	c := &bucketConfig{
+		name: uri.Host, prefix: strings.Trim(path.Clean("/"+uri.Path), "/"),
+		region:    cmp.Or(params.Text("region"), "us-east-1"),
+		accessKey: params.Secret("access-key"), secretKey: params.Secret("secret-access-key"), sessionToken: params.Secret("session-token"),
+		tls: params.TLS(),
+	}
+	endpoint, err := url.Parse(cmp.Or(params.Text("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Host == "" || endpoint.User != nil || endpoint.RawQuery != "" || strings.Trim(endpoint.Path, "/") != "" ||
+		endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		params.Failf("endpoint must be http://HOST:PORT or https://HOST:PORT")
+	}
+	c.endpoint = endpoint
+	c.lookup = map[string]minio.BucketLookupType{"": minio.BucketLookupAuto, "true": minio.BucketLookupPath, "false": minio.BucketLookupDNS}[params.Choice("force-path-style", "", "true", "false")]
+	if c.accessKey == "" || c.secretKey == "" {
+		params.Failf("it needs access-key=secret:NAME and secret-access-key=secret:NAME")
+	}
+	if c.name == "" {
+		return nil, errors.New("it names no bucket; write s3://BUCKET/PREFIX")
+	}
+	return c.connect, nil
+}
+
+// bucket is a store on S3.
+type bucket struct {
+	*bucketConfig
+	client    *minio.Client
+	transport *http.Transport
+	tempDir   string
+}
+
+func (c *bucketConfig) connect(env destination.Environment) (store, error) {
+	accessKey, accessErr := env.Read(c.accessKey)
+	secretKey, secretErr := env.Read(c.secretKey)
+	token, tokenErr := env.Read(c.sessionToken)
+	transport, tlsErr := env.Transport(c.tls, concurrentFinishes)
+	if err := cmp.Or(accessErr, secretErr, tokenErr, tlsErr); err != nil {
+		return nil, err
+	}
+	client, err := minio.New(c.endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(accessKey, secretKey, token), Region: c.region, BucketLookup: c.lookup,
+		Secure: c.endpoint.Scheme == "https", Transport: transport, MaxRetries: requestTries,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &bucket{bucketConfig: c, client: client, transport: transport, tempDir: env.TempDir}, nil
+}
+
+// call bounds a request about name that sends size bytes, and says in its error what was tried.
+func (b *bucket) call(ctx context.Context, verb, name string, size int64, request func(ctx context.Context, key string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(size/slowestBytesPerSecond)*time.Second)
+	defer cancel()
+	key := path.Join(b.prefix, name)
+	err := request(ctx, key)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		err = fs.ErrExist
+	}
+	if err != nil {
+		return fmt.Errorf("%s s3://%s/%s: %w", verb, b.name, key, err)
+	}
+	return nil
+}
+
+// put sends one request, since minio-go leaves the condition off a multipart upload.
+func (b *bucket) put(ctx context.Context, name string, data io.ReaderAt, size int64, options minio.PutObjectOptions) error {
+	options.DisableMultipart = true
+	return b.call(ctx, "write", name, size, func(ctx context.Context, key string) error {
+		_, err := b.client.PutObject(ctx, b.name, key, io.NewSectionReader(data, 0, size), size, options)
+		return err
+	})
+}
+
+func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	options := minio.PutObjectOptions{ContentType: "application/json"}
+	options.SetMatchETagExcept("*")
+	return b.put(ctx, name, bytes.NewReader(data), int64(len(data)), options)
+}
+
+func (b *bucket) Read(ctx context.Context, name string) (data []byte, _ error) {
+	err := b.call(ctx, "read", name, 0, func(ctx context.Context, key string) error {
+		object, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer object.Close()
+		data, err = io.ReadAll(object)
+		return err
+	})
+	return data, err
+}
+
+func (b *bucket) List(ctx context.Context, folder string) (names []string, _ error) {
+	err := b.call(ctx, "list", folder, 0, func(ctx context.Context, key string) error {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			names = append(names, path.Base(object.Key))
+		}
+		return ctx.Err() // A listing that is cut short just ends.
+	})
+	slices.Sort(names)
+	return names, err
+}
+
+func (b *bucket) Remove(ctx context.Context, name string) error {
+	return b.call(ctx, "remove", name, 0, func(ctx context.Context, key string) error {
+		return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
+	})
+}
+
+func (b *bucket) Close() { b.transport.CloseIdleConnections() }
+
+// Begin gathers the file on disk, under no name, so that a crash leaves nothing.
+func (b *bucket) Begin(name string) (upload, error) {
+	if err := os.MkdirAll(b.tempDir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(b.tempDir, "upload-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(file.Name())
+	return &stagedFile{File: file, bucket: b, name: name}, nil
+}
+
+type stagedFile struct {
+	*os.File
+	bucket *bucket
+	name   string
+}
+
+func (f *stagedFile) Finish(ctx context.Context) error {
+	defer f.Abandon()
+	size, err := f.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	return f.bucket.put(ctx, f.name, f.File, size, minio.PutObjectOptions{})
+}
+
+func (f *stagedFile) Abandon() { _ = f.Close() }

@@ -1,0 +1,138 @@
+package files
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+)
+
+const (
+	markerVersion = 1
+	// markersPerFolder keeps the search for the last marker short, however long the chain is.
+	markersPerFolder = 1000
+)
+
+var (
+	folderName = regexp.MustCompile(`^\d{9}$`)
+	markerName = regexp.MustCompile(`^\d{12}\.json$`)
+)
+
+// marker is a stored format, which docs/sinks.md describes.
+type marker struct {
+	Version  int    `json:"version"`
+	Sequence uint64 `json:"sequence"`
+	encoding.Notice
+	SubscriptionID uint64    `json:"subscription_id,string"`
+	Time           time.Time `json:"time"`
+	ResumeTS       uint64    `json:"resume_ts,string"`
+	Files          []listed  `json:"files"`
+	Position       []byte    `json:"position"`
+}
+
+type listed struct {
+	// Path is relative to the sink's directory or prefix.
+	Path  string `json:"path"`
+	Rows  int64  `json:"rows"`
+	Bytes int64  `json:"bytes"`
+}
+
+// chain is one part's markers. Each lies beside its files, whose names begin with its number.
+type chain struct {
+	store store
+	part  int
+}
+
+func (c chain) root() string { return fmt.Sprintf("part-%d", c.part) }
+
+// stem is what the paths of a marker and of its files begin with.
+func (c chain) stem(sequence uint64) string {
+	return fmt.Sprintf("%s/%09d/%012d", c.root(), sequence/markersPerFolder, sequence)
+}
+
+// last returns the newest marker, or a zero one. It refuses another subscription's.
+func (c chain) last(ctx context.Context, source destination.Source) (marker, error) {
+	name, err := c.lastName(ctx)
+	if err != nil || name == "" {
+		return marker{}, err
+	}
+	m, err := c.read(ctx, name)
+	if err == nil && m.SubscriptionID != source.ID {
+		err = destination.Permanentf("it holds the files of another subscription, which is or was named %.128q; choose an empty place", m.Subscription)
+	}
+	return m, err
+}
+
+func (c chain) lastName(ctx context.Context) (string, error) {
+	folders, err := c.store.List(ctx, c.root())
+	if err != nil {
+		return "", err
+	}
+	for _, folder := range slices.Backward(folders) {
+		if !folderName.MatchString(folder) {
+			continue
+		}
+		names, err := c.store.List(ctx, path.Join(c.root(), folder))
+		if err != nil {
+			return "", err
+		}
+		for _, name := range slices.Backward(names) {
+			if markerName.MatchString(name) {
+				return path.Join(c.root(), folder, name), nil
+			}
+		}
+	}
+	return "", nil
+}
+
+func (c chain) read(ctx context.Context, name string) (m marker, _ error) {
+	data, err := c.store.Read(ctx, name)
+	if err != nil {
+		return m, err
+	}
+	err = json.Unmarshal(data, &m)
+	switch {
+	case m.Version > markerVersion:
+		return m, destination.Permanentf("marker %s has version %d, and this fairfeed reads version %d", name, m.Version, markerVersion)
+	case err != nil || name != c.stem(m.Sequence)+".json":
+		return m, destination.Permanentf("marker %s is damaged", name)
+	}
+	return m, nil
+}
+
+// add fails with fs.ErrExist if another writer has got there first.
+func (c chain) add(ctx context.Context, m marker) error {
+	data, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return c.store.Create(ctx, c.stem(m.Sequence)+".json", append(data, '\n'))
+}
+
+// sweep removes the files that were written for a marker, which must exist, by writers that did not add it.
+func (c chain) sweep(ctx context.Context, sequence uint64) error {
+	stem := c.stem(sequence)
+	winner, err := c.read(ctx, stem+".json")
+	if err != nil {
+		return err
+	}
+	keep := map[string]bool{stem + ".json": true}
+	for _, file := range winner.Files {
+		keep[file.Path] = true
+	}
+	names, err := c.store.List(ctx, path.Dir(stem))
+	for _, name := range names {
+		name = path.Join(path.Dir(stem), name)
+		if err == nil && strings.HasPrefix(name, stem) && !keep[name] {
+			err = c.store.Remove(ctx, name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,168 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+)
+
+const (
+	// concurrentFinishes lets full files become durable while the next is written.
+	concurrentFinishes = 2
+	tidyTimeout        = 2 * time.Second
+)
+
+// writer is a destination.Ledger.
+type writer struct {
+	*files
+	chain chain
+	part  destination.Part
+	rows  rowWriter
+	found marker
+
+	// ctx ends when a file cannot be finished.
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	finishing errgroup.Group
+
+	// next is the marker being built. Its last file is current, unless that is nil.
+	next    marker
+	current upload
+	// offered says that next may be in the store, so that its files must stay.
+	offered bool
+}
+
+func (f *files) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
+	store, err := f.connect(env)
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{files: f, chain: chain{store: store, part: part.Number}, part: part, rows: newRowWriter(f.format, encoding.New(f.encoding, part.Source))}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w.finishing.SetLimit(concurrentFinishes)
+	w.found, err = w.chain.last(ctx, part.Source)
+	if err == nil && w.found.Sequence > 0 {
+		err = w.chain.sweep(ctx, w.found.Sequence)
+	}
+	if err != nil {
+		w.Close()
+		return nil, err
+	}
+	w.beginMarker(w.found.Sequence + 1)
+	return w, nil
+}
+
+func (w *writer) Last() destination.Checkpoint {
+	return destination.Checkpoint{Position: w.found.Position, ResumeTS: w.found.ResumeTS, Watermark: w.found.Watermark}
+}
+
+func (w *writer) beginMarker(sequence uint64) {
+	w.next = marker{Version: markerVersion, Sequence: sequence, Notice: encoding.NewNotice(w.part), SubscriptionID: w.part.ID, Files: []listed{}}
+	w.offered = false
+}
+
+func (w *writer) Write(changes iter.Seq[change.Change]) error {
+	w.rows.setTime(time.Now())
+	for c := range changes {
+		if err := w.write(&c); err != nil {
+			return err
+		}
+	}
+	return context.Cause(w.ctx)
+}
+
+func (w *writer) write(c *change.Change) (err error) {
+	if w.current == nil {
+		name := fmt.Sprintf("%s-%d-%05d.%s", w.chain.stem(w.next.Sequence), w.part.Session, len(w.next.Files), w.format)
+		if w.current, err = w.chain.store.Begin(name); err != nil {
+			return err
+		}
+		w.next.Files = append(w.next.Files, listed{Path: name})
+		w.rows.begin(w.current)
+	}
+	w.next.Files[len(w.next.Files)-1].Rows++
+	if err := w.rows.write(c); err != nil || w.rows.size() < int64(w.fileBytes) {
+		return err
+	}
+	return w.roll()
+}
+
+// roll ends the current file, if there is one, and finishes it in the background.
+func (w *writer) roll() error {
+	file := w.current
+	if file == nil {
+		return nil
+	}
+	if err := w.rows.end(); err != nil {
+		return err
+	}
+	w.current, w.next.Files[len(w.next.Files)-1].Bytes = nil, w.rows.size()
+	w.finishing.Go(func() error {
+		err := file.Finish(w.ctx)
+		if err != nil {
+			w.fail(err)
+		}
+		return err
+	})
+	return context.Cause(w.ctx)
+}
+
+// Clear comes only at the start of a stream, so it precedes every file of its marker.
+func (w *writer) Clear(ranges []*fairfeedv1.KeyRange) error {
+	w.next.AddClear(ranges)
+	return nil
+}
+
+func (w *writer) Flush(checkpoint destination.Checkpoint) error {
+	if err := w.roll(); err != nil {
+		return err
+	}
+	if err := w.finishing.Wait(); err != nil {
+		return err
+	}
+	// The chain would be sound without this, but a former owner could keep winning it.
+	if err := w.part.Confirm(w.ctx); err != nil {
+		return err
+	}
+	sequence := w.next.Sequence
+	w.next.Position, w.next.ResumeTS, w.next.Watermark = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark
+	w.next.Time, w.offered = time.Now().UTC(), true
+	switch err := w.chain.add(w.ctx, w.next); {
+	case errors.Is(err, fs.ErrExist):
+		return errors.Join(fmt.Errorf("another writer has added marker %d", sequence), w.chain.sweep(w.ctx, sequence))
+	case err != nil:
+		return err
+	}
+	w.beginMarker(sequence + 1)
+	if sequence == w.found.Sequence+1 {
+		return w.chain.sweep(w.ctx, sequence)
+	}
+	return nil
+}
+
+// Close removes the files that no marker can list. Any that it cannot are left to a later writer's sweep.
+func (w *writer) Close() {
+	w.fail(nil)
+	if w.current != nil {
+		w.current.Abandon()
+	}
+	_ = w.finishing.Wait()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), tidyTimeout)
+	defer cancel()
+	for _, file := range w.next.Files {
+		if w.offered || w.chain.store.Remove(ctx, file.Path) != nil {
+			break
+		}
+	}
+	w.chain.store.Close()
+}

@@ -1,0 +1,139 @@
+package sink
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/roster"
+)
+
+const (
+	// partBytes is the memory set aside for one part. An idle one takes far less.
+	partBytes = 32 << 20
+	// A runner's record, with an error for each part, must fit in one write to etcd.
+	maxCapacity = 1000
+	// reviewInterval is how soon a change to a sink is noticed.
+	reviewInterval = 500 * time.Millisecond
+)
+
+// Catalog is what a Host needs of the catalog. Its errors are gRPC statuses.
+type Catalog interface {
+	// Sinks lists, from a cache, those that should be running.
+	Sinks() []Sink
+	// TakeOver fences a part's owner, and returns the new session. It fails with ABORTED if sink is out of date.
+	TakeOver(ctx context.Context, sink Sink, part int) (uint64, error)
+	// Confirm asks etcd, and fails with ABORTED unless session owns the part.
+	Confirm(ctx context.Context, sink Sink, part int, session uint64) error
+}
+
+// Config describes a process's Host.
+type Config struct {
+	Self    string
+	Catalog Catalog
+	Etcd    *clientv3.Client
+	// Connect returns a new client of the pullers, and Peer a connection to another process.
+	Connect func(context.Context) (*client.Client, error)
+	Peer    func(address string) grpc.ClientConnInterface
+	destination.Environment
+	// MemoryBytes decides how many parts this process may run. With 0 it runs none.
+	MemoryBytes int64
+	// DiskBytes bounds what one part of a file sink holds back for its watermark.
+	DiskBytes int64
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+}
+
+// Host runs this process's share of the sinks' parts, and knows how all of them fare.
+type Host struct {
+	Config
+	roster  *roster.Roster
+	written prometheus.Counter
+	// changed is raised when a part has something new to report.
+	changed wait.Signal
+}
+
+// New returns a Host. It starts no goroutine.
+func New(config Config) *Host {
+	capacity := min((config.MemoryBytes+partBytes-1)/partBytes, maxCapacity)
+	return &Host{
+		Config: config, roster: roster.New(config.Etcd, config.Self, int(capacity), config.Logger), changed: wait.NewSignal(),
+		written: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "fairfeed_sink_changes_total", Help: "Changes and snapshot rows that this process's sinks have made durable.",
+		}),
+	}
+}
+
+// Leave hands this process's parts to the others.
+func (h *Host) Leave() { h.roster.Leave() }
+
+// Run works until ctx ends. A process that loses etcd sees an empty roster, and so stops its parts.
+func (h *Host) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { h.roster.Run(ctx) })
+	ticker := time.NewTicker(reviewInterval)
+	defer ticker.Stop()
+	for running := map[task]*runner{}; ctx.Err() == nil; {
+		view := h.roster.View()
+		owners := assign(h.Catalog.Sinks(), view.Runners)
+		for t, r := range running {
+			if owners[t] != h.Self {
+				r.stop()
+				delete(running, t)
+			}
+		}
+		for t, owner := range owners {
+			if owner == h.Self && running[t] == nil {
+				r := newRunner(ctx, h, t)
+				running[t] = r
+				workers.Go(r.run)
+			}
+		}
+		h.roster.Report(statuses(running))
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-h.changed:
+		case <-view.Replaced:
+		}
+	}
+}
+
+// statuses are sorted, so that equal ones need no write.
+func statuses(running map[task]*runner) (parts []roster.Part) {
+	byID := func(a, b task) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.part, b.part)) }
+	for _, t := range slices.SortedFunc(maps.Keys(running), byID) {
+		parts = append(parts, running[t].status())
+	}
+	return parts
+}
+
+// Status says how each of a sink's parts fares, wherever it runs.
+func (h *Host) Status(sink Sink) []*fairfeedv1.SinkStatus {
+	view := h.roster.View()
+	all := make([]*fairfeedv1.SinkStatus, sink.Parts)
+	for number := range all {
+		part := view.Parts[task{sink, number}.id()]
+		state := cmp.Or(fairfeedv1.SinkStatus_State(part.State), fairfeedv1.SinkStatus_WAITING)
+		all[number] = &fairfeedv1.SinkStatus{State: state, Runner: part.Runner, LastError: part.Error}
+		if part.Error != "" {
+			all[number].LastErrorTime = timestamppb.New(part.ErrorTime)
+		}
+	}
+	return all
+}

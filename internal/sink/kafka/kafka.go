@@ -1,0 +1,150 @@
+// Package kafka produces changes to a topic, in transactions.
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+)
+
+const (
+	defaultPort = "9092"
+	// maxMessageBytes stays under the 100 MiB that brokers allow a request by default.
+	maxMessageBytes = 64 << 20
+)
+
+var (
+	topicName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,249}$`)
+	codecs    = map[string]kgo.CompressionCodec{
+		"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(),
+		"lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+	}
+)
+
+type kafka struct {
+	brokers         []string
+	topic, clientID string
+	encoding        encoding.Options
+	codec           kgo.CompressionCodec
+	watermarks      bool
+	maxMessageBytes int
+
+	createTopic          bool
+	partitions, replicas int
+
+	enableTLS       bool
+	tls             destination.TLS
+	mechanism, user string
+	password        destination.Secret
+
+	timeout, flushInterval time.Duration
+}
+
+// Parse reads kafka://HOST:PORT,HOST:PORT/TOPIC.
+func Parse(uri *url.URL, params *destination.Params) (destination.Destination, error) {
+	k := &kafka{
+		topic:           strings.TrimPrefix(uri.Path, "/"),
+		encoding:        encoding.Parse(params),
+		watermarks:      params.Bool("watermarks", false),
+		createTopic:     params.Bool("auto-create-topic", true),
+		partitions:      params.Int("partition-num", 3, 10_000),
+		replicas:        params.Int("replication-factor", -1, 100),
+		maxMessageBytes: params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
+		codec:           codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
+		clientID:        cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
+		tls:             params.TLS(),
+		mechanism:       params.Choice("sasl-mechanism", "", "plain", "scram-sha-256", "scram-sha-512"),
+		user:            params.Text("sasl-user"),
+		password:        params.Secret("sasl-password"),
+		timeout:         params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
+		flushInterval:   params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
+	}
+	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
+	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
+	switch {
+	case !k.enableTLS && k.tls != destination.TLS{}:
+		params.Failf("ca, cert and key cannot go with enable-tls=false")
+	case (k.mechanism == "") != (k.user == "") || (k.user == "") != (k.password == ""):
+		params.Failf("sasl-mechanism, sasl-user and sasl-password go together")
+	}
+	for host := range strings.SplitSeq(uri.Host, ",") {
+		broker := url.URL{Host: host}
+		if broker.Hostname() == "" {
+			return nil, errors.New("it lacks a broker; write kafka://HOST:PORT,HOST:PORT/TOPIC")
+		}
+		k.brokers = append(k.brokers, net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPort)))
+	}
+	if !topicName.MatchString(k.topic) {
+		return nil, errors.New("its path must be a topic's name, of up to 249 letters, digits, '.', '_' and '-'")
+	}
+	return k, nil
+}
+
+func (k *kafka) FlushInterval() time.Duration { return k.flushInterval }
+
+// Check creates the topic if it may, and starts a transactional producer that fences no part's.
+func (k *kafka) Check(ctx context.Context, env destination.Environment, source destination.Source) error {
+	w, err := k.open(ctx, env, destination.Part{Source: source}, fmt.Sprintf("fairfeed-%s-check-%s", source.Name, rand.Text()))
+	if err == nil {
+		w.Close()
+	}
+	return err
+}
+
+// Open fences the part's earlier producers, which share its transactional id.
+func (k *kafka) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
+	w, err := k.open(ctx, env, part, fmt.Sprintf("fairfeed-%s-%d-%d", part.Name, part.ID, part.Number))
+	if err != nil {
+		return nil, err
+	}
+	// Kafka lets the last producer to start win, even a former owner that has just woken up.
+	if err := part.Confirm(ctx); err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// connection returns the options that reach the brokers.
+func (k *kafka) connection(env destination.Environment) ([]kgo.Opt, error) {
+	dial := destination.Dialer().DialContext
+	if k.enableTLS {
+		config, err := env.LoadTLS(k.tls)
+		if err != nil {
+			return nil, err
+		}
+		dial = (&tls.Dialer{NetDialer: destination.Dialer(), Config: config}).DialContext
+	}
+	options := []kgo.Opt{kgo.SeedBrokers(k.brokers...), kgo.ClientID(k.clientID), kgo.Dialer(dial), kgo.DisableClientMetrics()}
+	if k.mechanism == "" {
+		return options, nil
+	}
+	password, err := env.Read(k.password)
+	return append(options, kgo.SASL(k.sasl(password))), err
+}
+
+func (k *kafka) sasl(password string) sasl.Mechanism {
+	switch k.mechanism {
+	case "scram-sha-256":
+		return scram.Auth{User: k.user, Pass: password}.AsSha256Mechanism()
+	case "scram-sha-512":
+		return scram.Auth{User: k.user, Pass: password}.AsSha512Mechanism()
+	}
+	return plain.Auth{User: k.user, Pass: password}.AsMechanism()
+}

@@ -1,0 +1,119 @@
+package sink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// pump moves a stream to a writer, and flushes it once an interval.
+type pump struct {
+	writer   destination.Writer
+	interval time.Duration
+	// flushed is told what has become durable. The position is nil before the stream's first.
+	flushed func(position []byte, changes int)
+
+	// checkpoint is the latest, and so covers only what has been written.
+	checkpoint destination.Checkpoint
+	unflushed  int
+	dirty      bool
+}
+
+// step waits for the stream's next piece and writes it. It returns errNothingCame if ctx ends first.
+type step func(ctx context.Context) error
+
+var errNothingCame = errors.New("nothing came in time")
+
+func (p *pump) run(ctx context.Context, next step) error {
+	for {
+		if err := p.fill(ctx, next); err != nil {
+			return err
+		}
+		if err := p.writer.Flush(p.checkpoint); err != nil {
+			return err
+		}
+		p.flushed(p.checkpoint.Position, p.unflushed)
+		p.unflushed, p.dirty = 0, false
+	}
+}
+
+// fill returns once the interval has passed and there is something to flush.
+// That need not be a checkpoint: rows are not kept from readers because a watermark is held up.
+func (p *pump) fill(ctx context.Context, next step) (err error) {
+	interval, cancel := context.WithTimeout(ctx, p.interval)
+	defer cancel()
+	for err == nil {
+		err = next(interval)
+	}
+	if errors.Is(err, errNothingCame) {
+		err = nil
+	}
+	for err == nil && !p.dirty {
+		err = next(ctx)
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+// events writes changes as they arrive, ahead of the watermark.
+func (p *pump) events(stream interface {
+	Next(context.Context) (client.Event, error)
+}) step {
+	return func(ctx context.Context) error {
+		event, err := stream.Next(ctx)
+		switch {
+		case err != nil:
+			return waitError(ctx, err)
+		case event.Kind == client.Checkpoint:
+			p.checkpoint, p.dirty = destination.Checkpoint{Position: event.Position, ResumeTS: event.TS, Watermark: event.Watermark}, true
+		case event.Kind == client.Rows:
+			return p.write(event.Changes())
+		}
+		return nil
+	}
+}
+
+// batches writes exactly what each checkpoint covers.
+func (p *pump) batches(batches *client.Batches) step {
+	return func(ctx context.Context) error {
+		batch, err := batches.Next(ctx)
+		if err != nil {
+			return waitError(ctx, err)
+		}
+		var readErr error
+		err = p.write(func(yield func(client.Change) bool) {
+			for c, err := range batch.Changes() {
+				readErr = err
+				if err != nil || !yield(c) {
+					return
+				}
+			}
+		})
+		p.checkpoint = destination.Checkpoint{Position: batch.Position, ResumeTS: batch.TS, Watermark: batch.Watermark}
+		return cmp.Or(err, readErr)
+	}
+}
+
+func (p *pump) write(changes iter.Seq[client.Change]) error {
+	p.dirty = true
+	return p.writer.Write(func(yield func(client.Change) bool) {
+		for c := range changes {
+			p.unflushed++
+			if !yield(c) {
+				return
+			}
+		}
+	})
+}
+
+// waitError tells the end of a wait from the end of the stream.
+func waitError(ctx context.Context, err error) error {
+	if errors.Is(err, ctx.Err()) {
+		return errNothingCame
+	}
+	return err
+}

@@ -1,0 +1,140 @@
+package webhook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+const (
+	// minKeyBytes is the least that Standard Webhooks allows.
+	minKeyBytes = 24
+	// A reply is read up to maxReplyBytes, so that its connection can be used again.
+	maxReplyBytes = 64 << 10
+	maxRetryAfter = time.Hour
+)
+
+// endpoint makes single requests. It is safe for concurrent use.
+type endpoint struct {
+	// A transport, unlike a client, follows no redirect.
+	transport *http.Transport
+	url       url.URL
+	timeout   time.Duration
+
+	authorization string
+	// keys has more than one while a secret is being replaced.
+	keys [][]byte
+}
+
+func (w *webhook) connect(env destination.Environment) (*endpoint, error) {
+	signing, signingErr := env.Read(w.signingSecret)
+	authorization, authorizationErr := env.Read(w.authorization)
+	query, queryErr := env.Read(w.query)
+	transport, tlsErr := env.Transport(w.tls, w.concurrency)
+	if err := cmp.Or(signingErr, authorizationErr, queryErr, tlsErr); err != nil {
+		return nil, err
+	}
+	if strings.ContainsAny(query, " \t\r\n#") {
+		return nil, fmt.Errorf("secret %q is not a URL's query, such as token=abc", w.query)
+	}
+	e := &endpoint{transport: transport, url: w.url, timeout: w.timeout, authorization: authorization}
+	e.url.RawQuery = query
+	for secret := range strings.FieldsSeq(signing) {
+		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
+		if err != nil || len(key) < minKeyBytes {
+			return nil, fmt.Errorf("secret %q is not whsec_ and the base64 of at least %d bytes; try: echo whsec_$(openssl rand -base64 32)",
+				w.signingSecret, minKeyBytes)
+		}
+		e.keys = append(e.keys, key)
+	}
+	return e, nil
+}
+
+func (e *endpoint) close() { e.transport.CloseIdleConnections() }
+
+func newMessageID() string { return "msg_" + rand.Text() }
+
+// post tries once. After an error, retryAfter is how long the receiver asked to be left alone.
+// No error quotes the reply, which might echo a secret.
+func (e *endpoint) post(ctx context.Context, id string, body []byte) (retryAfter time.Duration, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, e.timeout, fmt.Errorf("no answer within %s", e.timeout))
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url.String(), bytes.NewReader(body))
+	if err != nil {
+		return 0, errors.Unwrap(err) // The wrapper quotes the URL, with its secret query.
+	}
+	request.Header = e.headers(id, body)
+	response, err := e.transport.RoundTrip(request)
+	if err != nil {
+		return 0, fmt.Errorf("POST to %s: %w", e.url.Host, err)
+	}
+	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes)
+	_ = response.Body.Close()
+	return parseRetryAfter(response.Header.Get("Retry-After"), time.Now()), e.judge(response.StatusCode)
+}
+
+var errTooLarge = errors.New("413 Content Too Large")
+
+func (e *endpoint) judge(code int) error {
+	if code/100 == 2 {
+		return nil
+	}
+	answer := fmt.Sprintf("%s answered %d %s", e.url.Host, code, http.StatusText(code))
+	switch {
+	case code/100 == 3:
+		return fmt.Errorf("%s, and redirects are not followed", answer)
+	case code == http.StatusGone:
+		return destination.Permanentf("%s", answer)
+	case code == http.StatusRequestEntityTooLarge:
+		return fmt.Errorf("%s answered %w", e.url.Host, errTooLarge)
+	}
+	return errors.New(answer)
+}
+
+func (e *endpoint) headers(id string, body []byte) http.Header {
+	now := strconv.FormatInt(time.Now().Unix(), 10)
+	header := http.Header{
+		"Content-Type": {"application/json"}, "User-Agent": {"fairfeed/" + version.String()},
+		"Webhook-Id": {id}, "Webhook-Timestamp": {now},
+	}
+	if e.authorization != "" {
+		header.Set("Authorization", e.authorization)
+	}
+	var signatures []string
+	for _, key := range e.keys {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(id + "." + now + "."))
+		mac.Write(body)
+		signatures = append(signatures, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+	}
+	if len(signatures) > 0 {
+		header.Set("Webhook-Signature", strings.Join(signatures, " "))
+	}
+	return header
+}
+
+// parseRetryAfter reads seconds or a date. Anything else is 0.
+func parseRetryAfter(header string, now time.Time) time.Duration {
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	if date, err := http.ParseTime(header); err == nil {
+		return min(max(date.Sub(now), 0), maxRetryAfter)
+	}
+	return 0
+}

@@ -1,0 +1,63 @@
+// Package webhook posts batches of changes to a URL, signed as Standard Webhooks.
+package webhook
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+)
+
+type webhook struct {
+	url      url.URL
+	encoding encoding.Options
+	tls      destination.TLS
+
+	signingSecret, authorization, query destination.Secret
+
+	concurrency, batchRows, batchBytes int
+	timeout, flushInterval             time.Duration
+	watermarks                         bool
+}
+
+// Parse reads an http or https URI, whose scheme may begin with "webhook-".
+func Parse(uri *url.URL, params *destination.Params) (destination.Destination, error) {
+	if uri.Hostname() == "" {
+		return nil, errors.New("it has no host; write https://HOST/PATH")
+	}
+	w := &webhook{
+		url:           url.URL{Scheme: strings.TrimPrefix(uri.Scheme, "webhook-"), Host: uri.Host, Path: uri.Path, RawPath: uri.RawPath},
+		encoding:      encoding.Parse(params),
+		signingSecret: params.Secret("signing-secret"),
+		authorization: params.Secret("authorization"),
+		query:         params.Secret("query"),
+		tls:           params.TLS(),
+		concurrency:   params.Int("concurrency", 8, 64),
+		batchRows:     params.Int("batch-rows", 1000, 100_000),
+		batchBytes:    params.Size("batch-bytes", 512<<10, 16<<20),
+		timeout:       params.Duration("timeout", 15*time.Second, 5*time.Minute),
+		flushInterval: params.Duration("flush-interval", time.Second, time.Hour),
+		watermarks:    params.Bool("watermarks", false),
+	}
+	if w.url.Scheme == "http" && w.tls != (destination.TLS{}) {
+		params.Failf("ca, cert and key need https")
+	}
+	return w, nil
+}
+
+func (w *webhook) FlushInterval() time.Duration { return w.flushInterval }
+
+// Check posts one batch with no rows.
+func (w *webhook) Check(ctx context.Context, env destination.Environment, source destination.Source) error {
+	e, err := w.connect(env)
+	if err != nil {
+		return err
+	}
+	defer e.close()
+	_, err = e.post(ctx, newMessageID(), emptyBatch(encoding.Notice{Subscription: source.Name}))
+	return err
+}
