@@ -136,6 +136,9 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 		if !c.inRange(change.Key) {
 			return outOfRange
 		}
+		if version, ingested := c.config.Workload.Ingested(change.Key); ingested {
+			return verifyIngested(change, version)
+		}
 		b.written = append(b.written, writtenRow{NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS), snapshot})
 		return ""
 	}
@@ -158,6 +161,14 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	}
 	b.background = append(b.background, newDelivery(slot, uint32(version.N-base), change.CommitTS, snapshot))
 	if version.Delete != (change.Op == client.Delete) || !version.HasValue(change.Value) {
+		return wrongValue
+	}
+	return ""
+}
+
+// verifyIngested checks a row that need not arrive at all, since the store's live feed omits it.
+func verifyIngested(change *client.Change, version workload.Version) (fault string) {
+	if change.Op == client.Delete || !version.HasValue(change.Value) {
 		return wrongValue
 	}
 	return ""

@@ -206,6 +206,21 @@ func TestBrokenStreamsAreCaught(t *testing.T) {
 	}
 }
 
+func TestIngestedRowsMayComeButMustBeTrue(t *testing.T) {
+	w := newWorld(t)
+	key := w.workload.IngestedKey(w.workload.Ceil(w.ranges[0].Start), start+1, 0)
+	version, _ := w.workload.Ingested(key)
+	for value, want := range map[string]string{string(version.AppendValue(nil)): "", "forged": "not the true value"} {
+		s := w.open()
+		s.send(s.snapshot)
+		s.send([]client.Change{{Key: key, Value: []byte(value), CommitTS: start + 1, Op: client.Put}})
+		s.advance(0, 1)
+		if got := s.verdict(); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
 func TestSnapshotRowsAfterTheLastCheckpointMustComeAgain(t *testing.T) {
 	s := newWorld(t).open()
 	s.send(s.snapshot[:1])
