@@ -16,6 +16,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -37,6 +38,7 @@ type fakeStore struct {
 	nodeAddress string
 	regions     []*metapb.Region
 	safepoint   *pdpb.GetGCSafePointResponse
+	etcd        fakeEtcd
 	scan        func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
 	feed        func(cdcpb.ChangeData_EventFeedV2Server) error
 	// locks belong to dead transactions, except that of aliveTS.
@@ -63,6 +65,7 @@ func connect(t *testing.T, fake *fakeStore) *Store {
 	fake.address = listener.Addr().String()
 	server := grpc.NewServer()
 	pdpb.RegisterPDServer(server, fake)
+	etcdserverpb.RegisterKVServer(server, &fake.etcd)
 	tikvpb.RegisterTikvServer(server, fake)
 	cdcpb.RegisterChangeDataServer(server, fake)
 	meta_storagepb.RegisterMetaStorageServer(server, fake)

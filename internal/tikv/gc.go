@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/tikv/client-go/v2/tikv"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 )
 
 // safepointSpacing bounds the calls to the placement server, however many readers ask.
@@ -39,7 +44,8 @@ func (s *Store) Safepoint(ctx context.Context) (uint64, error) {
 	return round.ts, nil
 }
 
-// readSafepoint makes the one call that the placement client has no method for.
+// readSafepoint returns the later of the two safepoints. TiDB announces one in etcd, destroys the
+// ranges of dropped tables up to it, and only then gives it to the placement server.
 func (s *Store) readSafepoint(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
@@ -48,14 +54,37 @@ func (s *Store) readSafepoint(ctx context.Context) (uint64, error) {
 	if conn == nil {
 		return 0, errors.New("it has no leader")
 	}
-	response, err := pdpb.NewPDClient(conn).GetGCSafePoint(ctx, &pdpb.GetGCSafePointRequest{Header: &pdpb.RequestHeader{ClusterId: s.clusterID}})
-	if refusal := response.GetHeader().GetError(); refusal != nil {
-		err = errors.New(refusal.String())
-	}
-	if err != nil {
+	var (
+		group                errgroup.Group
+		announced, published uint64
+	)
+	group.Go(func() (err error) {
+		announced, err = readAnnouncedSafepoint(ctx, conn)
+		return err
+	})
+	group.Go(func() error {
+		// The placement client has no method for this call.
+		response, err := pdpb.NewPDClient(conn).GetGCSafePoint(ctx, &pdpb.GetGCSafePointRequest{Header: &pdpb.RequestHeader{ClusterId: s.clusterID}})
+		if refusal := response.GetHeader().GetError(); refusal != nil {
+			return errors.New(refusal.String())
+		}
+		published = response.GetSafePoint()
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		discovery.ScheduleCheckMemberChanged()
+		return 0, err
 	}
-	return response.GetSafePoint(), err
+	return max(announced, published), nil
+}
+
+func readAnnouncedSafepoint(ctx context.Context, conn *grpc.ClientConn) (uint64, error) {
+	// TiDB waits 100 s after writing it, so the leader's own copy is recent enough.
+	response, err := etcdserverpb.NewKVClient(conn).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(tikv.GcSavedSafePoint), Serializable: true})
+	if err != nil || len(response.Kvs) == 0 {
+		return 0, err
+	}
+	return strconv.ParseUint(string(response.Kvs[0].Value), 10, 64)
 }
 
 // safepointReader lets callers share a read that has not begun yet. Sharing one

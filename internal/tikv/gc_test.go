@@ -1,12 +1,15 @@
 package tikv
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 func TestSafepointIsNotZeroWhenUnknown(t *testing.T) {
@@ -17,6 +20,32 @@ func TestSafepointIsNotZeroWhenUnknown(t *testing.T) {
 	refused := &pdpb.GetGCSafePointResponse{Header: &pdpb.ResponseHeader{Error: &pdpb.Error{Type: pdpb.ErrorType_NOT_BOOTSTRAPPED}}}
 	if got, err := connect(t, &fakeStore{safepoint: refused}).Safepoint(t.Context()); err == nil {
 		t.Errorf("a refusal was read as %d", got)
+	}
+}
+
+// fakeEtcd is the placement server's etcd.
+type fakeEtcd struct {
+	etcdserverpb.UnimplementedKVServer
+	values map[string]string
+}
+
+func (f *fakeEtcd) Range(_ context.Context, r *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	response := new(etcdserverpb.RangeResponse)
+	if value, found := f.values[string(r.Key)]; found {
+		response.Kvs = []*mvccpb.KeyValue{{Key: r.Key, Value: []byte(value)}}
+	}
+	return response, nil
+}
+
+func TestSafepointCountsFromWhenTiDBAnnouncesIt(t *testing.T) {
+	for announced, want := range map[string]uint64{"90": 100, "120": 120} {
+		store := connect(t, &fakeStore{
+			safepoint: &pdpb.GetGCSafePointResponse{Header: fakeHeader, SafePoint: 100},
+			etcd:      fakeEtcd{values: map[string]string{"/tidb/store/gcworker/saved_safe_point": announced}},
+		})
+		if got, err := store.Safepoint(t.Context()); got != want || err != nil {
+			t.Errorf("with %s announced, got %d and error %v", announced, got, err)
+		}
 	}
 }
 

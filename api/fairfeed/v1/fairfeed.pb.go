@@ -1690,7 +1690,9 @@ type ExportedSubscription struct {
 	// Whether this generation began with a snapshot.
 	Snapshot bool `protobuf:"varint,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Whether that snapshot is a rolling one.
-	Rolling       bool `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	Rolling bool `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	// Why it failed, if the store has lost some of its data.
+	Loss          string `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1786,6 +1788,13 @@ func (x *ExportedSubscription) GetRolling() bool {
 		return x.Rolling
 	}
 	return false
+}
+
+func (x *ExportedSubscription) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
 }
 
 // Its ranges stand for the subscription's keys within them.
@@ -3517,7 +3526,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
-	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xd0\x02\n" +
+	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xe4\x02\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -3530,7 +3539,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12/\n" +
 	"\x05parts\x18\a \x03(\v2\x19.fairfeed.v1.ExportedPartR\x05parts\x12\x1a\n" +
 	"\bsnapshot\x18\b \x01(\bR\bsnapshot\x12\x18\n" +
-	"\arolling\x18\t \x01(\bR\arolling\"\xfd\x01\n" +
+	"\arolling\x18\t \x01(\bR\arolling\x12\x12\n" +
+	"\x04loss\x18\f \x01(\tR\x04loss\"\xfd\x01\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +

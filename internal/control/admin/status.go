@@ -86,7 +86,9 @@ func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint
 		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation,
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
 		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))],
-		HoldExpireTime: timestamppb.New(s.cfg.Catalog.HoldExpiry(o.progress)),
+	}
+	if until, kept := s.cfg.Catalog.Hold(sub, o.now); kept {
+		out.HoldExpireTime = timestamppb.New(until)
 	}
 	// The reports may be a moment newer than the clock, and no lag is negative.
 	out.NowTs = max(o.now, out.ResolvedTs, out.WatermarkTs, out.CheckpointTs)

@@ -23,8 +23,8 @@ var errTooSlow = status.Errorf(codes.Unavailable, "storing the subscription took
 // acceptance is a generation on its way into the catalog, by create, seek or
 // import. The steps are stage, then publish or abandon.
 //
-// Each has a GC hold of its own. So nothing that is done to an earlier hold,
-// however late, can move or drop this one.
+// Each has a provisional GC hold of its own, until the cluster's covers it. So
+// nothing that is done to another hold, however late, can lose its history.
 type acceptance struct {
 	name  string
 	head  *catalogv1.Head
@@ -38,6 +38,14 @@ type acceptance struct {
 // stage takes a's timestamp, places its hold and uploads its shape. It fills in
 // a missing id or start. After an error there is nothing to abandon.
 func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
+	if needsFormat2(a.head) {
+		if err := c.upgrade(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.budget.admitHead(ctx); err != nil {
+		return err
+	}
 	now, err := c.now(ctx)
 	if err != nil {
 		return err
@@ -52,6 +60,11 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
 	}
 	needed := []uint64{head.StartTs}
 	if a.positions != nil {
+		// The export does not know what was numbered after it.
+		head.ImportTs = now
+		for part, session := range head.Sessions {
+			head.Sessions[part] = max(session+1, now)
+		}
 		needed = nil
 		for _, p := range a.positions {
 			needed = append(needed, p.TS)
@@ -60,7 +73,7 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
 	if latest := slices.Max(needed); latest > now {
 		return inFuture(latest, now)
 	}
-	if err = c.placeHold(ctx, now, slices.Min(needed), min(provisionalTTL, c.holdTTL)); err == nil {
+	if err = c.placeHold(ctx, now, slices.Min(needed), c.provisionalTTL()); err == nil {
 		err = c.upload(ctx, a)
 	}
 	if err != nil {
@@ -75,6 +88,9 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 	if len(compressed) <= inlineShapeBytes {
 		a.head.Shape = compressed
 		return nil
+	}
+	if err := c.budget.checkRoom(len(compressed)); err != nil {
+		return err
 	}
 	marker := uploadKey(a.head.AcceptTs)
 	for chunk := range slices.Chunk(compressed, chunkBytes) {
@@ -98,7 +114,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
 	acceptTS := a.head.AcceptTs
-	ops := []clientv3.Op{putOp(headKey(a.name), a.head), clientv3.OpDelete(uploadKey(acceptTS))}
+	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
 	var revision int64
 	if previous != nil {
 		revision = previous.revision
@@ -123,26 +139,10 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		updates[i].revision = sub.revision
 	}
 	c.apply(updates...)
-	c.confirmHold(ctx, sub)
 	if previous != nil {
 		c.tryRelease(ctx, previous.head.AcceptTs)
 	}
 	return c.cachedAs(sub), nil
-}
-
-// confirmHold gives sub's hold its full lifetime, in case every puller now stops
-// for longer than provisionalTTL. If this fails, the leading puller does it.
-func (c *Catalog) confirmHold(ctx context.Context, sub *Subscription) {
-	e := c.entry(sub.Name)
-	if e.sub == nil || !e.sub.sameAcceptance(sub) {
-		return
-	}
-	if _, err := c.setHold(ctx, sub.head.AcceptTs, e.progress.Slowest().TS, c.holdTTL); err != nil {
-		c.logger.Warn("cannot extend a new GC hold yet", "subscription", sub.Name, "error", err)
-	}
-	if current := c.lookup(sub.Name); current == nil || !current.sameAcceptance(sub) {
-		c.tryRelease(ctx, sub.head.AcceptTs)
-	}
 }
 
 // abandon undoes stage. What it cannot undo expires.
@@ -171,13 +171,17 @@ func retireOps(sub *Subscription, now uint64) []clientv3.Op {
 	return []clientv3.Op{
 		clientv3.OpDelete(partsPrefix(sub.Name), clientv3.WithPrefix()),
 		clientv3.OpDelete(chunksPrefix(sub.head.AcceptTs), clientv3.WithPrefix()),
-		clientv3.OpPut(retiredPrefix+sortable(now)+"/"+sortable(sub.head.AcceptTs), ""),
+		retireHoldOp(sub.head.AcceptTs, now),
 	}
+}
+
+func retireHoldOp(id, now uint64) clientv3.Op {
+	return clientv3.OpPut(retiredPrefix+sortable(now)+"/"+sortable(id), "")
 }
 
 // cachedAs returns the cache's own value for sub's revision, if it still has one.
 func (c *Catalog) cachedAs(sub *Subscription) *Subscription {
-	if cached := c.lookup(sub.Name); cached != nil && cached.revision == sub.revision {
+	if cached := c.Cached(sub.Name); cached != nil && cached.revision == sub.revision {
 		return cached
 	}
 	return sub

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -11,7 +10,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-// Ack durably merges a token's position into its part's. Run must be running.
+// Ack durably merges a token's position into its part's. Among thousands of consumers it
+// waits its turn for the write budget; if ctx ends first, the position may still be stored. Run must be running.
 func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 	reader, acked, err := position.Decode(token)
 	switch {
@@ -40,7 +40,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		next, moved := e.progress[reader.Part].merge(acked, e.sub.Parts[reader.Part].Ranges, e.sub.Census)
 		done := fresh
 		if moved {
-			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), next); err != nil {
+			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), next, next.TS > e.progress[reader.Part].TS); err != nil {
 				return err
 			}
 		}
@@ -54,7 +54,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 }
 
 // storeProgress reports false if sub or the part's position has changed meanwhile.
-func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, next PartProgress) (bool, error) {
+func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, next PartProgress, rose bool) (bool, error) {
 	now, err := c.now(ctx)
 	if err != nil {
 		return false, err
@@ -62,17 +62,19 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	if next.TS > now {
 		return false, inFuture(next.TS, now)
 	}
-	next.advanceTS = now
-	key, stored := partKey(sub.Name, part), next.encode(sub.head.AcceptTs)
-	revision, err := c.groupCommit(ctx, &write{
-		when: []clientv3.Cmp{revisionIs(headKey(sub.Name), sub.revision), revisionIs(key, next.revision)},
-		key:  key, value: string(marshal(stored)),
-	})
-	if err != nil || revision == 0 {
-		return false, err
+	if rose {
+		next.advanceTS = now
 	}
-	c.apply(update{revision: revision, name: sub.Name, part: part, progress: stored})
-	return true, nil
+	return c.groupCommit(ctx, progressWrite(sub, part, next))
+}
+
+// CheckPast refuses a timestamp that the store has not reached.
+func (c *Catalog) CheckPast(ctx context.Context, ts uint64) error {
+	now, err := c.now(ctx)
+	if err == nil && ts > now {
+		return inFuture(ts, now)
+	}
+	return err
 }
 
 func checkReader(sub *Subscription, reader *pullerv1.Reader) error {
@@ -83,7 +85,7 @@ func checkReader(sub *Subscription, reader *pullerv1.Reader) error {
 		return err
 	}
 	if sub.Parts[reader.Part].Session != reader.Session {
-		return status.Errorf(codes.Aborted, "another consumer has taken over part %d of subscription %q", reader.Part, sub.Name)
+		return position.Displaced(reader)
 	}
 	return nil
 }
@@ -96,7 +98,7 @@ func checkGeneration(current *Subscription, name string, id, generation uint64) 
 	case current.ID != id:
 		return status.Errorf(codes.NotFound, "the position belongs to a deleted subscription that was also named %q", name)
 	case current.Generation != generation:
-		return status.Errorf(codes.Aborted, "a seek has moved subscription %q from generation %d to %d",
+		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d",
 			name, generation, current.Generation)
 	}
 	return nil

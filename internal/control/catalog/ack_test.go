@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
@@ -110,25 +109,24 @@ func TestConcurrentAcksKeepTheHighest(t *testing.T) {
 
 func TestQueuedWritesShareOneTransaction(t *testing.T) {
 	w := newWorld(t)
+	sub := w.create("orders", MaxParts, span("a", "z"))
 	c := w.openOn(w.etcd)
-	c.writes = make(chan *write, 200)
-	for i := range cap(c.writes) {
-		key := fmt.Sprint("/test/", max(i, 1)) // The first two collide.
-		c.writes <- &write{when: []clientv3.Cmp{revisionIs(key, int64(i%2))}, key: key, done: make(chan struct{})}
+	var queued []*turn
+	for part, progress := range c.Progress(sub) {
+		progress.revision = int64(part % 2) // Every other condition fails.
+		c.writes.put(progressWrite(sub, part, progress))
+		progress.TS++
+		queued = append(queued, c.writes.put(progressWrite(sub, part, progress)))
 	}
 	before := w.revision()
-	batch := c.gather(<-c.writes)
-	c.commitBatch(w.ctx, batch)
-	if len(batch) != batchWrites || w.revision() != before+1 {
-		t.Fatalf("%d writes took %d revisions", len(batch), w.revision()-before)
+	check(t, c.commitBatch(w.ctx, c.writes.takeBatch()))
+	if w.revision() != before+1 || w.count(partsPrefix("orders")) != MaxParts/2 {
+		t.Fatalf("%d writes took %d revisions", w.count(partsPrefix("orders")), w.revision()-before)
 	}
-	for _, written := range batch {
-		if exists := w.count(written.key) > 0; written.err != nil || written.revision != 0 && !exists {
-			t.Errorf("%s: revision %d, error %v", written.key, written.revision, written.err)
+	for part, progress := range w.deaf().Progress(sub) {
+		if want := part%2 == 0; !closed(queued[part].done) || queued[part].stored != want || (progress.TS > sub.StartTS) != want {
+			t.Errorf("part %d: stored is %t, at %d", part, queued[part].stored, progress.TS)
 		}
-	}
-	if stored := w.count("/test/"); stored != 61 {
-		t.Errorf("%d writes took effect, want the 61 whose conditions held", stored)
 	}
 }
 

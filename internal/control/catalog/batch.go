@@ -1,97 +1,185 @@
 package catalog
 
 import (
+	"container/heap"
 	"context"
+	"sync"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
-// etcd allows 128 operations, a nested transaction's included, and 1.5 MiB.
 const (
+	// etcd allows 128 operations, a nested transaction's included.
 	batchWrites = 120
-	batchBytes  = 512 << 10
+	// batchBytes keeps the wait for the budget after one batch short.
+	batchBytes = 32 << 10
+	// delayPerByte sends a large position back in the queue, so that each part gets a like share of the budget's bytes.
+	delayPerByte = time.Millisecond
 )
 
-// write is a conditional put that may share an etcd transaction with others.
-type write struct {
-	when       []clientv3.Cmp
-	key, value string
+var errStopping = status.Error(codes.Unavailable, "this puller is stopping")
 
-	done chan struct{}
-	// revision is 0 if the conditions failed.
-	revision int64
-	err      error
+// write is a conditional put of a position. It may share an etcd transaction with others.
+type write struct {
+	when   []clientv3.Cmp
+	key    string
+	update update
 }
 
-// groupCommit returns the revision at which w was written, or 0 if its conditions failed.
-func (c *Catalog) groupCommit(ctx context.Context, w *write) (int64, error) {
-	w.done = make(chan struct{})
-	_, err := call(ctx, "etcd", func(ctx context.Context) (struct{}, error) {
-		select {
-		case c.writes <- w:
-		case <-ctx.Done():
-			return struct{}{}, ctx.Err()
-		}
-		select {
-		case <-w.done:
-			return struct{}{}, nil
-		case <-ctx.Done():
-			return struct{}{}, ctx.Err()
-		}
-	})
-	if err != nil {
-		return 0, err
+// progressWrite stores next, unless sub or the position that next was made from has changed.
+func progressWrite(sub *Subscription, part int, next PartProgress) *write {
+	key := partKey(sub.Name, part)
+	return &write{
+		when: conditions(revisionIs(headKey(sub.Name), sub.revision), revisionIs(key, next.revision)),
+		key:  key, update: update{name: sub.Name, part: part, progress: next.encode(sub.head.AcceptTs)},
 	}
-	return w.revision, w.err
+}
+
+func (w *write) cost() int { return writeCost(w.update.name, w.update.progress) }
+
+// turn is one part's place in the queue. A later write takes it over, so waiting costs etcd nothing more.
+type turn struct {
+	write *write
+	due   time.Time
+
+	// stored and err are set before done is closed.
+	done   chan struct{}
+	stored bool
+	err    error
+}
+
+// writeQueue holds the positions that wait to be written.
+type writeQueue struct {
+	arrived wait.Signal
+
+	mu    sync.Mutex
+	byKey map[string]*turn
+	order turns
+}
+
+func newWriteQueue() *writeQueue {
+	return &writeQueue{arrived: wait.NewSignal(), byKey: map[string]*turn{}}
+}
+
+// put queues w, in place of any write to its key.
+func (q *writeQueue) put(w *write) *turn {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t := q.turnLocked(w)
+	t.write = w
+	return t
+}
+
+// offer queues w, unless a write to its key is waiting.
+func (q *writeQueue) offer(w *write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.turnLocked(w)
+}
+
+func (q *writeQueue) turnLocked(w *write) *turn {
+	t := q.byKey[w.key]
+	if t == nil {
+		t = &turn{write: w, due: time.Now().Add(time.Duration(w.cost()) * delayPerByte), done: make(chan struct{})}
+		q.byKey[w.key] = t
+		heap.Push(&q.order, t)
+		q.arrived.Raise()
+	}
+	return t
+}
+
+// takeBatch removes the turns of one transaction.
+func (q *writeQueue) takeBatch() (batch []*turn) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for size := 0; len(q.order) > 0 && len(batch) < batchWrites && size < batchBytes; {
+		t := heap.Pop(&q.order).(*turn)
+		delete(q.byKey, t.write.key)
+		batch, size = append(batch, t), size+t.write.cost()
+	}
+	if len(q.order) > 0 {
+		q.arrived.Raise()
+	}
+	return batch
+}
+
+func (q *writeQueue) failAll(err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range q.order {
+		t.err = err
+		close(t.done)
+	}
+	q.order = nil
+	clear(q.byKey)
+}
+
+// turns is a heap, earliest first.
+type turns []*turn
+
+func (h turns) Len() int           { return len(h) }
+func (h turns) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
+func (h turns) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *turns) Push(t any)        { *h = append(*h, t.(*turn)) }
+
+func (h *turns) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// groupCommit reports whether w was stored. It was not if its conditions failed, or another write took its turn.
+func (c *Catalog) groupCommit(ctx context.Context, w *write) (bool, error) {
+	t := c.writes.put(w)
+	select {
+	case <-t.done:
+		return t.stored && t.write == w, t.err
+	case <-ctx.Done():
+		return false, status.Error(status.FromContextError(ctx.Err()).Code(),
+			"the position is not durable yet: it is waiting for etcd, or for the cluster's write budget")
+	}
 }
 
 // commitWrites puts whatever queued up during one transaction into the next,
 // so a lone write waits for nothing and a crowd shares one fsync.
 func (c *Catalog) commitWrites(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case first := <-c.writes:
-			c.commitBatch(ctx, c.gather(first))
+	defer c.writes.failAll(errStopping)
+	for c.writes.arrived.Wait(ctx) {
+		err := c.budget.admitPositions(ctx)
+		if err == nil {
+			err = c.commitBatch(ctx, c.writes.takeBatch())
+		}
+		if err != nil && ctx.Err() == nil {
+			c.writes.failAll(err)
 		}
 	}
 }
 
-func (c *Catalog) gather(first *write) []*write {
-	batch, size := []*write{first}, len(first.value)
-	taken := map[string]bool{first.key: true}
-	for len(batch) < batchWrites && size < batchBytes {
-		select {
-		case w := <-c.writes:
-			if taken[w.key] {
-				close(w.done) // It would lose to the earlier write anyway.
-				continue
-			}
-			taken[w.key] = true
-			batch, size = append(batch, w), size+len(w.value)
-		default:
-			return batch
-		}
+func (c *Catalog) commitBatch(ctx context.Context, batch []*turn) error {
+	if len(batch) == 0 {
+		return nil
 	}
-	return batch
-}
-
-func (c *Catalog) commitBatch(ctx context.Context, batch []*write) {
 	ops := make([]clientv3.Op, len(batch))
-	for i, w := range batch {
-		ops[i] = clientv3.OpTxn(w.when, []clientv3.Op{clientv3.OpPut(w.key, w.value)}, nil)
+	for i, t := range batch {
+		ops[i] = clientv3.OpTxn(t.write.when, []clientv3.Op{putOp(t.write.key, t.write.update.progress)}, nil)
 	}
 	resp, err := c.commit(ctx, nil, ops...)
 	if err != nil && ctx.Err() != nil {
-		err = status.Error(codes.Unavailable, "this puller is stopping")
+		err = errStopping
 	}
-	for i, w := range batch {
-		if w.err = err; err == nil && resp.Responses[i].GetResponseTxn().Succeeded {
-			w.revision = resp.Header.Revision
+	for i, t := range batch {
+		t.err, t.stored = err, err == nil && resp.Responses[i].GetResponseTxn().Succeeded
+		if t.stored {
+			stored := t.write.update
+			stored.revision = resp.Header.Revision
+			c.apply(stored)
 		}
-		close(w.done)
+		close(t.done)
 	}
+	return err
 }

@@ -16,13 +16,21 @@ type cache struct {
 	mu sync.RWMutex
 	// Every update at or below complete has been applied.
 	complete int64
-	entries  map[string]*entry
+	// latestHead is the highest revision of any head.
+	latestHead int64
+	entries    map[string]*entry
 	// deleted holds the revisions, above complete, at which names were seen to be absent.
 	deleted map[string]int64
 
 	scanCap          int
 	settingsRevision int64
 	changed          chan struct{}
+
+	hold         *catalogv1.Hold
+	holdRevision int64
+
+	// budget is charged for every puller's writes, as the cache learns of them.
+	budget *writeBudget
 
 	// Sums over entries, so that admitting one subscription does not visit them all.
 	keyBytes int
@@ -43,6 +51,7 @@ type update struct {
 	name     string
 
 	settings *catalogv1.Settings
+	hold     *catalogv1.Hold
 	sub      *Subscription
 	absent   bool
 	progress *catalogv1.Progress
@@ -55,6 +64,8 @@ func newCache() *cache {
 		deleted: map[string]int64{},
 		changed: make(chan struct{}),
 		backlog: admission.Backlog{},
+		hold:    &catalogv1.Hold{},
+		budget:  newWriteBudget(),
 	}
 }
 
@@ -73,6 +84,13 @@ func (c *cache) ScanCap() int {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.scanCap
+}
+
+// placedHold returns the record of the cluster's GC hold, which must not be modified, and its revision.
+func (c *cache) placedHold() (*catalogv1.Hold, int64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.hold, c.holdRevision
 }
 
 // Changed is closed when a subscription is next created or deleted, or the scan
@@ -134,9 +152,11 @@ func (c *cache) snapshot() []entry {
 	return all
 }
 
-func (c *cache) lookup(name string) *Subscription { return c.entry(name).sub }
+// Cached returns the cached subscription, or nil.
+func (c *cache) Cached(name string) *Subscription { return c.entry(name).sub }
 
-func (c *cache) completeRevision() int64 {
+// Revision returns the revision of etcd up to which the cache has missed nothing.
+func (c *cache) Revision() int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.complete
@@ -163,7 +183,9 @@ func (c *cache) apply(updates ...update) { c.advance(0, updates) }
 func (c *cache) advance(revision int64, updates []update) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.advanceLocked(revision, updates)
+	headBytes, positionBytes := c.advanceLocked(revision, updates)
+	c.budget.heads.charge(headBytes)
+	c.budget.positions.charge(positionBytes)
 }
 
 // replace is advance for updates that list every record at revision.
@@ -182,17 +204,24 @@ func (c *cache) replace(revision int64, updates []update) {
 	c.advanceLocked(revision, updates)
 }
 
-func (c *cache) advanceLocked(revision int64, updates []update) {
+// advanceLocked returns what the updates that were news to it cost etcd.
+func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, positionBytes int) {
 	for _, u := range updates {
 		stale := u.revision <= max(c.complete, c.deleted[u.name])
 		switch {
 		case u.sub != nil:
-			c.putLocked(u.sub, stale)
+			if c.putLocked(u.sub, stale) {
+				headBytes += writeCost(u.name, u.sub.head) + writeCost("", nil)
+			}
 		case stale:
 		case u.absent:
 			c.deleteLocked(u.name, u.revision)
 		case u.progress != nil:
-			c.ackLocked(u)
+			if c.ackLocked(u) {
+				positionBytes += writeCost(u.name, u.progress)
+			}
+		case u.hold != nil && u.revision > c.holdRevision:
+			c.hold, c.holdRevision = u.hold, u.revision
 		case u.settings != nil && u.revision > c.settingsRevision:
 			c.scanCap, c.settingsRevision = int(u.settings.ScanCap), u.revision
 			c.notifyLocked()
@@ -202,14 +231,15 @@ func (c *cache) advanceLocked(revision int64, updates []update) {
 		c.complete = revision
 		maps.DeleteFunc(c.deleted, func(_ string, at int64) bool { return at <= revision })
 	}
+	return headBytes, positionBytes
 }
 
 // putLocked caches sub, or marks it outdated if the cache knows as much already.
-func (c *cache) putLocked(sub *Subscription, stale bool) {
+func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	e := c.entries[sub.Name]
 	if stale || e != nil && e.sub.revision >= sub.revision {
 		close(sub.outdated)
-		return
+		return false
 	}
 	if e == nil || e.sub.ID != sub.ID {
 		c.notifyLocked()
@@ -222,8 +252,10 @@ func (c *cache) putLocked(sub *Subscription, stale bool) {
 		}
 	}
 	c.entries[sub.Name] = next
+	c.latestHead = max(c.latestHead, sub.revision)
 	c.keyBytes += sub.shape.keyBytes
 	c.recountLocked(next)
+	return true
 }
 
 func (c *cache) deleteLocked(name string, revision int64) {
@@ -245,15 +277,16 @@ func (c *cache) removeLocked(e *entry) {
 	close(e.sub.outdated)
 }
 
-func (c *cache) ackLocked(u update) {
+func (c *cache) ackLocked(u update) (news bool) {
 	e := c.entries[u.name]
 	if e == nil || e.sub.head.AcceptTs != u.progress.AcceptTs ||
 		u.part < 0 || u.part >= len(e.progress) || e.progress[u.part].revision >= u.revision {
-		return
+		return false
 	}
 	e.progress = slices.Clone(e.progress)
 	e.progress[u.part] = decodeProgress(u.progress, u.revision)
 	c.recountLocked(e)
+	return true
 }
 
 // recountLocked brings e's term in the backlog up to date.

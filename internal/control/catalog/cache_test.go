@@ -22,10 +22,10 @@ func TestWatchSignalsWhatChanged(t *testing.T) {
 	must(writer.Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{}))
 	<-changed
 
-	changed, first := w.Changed(), w.lookup("orders")
+	changed, first := w.Changed(), w.Cached("orders")
 	taken := must(writer.TakeOver(w.ctx, "orders", 0, nil))
 	<-first.Outdated()
-	second, now := w.lookup("orders"), w.fake.Advance(time.Second)
+	second, now := w.Cached("orders"), w.fake.Advance(time.Second)
 	check(t, writer.Ack(w.ctx, "orders", token(taken, 0, now)))
 	eventually(func() bool { return w.Acked(second, 0).TS == now })
 	if closed(changed) || closed(second.Outdated()) {
@@ -48,18 +48,18 @@ func TestCacheSurvivesCompaction(t *testing.T) {
 	w.create("kept", 1, span("a", "b"))
 	w.create("gone", 1, span("a", "b"))
 	behind := w.openOn(w.etcd)
-	kept, gone := behind.lookup("kept"), behind.lookup("gone")
+	kept, gone := behind.Cached("kept"), behind.Cached("gone")
 	check(t, w.Delete(w.ctx, "gone"))
 	w.create("new", 1, span("a", "b"))
 	must(w.etcd.Compact(w.ctx, w.revision(), clientv3.WithCompactPhysical()))
 
 	catalogtest.Background(t, behind.Run)
 	<-gone.Outdated()
-	if behind.lookup("new") == nil || closed(kept.Outdated()) {
+	if behind.Cached("new") == nil || closed(kept.Outdated()) {
 		t.Error("the reload missed a create, or disturbed an unchanged subscription")
 	}
 	w.create("later", 1, span("a", "b"))
-	eventually(func() bool { return behind.lookup("later") != nil })
+	eventually(func() bool { return behind.Cached("later") != nil })
 }
 
 func TestOneDamagedRecordStopsNothingElse(t *testing.T) {
@@ -129,7 +129,7 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 				seen = append(seen, max(e.sub.revision, e.progress[0].revision))
 			}
 		}
-		if !slices.IsSorted(seen) || c.lookup("orders").revision != w.lookup("orders").revision {
+		if !slices.IsSorted(seen) || c.Cached("orders").revision != w.Cached("orders").revision {
 			t.Fatalf("seed %d: the cache went through revisions %v", seed, seen)
 		}
 		if want := (admission.Backlog{1: {Snapshots: 1, Shards: 2}}); !reflect.DeepEqual(c.backlog, want) || len(c.deleted) > 0 {

@@ -1,6 +1,6 @@
 // Package catalog keeps what cannot be recomputed: subscriptions and their
 // acknowledged positions. They live in etcd, every puller caches them, and one
-// puller keeps a GC hold for each.
+// puller keeps the GC hold for them all.
 //
 // Every write is conditional on the revisions that it was computed from, so a
 // stale cache costs a retry and never a wrong answer. Errors carry gRPC codes.
@@ -9,9 +9,11 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,11 +45,15 @@ type Store interface {
 
 // Config configures a Catalog.
 type Config struct {
-	Etcd  *clientv3.Client
-	Store Store
+	Etcd *clientv3.Client
+	// EtcdTLS is Etcd's own, or nil for plain text.
+	EtcdTLS *tls.Config
+	Store   Store
 	// HoldTTL is DefaultHoldTTL if 0.
 	HoldTTL time.Duration
-	Logger  *slog.Logger
+	// OutdatedPuller names a running puller of a release that reads only format 1, or returns "". It may be nil.
+	OutdatedPuller func() string
+	Logger         *slog.Logger
 }
 
 // Catalog is safe for concurrent use. Its cached reads (All, Acked, Progress,
@@ -58,7 +64,12 @@ type Catalog struct {
 	store   Store
 	holdTTL time.Duration
 	logger  *slog.Logger
-	writes  chan *write
+	writes  *writeQueue
+	etcdTLS *tls.Config
+
+	outdatedPuller func() string
+	// upgraded is set once the catalog is known to have the latest format.
+	upgraded atomic.Bool
 }
 
 // Open loads the catalog, creating it if need be. It refuses one that has a
@@ -68,12 +79,14 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
 	}
 	c := &Catalog{
-		cache:   newCache(),
-		etcd:    cfg.Etcd,
-		store:   cfg.Store,
-		holdTTL: cmp.Or(cfg.HoldTTL, DefaultHoldTTL),
-		logger:  cmp.Or(cfg.Logger, slog.Default()),
-		writes:  make(chan *write),
+		cache:          newCache(),
+		etcd:           cfg.Etcd,
+		store:          cfg.Store,
+		holdTTL:        cmp.Or(cfg.HoldTTL, DefaultHoldTTL),
+		logger:         cmp.Or(cfg.Logger, slog.Default()),
+		writes:         newWriteQueue(),
+		etcdTLS:        cfg.EtcdTLS,
+		outdatedPuller: cfg.OutdatedPuller,
 	}
 	if err := c.claim(ctx); err != nil {
 		return nil, err
@@ -89,6 +102,7 @@ func (c *Catalog) claim(ctx context.Context) error {
 	ours := &catalogv1.Meta{FormatVersion: formatVersion, ClusterId: c.store.ClusterID()}
 	resp, err := c.commit(ctx, conditions(revisionIs(metaKey, 0)), putOp(metaKey, ours))
 	if err != nil || resp.Succeeded {
+		c.upgraded.Store(err == nil)
 		return err
 	}
 	found, err := c.get(ctx, metaKey)
@@ -99,7 +113,7 @@ func (c *Catalog) claim(ctx context.Context) error {
 	switch {
 	case len(found.Kvs) == 0 || proto.Unmarshal(found.Kvs[0].Value, &meta) != nil:
 		return damaged(metaKey)
-	case meta.FormatVersion != formatVersion:
+	case meta.FormatVersion > formatVersion:
 		return status.Errorf(codes.FailedPrecondition,
 			"the catalog in etcd has format %d and this fairfeed reads format %d", meta.FormatVersion, formatVersion)
 	case meta.ClusterId != ours.ClusterId:
@@ -107,7 +121,25 @@ func (c *Catalog) claim(ctx context.Context) error {
 			"the catalog in etcd belongs to cluster id %d, but this store has cluster id %d; check --pd and --etcd",
 			meta.ClusterId, ours.ClusterId)
 	}
+	c.upgraded.Store(meta.FormatVersion == formatVersion)
 	return nil
+}
+
+// upgrade moves the catalog to the latest format, after which no earlier release starts. It refuses while one runs.
+func (c *Catalog) upgrade(ctx context.Context) error {
+	if c.upgraded.Load() {
+		return nil
+	}
+	if c.outdatedPuller != nil {
+		if address := c.outdatedPuller(); address != "" {
+			return status.Errorf(codes.FailedPrecondition, "puller %s runs an earlier release, which cannot serve this: upgrade it first", address)
+		}
+	}
+	old := marshal(&catalogv1.Meta{FormatVersion: 1, ClusterId: c.store.ClusterID()})
+	_, err := c.commit(ctx, conditions(clientv3.Compare(clientv3.Value(metaKey), "=", string(old))),
+		putOp(metaKey, &catalogv1.Meta{FormatVersion: formatVersion, ClusterId: c.store.ClusterID()}))
+	c.upgraded.Store(err == nil)
+	return err
 }
 
 // Run keeps the cache fresh and commits acknowledgements. It outlasts every
@@ -115,6 +147,7 @@ func (c *Catalog) claim(ctx context.Context) error {
 func (c *Catalog) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { c.follow(ctx) })
+	group.Go(func() { c.followQuota(ctx) })
 	c.commitWrites(ctx)
 	group.Wait()
 	return nil

@@ -39,9 +39,11 @@ type world struct {
 	fake *catalogtest.Store
 }
 
-func newWorld(t testing.TB) *world {
+func newWorld(t testing.TB) *world { return newWorldOn(t, catalogtest.Etcd(t)) }
+
+func newWorldOn(t testing.TB, etcd *clientv3.Client) *world {
 	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore()}
-	w.Catalog = w.openOn(catalogtest.Etcd(t))
+	w.Catalog = w.openOn(etcd)
 	catalogtest.Background(t, w.Run)
 	return w
 }

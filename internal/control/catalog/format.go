@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -21,20 +23,28 @@ import (
 //
 //	meta                                Meta
 //	live/settings                       Settings
+//	live/hold                           Hold
+//	live/latest-head                    empty; written with every Head
 //	live/subscriptions/NAME/head        Head
 //	live/subscriptions/NAME/part/N      Progress; absent until the first acknowledgement
 //	shapes/ACCEPT_TS/N                  a chunk of a large Shape
 //	uploads/ACCEPT_TS                   these chunks have no Head yet
-//	retired/RETIRE_TS/ACCEPT_TS         this GC hold has no Head any more
+//	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //
 // Pullers watch live/ alone. A head sorts before its parts, and is written before them.
 const (
-	formatVersion = 1
+	// Format 2 only adds to format 1.
+	formatVersion = 2
+	// format2Mark begins a Head that a puller of format 1 would misread. No protobuf
+	// message begins so, and such a puller therefore refuses the record.
+	format2Mark = "\x00\x02"
 
 	rootPrefix          = "/fairfeed/catalog/"
 	metaKey             = rootPrefix + "meta"
 	livePrefix          = rootPrefix + "live/"
 	settingsKey         = livePrefix + "settings"
+	holdKey             = livePrefix + "hold"
+	latestHeadKey       = livePrefix + "latest-head"
 	subscriptionsPrefix = livePrefix + "subscriptions/"
 	shapesPrefix        = rootPrefix + "shapes/"
 	uploadsPrefix       = rootPrefix + "uploads/"
@@ -76,6 +86,19 @@ func marshal(m proto.Message) []byte {
 }
 
 func putOp(key string, m proto.Message) clientv3.Op { return clientv3.OpPut(key, string(marshal(m))) }
+
+// putHeadOps stores a head, and leaves the mark by which Confirm tells that a cache has them all.
+func putHeadOps(name string, head *catalogv1.Head) []clientv3.Op {
+	value := string(marshal(head))
+	if needsFormat2(head) {
+		value = format2Mark + value
+	}
+	return []clientv3.Op{clientv3.OpPut(headKey(name), value), clientv3.OpPut(latestHeadKey, "")}
+}
+
+func needsFormat2(head *catalogv1.Head) bool {
+	return head.Rolling || head.Spec.GetStart() == fairfeedv1.SubscriptionSpec_ROLLING || head.Lost
+}
 
 func (s *shape) encode() []byte {
 	stored := &catalogv1.Shape{
@@ -127,6 +150,9 @@ func (c *Catalog) decode(ctx context.Context, kv *mvccpb.KeyValue) (update, erro
 	case key == settingsKey:
 		u.settings = &catalogv1.Settings{}
 		err = proto.Unmarshal(kv.Value, u.settings)
+	case key == holdKey:
+		u.hold = &catalogv1.Hold{}
+		err = proto.Unmarshal(kv.Value, u.hold)
 	case leaf == "head":
 		u.sub, err = c.decodeHead(ctx, name, kv)
 		return u, err
@@ -152,11 +178,11 @@ func splitKey(key string) (name, leaf string) {
 
 func (c *Catalog) decodeHead(ctx context.Context, name string, kv *mvccpb.KeyValue) (*Subscription, error) {
 	head := &catalogv1.Head{}
-	if proto.Unmarshal(kv.Value, head) != nil || head.Spec == nil {
+	if proto.Unmarshal(bytes.TrimPrefix(kv.Value, []byte(format2Mark)), head) != nil || head.Spec == nil {
 		return nil, damaged(string(kv.Key))
 	}
 	var shape *shape
-	if cached := c.lookup(name); cached != nil && cached.head.AcceptTs == head.AcceptTs {
+	if cached := c.Cached(name); cached != nil && cached.head.AcceptTs == head.AcceptTs {
 		shape = cached.shape
 	} else if compressed, err := c.download(ctx, head); err != nil {
 		return nil, err

@@ -2,23 +2,20 @@ package catalog
 
 import (
 	"encoding/json"
-	"flag"
-	"maps"
 	"os"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
-
-var writeGolden = flag.Bool("write-golden", false, "write the golden file of a new stored format")
 
 const goldenFile = "testdata/format-1.json"
 
@@ -38,17 +35,12 @@ func TestStoredFormat(t *testing.T) {
 	check(t, w.Fail(w.ctx, wide, "history is gone"))
 	check(t, w.SetScanCap(w.ctx, 4))
 
-	written := map[string][]byte{}
-	for _, kv := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
-		written[string(kv.Key)] = kv.Value
-	}
-	if *writeGolden {
-		check(t, os.WriteFile(goldenFile, append(must(json.MarshalIndent(written, "", "  ")), '\n'), 0o644))
-	}
 	var golden map[string][]byte
 	check(t, json.Unmarshal(must(os.ReadFile(goldenFile)), &golden))
-	if got, want := slices.Sorted(maps.Keys(written)), slices.Sorted(maps.Keys(golden)); !slices.Equal(got, want) {
-		t.Fatalf("the keys are %q, want %q", got, want)
+	for key := range golden {
+		if w.count(key) == 0 {
+			t.Errorf("the key %q is no longer written", key)
+		}
 	}
 
 	etcd := catalogtest.Etcd(t)
@@ -59,9 +51,45 @@ func TestStoredFormat(t *testing.T) {
 	if got, want := must(old.Export(w.ctx)), must(w.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)
 	}
-	orders := old.lookup("orders")
-	if !reflect.DeepEqual(orders.Census, census) || old.ScanCap() != 4 || old.lookup("wide").Failure != "history is gone" ||
-		!old.HoldExpiry(old.Progress(orders)).Equal(w.HoldExpiry(w.Progress(sub))) {
+	orders := old.Cached("orders")
+	if !reflect.DeepEqual(orders.Census, census) || old.ScanCap() != 4 || old.Cached("wide").Failure != "history is gone" ||
+		old.expiry(orders, old.Progress(orders)[0]) != w.expiry(sub, w.Progress(sub)[0]) {
 		t.Error("the golden catalog lost its census, scan cap, failure or hold expiry")
+	}
+}
+
+func TestUpgradeWaitsForTheLastEarlierPuller(t *testing.T) {
+	w := newWorld(t)
+	must(w.etcd.Put(w.ctx, metaKey, string(marshal(&catalogv1.Meta{FormatVersion: 1, ClusterId: w.fake.ID}))))
+	sub := w.consume("orders")
+	must(w.setHold(w.ctx, sub.head.AcceptTs, sub.StartTS, DefaultHoldTTL)) // as format 1 keeps it
+	outdated := "old:7480"
+	c := w.openOn(w.etcd)
+	c.outdatedPuller = func() string { return outdated }
+	catalogtest.Background(t, c.Run)
+	k := newKeeper(c)
+	rolling := spec("rolling", 1, span("a", "z"))
+	rolling.Options.Start = fairfeedv1.SubscriptionSpec_ROLLING
+
+	w.lead(k, time.Hour)
+	w.wantHeld(sub.StartTS, sub.StartTS)
+	_, err := c.Create(w.ctx, rolling, admission.Census{})
+	wantError(t, err, codes.FailedPrecondition, "old:7480")
+	_, err = c.SeekRolling(w.ctx, sub, 0, admission.Census{})
+	wantError(t, err, codes.FailedPrecondition, "old:7480")
+	if w.openOn(w.etcd).upgraded.Load() || must(c.Export(w.ctx)).FormatVersion != 1 {
+		t.Fatal("an earlier release could no longer start, or import")
+	}
+
+	outdated = ""
+	w.lead(k, time.Second)
+	w.wantHeld(sub.StartTS)
+	must(c.Create(w.ctx, rolling, admission.Census{}))
+	stored := must(w.etcd.Get(w.ctx, headKey("rolling"))).Kvs[0].Value
+	if !w.openOn(w.etcd).upgraded.Load() || proto.Unmarshal(stored, new(catalogv1.Head)) == nil || must(c.Export(w.ctx)).FormatVersion != 2 {
+		t.Error("an earlier release could start, or misread a rolling subscription")
+	}
+	if !w.deaf().Cached("rolling").Rolling {
+		t.Error("the subscription is not rolling")
 	}
 }

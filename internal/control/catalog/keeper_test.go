@@ -22,19 +22,33 @@ func (w *world) lead(k *keeper, d time.Duration) {
 	check(w.t, k.round(w.ctx, true))
 }
 
-func TestHoldFollowsTheSlowestPartAndExpires(t *testing.T) {
+func (w *world) wantPromise(sub *Subscription, left time.Duration) {
+	w.t.Helper()
+	now := w.fake.Advance(0)
+	until, kept := w.Hold(w.Cached(sub.Name), now)
+	if kept != (left > 0) || kept && until.Sub(tso.Time(now)) != left {
+		w.t.Fatalf("the hold is kept: %t, for %s; want %s", kept, until.Sub(tso.Time(now)), left)
+	}
+}
+
+func TestOneHoldFollowsTheSlowestPartUntilItExpires(t *testing.T) {
 	w := newWorld(t)
 	k := newKeeper(w.Catalog)
 	w.create("orders", 2, span("a", "z"))
 	must(w.TakeOver(w.ctx, "orders", 0, nil))
 	sub := must(w.TakeOver(w.ctx, "orders", 1, nil))
-	slow := w.fake.Advance(time.Hour)
 	w.wantHeld(sub.StartTS) // with no leader at all
+	w.wantPromise(sub, DefaultHoldTTL)
+	other := w.consume("other")
+	w.lead(k, 0)
+	slow := w.fake.Advance(time.Hour)
+	w.wantHeld(sub.StartTS)
 
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, slow)))
-	w.lead(k, 0)
-	w.wantHeld(sub.StartTS)
 	check(t, w.Ack(w.ctx, "orders", token(sub, 1, slow)))
+	w.lead(k, 0)
+	w.wantHeld(other.StartTS)
+	check(t, w.Delete(w.ctx, "other"))
 	w.lead(k, moveInterval)
 	w.wantHeld(slow)
 
@@ -43,13 +57,82 @@ func TestHoldFollowsTheSlowestPartAndExpires(t *testing.T) {
 		w.lead(k, 0)
 		w.wantHeld(slow)
 	}
+	w.wantPromise(sub, time.Hour-moveInterval)
 	w.lead(k, time.Hour)
-	w.wantHeld()
-
-	now := w.fake.Advance(0)
-	check(t, w.Ack(w.ctx, "orders", token(sub, 1, now)))
-	w.lead(k, 0)
 	w.wantHeld(w.Acked(sub, 0).TS)
+	w.wantPromise(sub, 0)
+	w.fake.Advance(DefaultHoldTTL)
+	w.wantHeld() // with no leader either
+}
+
+func TestSnapshotProgressDoesNotRenewTheHold(t *testing.T) {
+	w := newWorld(t)
+	sub, k := w.consume("crawling"), newKeeper(w.Catalog)
+	for hour := range 24 {
+		w.lead(k, 0)
+		w.wantHeld(sub.StartTS)
+		w.fake.Advance(time.Hour)
+		check(t, w.Ack(w.ctx, sub.Name, token(sub, 0, sub.StartTS, span(string(rune('b'+hour)), "z"))))
+	}
+	w.lead(k, 0)
+	w.wantHeld()
+}
+
+func TestReturningConsumerGetsTimeToCatchUpButNotForEver(t *testing.T) {
+	w := newWorld(t)
+	sub, k := w.consume("orders"), newKeeper(w.Catalog)
+	w.lead(k, 0)
+	for _, want := range []time.Duration{24 * time.Hour, 2 * time.Hour} {
+		now := w.fake.Advance(23 * time.Hour)
+		w.NoteReturn(sub, 0, now)
+		eventually(func() bool { return w.Progress(sub)[0].advanceTS == now })
+		w.lead(k, 0)
+		w.wantHeld(sub.StartTS)
+		w.wantPromise(sub, want)
+	}
+	w.lead(k, 2*time.Hour)
+	w.wantHeld()
+}
+
+func TestHoldThatNoLeaderRenewedIsNotPromised(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	w.lead(newKeeper(w.Catalog), 0)
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(23*time.Hour))))
+	w.wantPromise(sub, time.Hour)
+	w.fake.Advance(time.Hour)
+	w.wantHeld()
+	w.wantPromise(sub, 0)
+}
+
+func TestPositionThatTheStoreRefusesCostsNoOtherItsHold(t *testing.T) {
+	w := newWorld(t)
+	w.consume("doomed")
+	w.fake.Advance(provisionalTTL)
+	w.fake.Refuse(w.fake.Advance(time.Minute))
+	sub := w.consume("orders")
+	w.lead(newKeeper(w.Catalog), 0)
+	w.wantHeld(sub.StartTS)
+}
+
+func TestLostDataFailsEveryPositionUntilASeek(t *testing.T) {
+	w := newWorld(t)
+	sub, apart := w.consume("orders"), w.create("apart", 1, span("0", "9"))
+	noticed := w.fake.Advance(time.Second)
+	check(t, w.FailLost(w.ctx, span("m", "n"), noticed, "the store lost m"))
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, noticed)))
+	w.lead(newKeeper(w.Catalog), 0)
+	export := must(w.Export(w.ctx))
+	check(t, w.Delete(w.ctx, "orders"))
+	must(w.Import(w.ctx, export, noCensus))
+	if failed := w.deaf().Cached("orders"); !failed.Lost || !strings.Contains(failed.Failure, "lost m") || w.Cached(apart.Name).Lost {
+		t.Fatalf("the failure is %q", failed.Failure)
+	}
+	must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{}))
+	check(t, w.FailLost(w.ctx, span("m", "n"), noticed, "a late report"))
+	if sought := w.Cached("orders"); sought.Lost || sought.Failure != "" {
+		t.Errorf("after a seek, the failure is %q", sought.Failure)
+	}
 }
 
 func TestFailureFollowsTheSafepoint(t *testing.T) {
@@ -59,15 +142,15 @@ func TestFailureFollowsTheSafepoint(t *testing.T) {
 	safepoint := w.fake.Advance(time.Minute)
 	w.fake.Collect(safepoint)
 	<-sub.Outdated()
-	if failure := w.lookup("orders").Failure; !strings.Contains(failure, fmt.Sprint("oldest usable timestamp is ", safepoint)) {
+	if failure := w.Cached("orders").Failure; !strings.Contains(failure, fmt.Sprint("oldest usable timestamp is ", safepoint)) {
 		t.Fatalf("the failure is %q", failure)
 	}
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, safepoint-1)))
-	if w.lookup("orders").Failure == "" {
+	if w.Cached("orders").Failure == "" {
 		t.Fatal("an unusable position cleared the failure")
 	}
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, safepoint)))
-	if failure := w.lookup("orders").Failure; failure != "" {
+	if failure := w.Cached("orders").Failure; failure != "" {
 		t.Fatalf("a usable position left the failure %q", failure)
 	}
 }
@@ -76,12 +159,12 @@ func TestSeekClearsAFailureForGood(t *testing.T) {
 	w := newWorld(t)
 	old := w.consume("orders")
 	check(t, w.Fail(w.ctx, old, "history is gone"))
-	if failure := w.deaf().lookup("orders").Failure; failure != "history is gone" {
+	if failure := w.deaf().Cached("orders").Failure; failure != "history is gone" {
 		t.Fatalf("the failure is %q", failure)
 	}
 	must(w.Seek(w.ctx, old, 0, false, admission.Census{}))
 	check(t, w.Fail(w.ctx, old, "a late report"))
-	if failure := w.lookup("orders").Failure; failure != "" {
+	if failure := w.Cached("orders").Failure; failure != "" {
 		t.Errorf("after a seek, the failure is %q", failure)
 	}
 }
@@ -90,21 +173,26 @@ func TestFormerLeaderNeitherDropsNorLeaksAHold(t *testing.T) {
 	for _, survives := range []bool{true, false} {
 		w := newWorld(t)
 		sought := w.consume("sought")
-		w.consume("deleted")
-		former := newKeeper(w.deaf())
+		former, current := newKeeper(w.openOn(w.etcd)), newKeeper(w.Catalog)
+		running, freeze := context.WithCancel(w.ctx)
+		frozen := make(chan error)
+		go func() { frozen <- former.Run(running) }()
+		w.lead(former, 0)
+		freeze()
+		check(t, <-frozen)
+
 		back := tso.Add(sought.StartTS, -time.Minute)
 		must(w.Seek(w.ctx, sought, back, false, admission.Census{}))
-		check(t, w.Delete(w.ctx, "deleted"))
-
-		w.lead(former, time.Second)
-		if held := w.fake.Held(); len(held) != 3 || held[0] != back {
-			t.Fatalf("after the late writes, the store holds %v", held)
-		}
+		check(t, w.Sync(w.ctx))
+		w.lead(current, 0)
+		w.wantHeld(back)
+		check(t, former.keepHold(w.ctx, w.fake.Advance(renewInterval), 0))
+		w.wantHeld(back, sought.StartTS)
 		if survives {
 			check(t, former.Sync(w.ctx))
 			check(t, former.round(w.ctx, false))
 		} else {
-			w.lead(newKeeper(w.Catalog), retireGrace)
+			w.lead(current, time.Second)
 			if left := w.count(retiredPrefix); left != 0 {
 				t.Errorf("%d retired holds are still recorded", left)
 			}
@@ -113,28 +201,53 @@ func TestFormerLeaderNeitherDropsNorLeaksAHold(t *testing.T) {
 	}
 }
 
-func TestLeaderRepairsAnOverwrittenHold(t *testing.T) {
+func TestLateWriteCannotMoveTheHoldPastASeek(t *testing.T) {
 	w := newWorld(t)
 	sub, k := w.consume("orders"), newKeeper(w.Catalog)
 	w.lead(k, 0)
-	check(t, w.release(w.ctx, sub.head.AcceptTs))
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Minute))))
+	land := w.fake.DelayNextHold()
+	if k.round(w.ctx, true) == nil {
+		t.Fatal("the round did not see its write fail")
+	}
+	must(w.Seek(w.ctx, sub, sub.StartTS, false, admission.Census{}))
+	w.lead(k, time.Second)
+	w.lead(k, time.Second)
+	land()
+	if held := w.fake.Held(); held[0] != sub.StartTS {
+		t.Fatalf("the store holds %v, want %d", held, sub.StartTS)
+	}
+	w.lead(k, 2*retireGrace)
+	w.wantHeld(sub.StartTS)
+}
+
+func TestLeaderRepairsALostHold(t *testing.T) {
+	w := newWorld(t)
+	sub, k := w.consume("orders"), newKeeper(w.Catalog)
+	w.lead(k, 0)
+	check(t, w.release(w.ctx, k.term))
 	w.lead(k, renewInterval)
 	w.wantHeld(sub.StartTS)
 }
 
-func TestHoldCallsAreBoundedAndFair(t *testing.T) {
+func TestHoldCallsDoNotGrowWithSubscriptions(t *testing.T) {
 	w := newWorld(t)
-	for i := range roundCalls + 50 {
-		w.create(fmt.Sprint("s", i), 1, span("a", "z"))
+	var subs []*Subscription
+	for i := range 50 {
+		subs = append(subs, w.consume(fmt.Sprint("s", i)))
 	}
 	k := newKeeper(w.Catalog)
-	for round, want := range []int{0, roundCalls, 50, 0} {
-		before := w.fake.HoldCalls()
-		w.fake.Advance(time.Second)
-		check(t, k.round(w.ctx, round > 0))
-		if calls := w.fake.HoldCalls() - before; calls != want {
-			t.Errorf("round %d made %d calls, want %d", round, calls, want)
-		}
+	w.lead(k, 0)
+	w.lead(k, 0)
+	before, now := w.fake.HoldCalls(), w.fake.Advance(time.Minute)
+	for _, sub := range subs {
+		check(t, w.Ack(w.ctx, sub.Name, token(sub, 0, now)))
+	}
+	w.lead(k, 0)
+	w.lead(k, time.Second)
+	w.wantHeld(now)
+	if calls := w.fake.HoldCalls() - before; calls != 1 {
+		t.Errorf("following 50 subscriptions took %d calls", calls)
 	}
 }
 
@@ -155,7 +268,7 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	w.wantHeld()
 	_, err := w.publishNew(w.ctx, a, func() (*Subscription, error) { return w.Find(w.ctx, request) })
 	wantError(t, err, codes.Unavailable, "try again")
-	if records := w.count(rootPrefix); records != 1 {
-		t.Errorf("etcd has %d records, want the meta alone", records)
+	if records := w.count(rootPrefix); records != 2 {
+		t.Errorf("etcd has %d records, want the meta and the hold's alone", records)
 	}
 }

@@ -88,14 +88,14 @@ func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64,
 func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
 	shape := *sub.shape
 	shape.census = census
-	staged := &catalogv1.Head{Id: sub.ID, StartTs: ts}
+	staged := &catalogv1.Head{Id: sub.ID, StartTs: ts, Rolling: rolling}
 	a := &acceptance{name: sub.Name, shape: &shape, head: staged}
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err
 	}
 	for {
 		head := proto.CloneOf(sub.head)
-		head.Generation++
+		head.Generation = max(head.Generation+1, head.ImportTs)
 		// A consumer that reconnects without a position has only its session to be known by.
 		for part, session := range head.Sessions {
 			if session != 0 {
@@ -125,7 +125,7 @@ func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 	}
 }
 
-// Delete removes a subscription and releases its GC hold.
+// Delete removes a subscription. It works however full etcd is.
 func (c *Catalog) Delete(ctx context.Context, name string) error {
 	for {
 		sub, err := c.Refresh(ctx, name)
@@ -183,8 +183,10 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 
 // Update sets whichever of paused and scanRowsPerSecond are not nil.
 func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRowsPerSecond *uint64) (*Subscription, error) {
-	return c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
+	resumed := false
+	sub, err := c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
 		if paused != nil {
+			resumed = head.Paused && !*paused
 			head.Paused = *paused
 		}
 		if scanRowsPerSecond != nil {
@@ -192,6 +194,13 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		}
 		return nil
 	})
+	if err == nil && resumed {
+		now, _ := c.now(ctx) // Without the time, the hold is only not renewed.
+		for part := range sub.Parts {
+			c.NoteReturn(sub, uint32(part), now)
+		}
+	}
+	return sub, err
 }
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.
@@ -216,8 +225,11 @@ func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscripti
 
 // swapHead replaces sub's head. It returns nil if sub is outdated or a further condition fails.
 func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also ...clientv3.Cmp) (*Subscription, error) {
+	if err := c.budget.admitHead(ctx); err != nil {
+		return nil, err
+	}
 	key := headKey(sub.Name)
-	resp, err := c.commit(ctx, append(also, revisionIs(key, sub.revision)), putOp(key, head))
+	resp, err := c.commit(ctx, append(also, revisionIs(key, sub.revision)), putHeadOps(sub.Name, head)...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}

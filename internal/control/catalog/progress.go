@@ -32,7 +32,7 @@ type PartProgress struct {
 	// Rows and Bytes count the snapshot acknowledged so far.
 	Rows, Bytes uint64
 
-	// advanceTS is when the position last moved.
+	// advanceTS is when TS last rose, or the consumer came back.
 	advanceTS uint64
 	// revision is 0 until the position is first stored.
 	revision int64
@@ -49,7 +49,7 @@ func startOf(sub *Subscription) Progress {
 	return progress
 }
 
-// Slowest returns the position that the GC hold follows: the lowest, and of
+// Slowest returns the lowest position, and of
 // equals the one that has stood still for longest.
 func (p Progress) Slowest() PartProgress {
 	return slices.MinFunc(p, func(a, b PartProgress) int {

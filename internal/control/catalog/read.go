@@ -21,7 +21,7 @@ const (
 
 // Get returns the cached subscription, and asks etcd only if there is none.
 func (c *Catalog) Get(ctx context.Context, name string) (*Subscription, error) {
-	if sub := c.lookup(name); sub != nil {
+	if sub := c.Cached(name); sub != nil {
 		return sub, nil
 	}
 	return c.Refresh(ctx, name)
@@ -49,7 +49,7 @@ func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, erro
 		case err != nil:
 			return nil, err
 		}
-		if sub := c.lookup(name); sub != nil && len(resp.Kvs) > 0 {
+		if sub := c.Cached(name); sub != nil && len(resp.Kvs) > 0 {
 			return sub, nil
 		}
 		return nil, notFound(name)
@@ -66,7 +66,7 @@ func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.Get
 		updates = append(updates, u)
 	}
 	// Names that were never cached leave no trace, however many are asked for.
-	if len(updates) == 0 && c.lookup(name) != nil {
+	if len(updates) == 0 && c.Cached(name) != nil {
 		updates = append(updates, update{revision: resp.Header.Revision, name: name, absent: true})
 	}
 	c.apply(updates...)
@@ -75,7 +75,7 @@ func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.Get
 
 // getCurrent is a get that notices an etcd that has lost its history.
 func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	seen := c.completeRevision()
+	seen := c.Revision()
 	resp, err := c.get(ctx, key, opts...)
 	if err == nil && resp.Header.Revision < seen {
 		return nil, status.Errorf(codes.FailedPrecondition,
@@ -144,7 +144,7 @@ func (c *Catalog) follow(ctx context.Context) {
 func (c *Catalog) watch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
-	for resp := range c.etcd.Watch(ctx, livePrefix, clientv3.WithPrefix(), clientv3.WithRev(c.completeRevision()+1)) {
+	for resp := range c.etcd.Watch(ctx, livePrefix, clientv3.WithPrefix(), clientv3.WithRev(c.Revision()+1)) {
 		if err := resp.Err(); err != nil {
 			return err
 		}

@@ -35,6 +35,9 @@ type Subscription struct {
 	// Census is empty unless this generation has a snapshot.
 	Census admission.Census
 
+	// Learned is when this puller first knew of this revision, which was stored no later.
+	Learned time.Time
+
 	head     *catalogv1.Head
 	shape    *shape
 	revision int64
@@ -71,7 +74,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
 		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
-		head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
+		Learned: time.Now(), head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-const exportVersion = 1
+// An export has the lowest version that can read it: 2 if any of its subscriptions needs format 2.
+const exportVersion = 2
 
 // SortByName sorts subs and returns them.
 func SortByName(subs []*Subscription) []*Subscription {
@@ -30,10 +31,13 @@ func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {
 	if err := c.Sync(ctx); err != nil {
 		return nil, err
 	}
-	export := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: c.store.ClusterID()}
+	export := &fairfeedv1.Export{FormatVersion: 1, ClusterId: c.store.ClusterID()}
 	for _, listed := range SortByName(c.All()) {
 		if e := c.entry(listed.Name); e.sub != nil {
 			export.Subscriptions = append(export.Subscriptions, e.export())
+			if needsFormat2(e.sub.head) {
+				export.FormatVersion = exportVersion
+			}
 		}
 	}
 	return export, nil
@@ -47,6 +51,9 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot, Rolling: sub.Rolling,
 	}
 	out.Spec.Ranges = sub.Ranges.Proto()
+	if sub.Lost {
+		out.Loss = sub.Failure
+	}
 	for i, part := range sub.Parts {
 		acked := e.progress[i]
 		out.Parts = append(out.Parts, &fairfeedv1.ExportedPart{
@@ -69,8 +76,8 @@ type imported struct {
 	staged bool
 }
 
-// Import restores exported subscriptions with their ids, so that their
-// consumers' tokens stay valid. One that is already present is left as it is.
+// Import restores exported subscriptions with their ids, so that the positions of the exported
+// generation stay valid, but no session does. One that is already present is left as it is.
 // Bad input or lost history changes nothing; after an outage, import again.
 func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
 	all, err := c.parseExport(export)
@@ -145,8 +152,8 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 
 func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 	switch {
-	case export.GetFormatVersion() != exportVersion:
-		return nil, invalid("the export has format %d and this fairfeed reads format %d", export.GetFormatVersion(), exportVersion)
+	case export.GetFormatVersion() < 1 || export.GetFormatVersion() > exportVersion:
+		return nil, invalid("the export has format %d and this fairfeed reads formats 1 to %d", export.GetFormatVersion(), exportVersion)
 	case export.ClusterId != c.store.ClusterID():
 		return nil, status.Errorf(codes.FailedPrecondition,
 			"the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, c.store.ClusterID())
@@ -188,7 +195,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	in := &imported{acceptance: acceptance{name: spec.Name, head: &catalogv1.Head{
 		Id: exported.Id, Generation: exported.Generation, CreateUnixMs: created.UnixMilli(), Spec: spec.Options,
 		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Rolling: exported.Rolling, Paused: exported.Paused,
-		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
+		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Lost: exported.Loss != "", Failure: exported.Loss,
 	}}}
 	var (
 		parts []keys.Set

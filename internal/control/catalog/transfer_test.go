@@ -31,18 +31,42 @@ func TestImportRestoresEverything(t *testing.T) {
 	w := newWorld(t)
 	export, running := w.exportAndEmpty()
 	must(w.Import(w.ctx, export, noCensus))
-	if again := must(w.deaf().Export(w.ctx)); !proto.Equal(again, export) {
-		t.Fatal("the export differs after the import")
+	again := must(w.deaf().Export(w.ctx))
+	for i, sub := range again.Subscriptions {
+		for j, part := range sub.Parts {
+			part.Session = export.Subscriptions[i].Parts[j].Session
+		}
 	}
-	// Releasing the deleted subscriptions' holds once more leaves the new ones.
+	if !proto.Equal(again, export) {
+		t.Fatal("the export differs after the import, and not only in its sessions")
+	}
+	// Releasing the deleted subscriptions' holds once more leaves the new one.
 	w.lead(newKeeper(w.Catalog), 2*retireGrace)
-	w.wantHeld(export.Subscriptions[1].StartTs, export.Subscriptions[0].Parts[0].CheckpointTs)
+	w.wantHeld(export.Subscriptions[1].StartTs)
 
-	now := w.fake.Advance(time.Second)
-	check(t, w.Ack(w.ctx, "running", token(running, 0, now)))
+	wantError(t, w.Ack(w.ctx, "running", token(running, 0, w.fake.Advance(time.Second))), codes.Aborted, "import")
 	before := w.revision()
 	if subs := must(w.Import(w.ctx, export, noCensus)); len(subs) != 2 || w.revision() != before {
 		t.Errorf("a second import returned %d subscriptions and made %d writes", len(subs), w.revision()-before)
+	}
+}
+
+func TestImportReusesNoGenerationOrSession(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	export := must(w.Export(w.ctx))
+	generations, sessions := map[uint64]bool{}, map[uint64]bool{}
+	for range 3 {
+		for range 2 {
+			taken := must(w.TakeOver(w.ctx, "orders", 0, nil))
+			sought := must(w.Seek(w.ctx, taken, 0, true, taken.Census))
+			generations[sought.Generation], sessions[taken.Parts[0].Session] = true, true
+		}
+		check(t, w.Delete(w.ctx, "orders"))
+		must(w.Import(w.ctx, export, noCensus))
+	}
+	if len(generations) != 6 || len(sessions) != 6 {
+		t.Errorf("six seeks and takeovers gave the generations %v and the sessions %v", generations, sessions)
 	}
 }
 
@@ -56,7 +80,7 @@ func TestBadImportChangesNothing(t *testing.T) {
 		cause string
 		spoil func(*fairfeedv1.Export, *exported)
 	}{
-		{codes.InvalidArgument, "format 2", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 2 }},
+		{codes.InvalidArgument, "format 3", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 3 }},
 		{codes.FailedPrecondition, "cluster id 9", func(e *fairfeedv1.Export, _ *exported) { e.ClusterId = 9 }},
 		{codes.InvalidArgument, "twice", func(e *fairfeedv1.Export, s *exported) { e.Subscriptions = append(e.Subscriptions, s) }},
 		{codes.InvalidArgument, "name", func(_ *fairfeedv1.Export, s *exported) { s.Spec = nil }},
@@ -73,7 +97,7 @@ func TestBadImportChangesNothing(t *testing.T) {
 		test.spoil(spoiled, spoiled.Subscriptions[1])
 		_, err := w.Import(w.ctx, spoiled, noCensus)
 		wantError(t, err, test.code, test.cause)
-		if records := w.count(livePrefix) + w.count(shapesPrefix); records != 1 {
+		if records := w.count(subscriptionsPrefix) + w.count(shapesPrefix); records != 1 {
 			t.Fatalf("%s: etcd has %d records", test.cause, records)
 		}
 		w.wantHeld(taken.StartTS)

@@ -32,23 +32,15 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	reader := &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: request.Part, Session: request.Session}
 	var at position.Position
 	if len(request.Position) > 0 {
-		var issued *pullerv1.Reader
-		if issued, at, err = position.Decode(request.Position); err != nil {
-			return nil, status.Error(codes.InvalidArgument, err.Error())
+		if at, err = s.resume(ctx, request, reader); err != nil {
+			return nil, err
 		}
-		if issued.Name != sub.Name || issued.Part != request.Part {
-			return nil, status.Errorf(codes.InvalidArgument, "the position is for part %d of subscription %q", issued.Part, issued.Name)
-		}
-		reader.SubscriptionId, reader.Generation = issued.SubscriptionId, issued.Generation
 	}
 	if sub, err = s.admit(ctx, reader); err != nil {
 		return nil, err
 	}
-	if len(request.Position) == 0 {
-		if sub.Failure != "" {
-			return nil, status.Error(codes.OutOfRange, sub.Failure)
-		}
-		at = s.config.Catalog.Acked(sub, reader.Part)
+	if len(request.Position) == 0 && sub.Failure != "" {
+		return nil, status.Error(codes.OutOfRange, sub.Failure)
 	}
 	if takeOver {
 		sub, err = s.config.Catalog.TakeOver(ctx, sub.Name, reader.Part, request.ReplacesSession)
@@ -59,7 +51,29 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		}
 		reader.Session = sub.Parts[reader.Part].Session
 	}
+	if len(request.Position) == 0 {
+		at = s.config.Catalog.Acked(sub, reader.Part)
+	}
 	return s.plan(ctx, sub, reader, at, request.LastWatermark)
+}
+
+// resume reads the request's position, and makes reader of its generation.
+func (s *Service) resume(ctx context.Context, request *fairfeedv1.SubscribeRequest, reader *pullerv1.Reader) (position.Position, error) {
+	issued, at, err := position.Decode(request.Position)
+	switch {
+	case err != nil:
+		return at, status.Error(codes.InvalidArgument, err.Error())
+	case issued.Name != reader.Name || issued.Part != reader.Part:
+		return at, status.Errorf(codes.InvalidArgument, "the position is for part %d of subscription %q", issued.Part, issued.Name)
+	case issued.Session == 0 && !request.Peek:
+		return at, status.Error(codes.InvalidArgument, "the position comes from a peek, and can only resume a peek")
+	}
+	reader.SubscriptionId, reader.Generation = issued.SubscriptionId, issued.Generation
+	// The feed's clock spares most streams the placement server, which may be away.
+	if at.TS > s.config.Feed.Now() {
+		err = s.config.Catalog.CheckPast(ctx, at.TS)
+	}
+	return at, err
 }
 
 // recheck asks etcd, since the cache may have missed a takeover or a seek. If etcd
@@ -80,6 +94,9 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		if floor, err = s.config.Backfill.Store.Now(ctx); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
+	}
+	if reader.Session != 0 {
+		s.config.Catalog.NoteReturn(sub, reader.Part, s.config.Feed.Now())
 	}
 	window := scanWindow - time.Since(sub.StartTime)
 	if window <= 0 || window > scanWindow {
@@ -112,9 +129,9 @@ func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.
 	case part >= len(sub.Parts):
 		return nil, status.Errorf(codes.InvalidArgument, "subscription %q has parts 0 to %d, and no part %d", sub.Name, len(sub.Parts)-1, part)
 	case sub.Generation != reader.Generation:
-		return nil, status.Errorf(codes.Aborted, "a seek has moved subscription %q; subscribe again without a position", sub.Name)
+		return nil, status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q; subscribe again without a position", sub.Name)
 	case reader.Session != 0 && sub.Parts[part].Session != reader.Session:
-		return nil, status.Errorf(codes.Aborted, "another consumer has taken over subscription %q, or a seek has moved it", sub.Name)
+		return nil, position.Displaced(reader)
 	case sub.Lost:
 		return nil, status.Error(codes.FailedPrecondition, sub.Failure)
 	}

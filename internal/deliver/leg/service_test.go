@@ -101,8 +101,8 @@ func TestOpenResumesFromThePositionOrElseTheAck(t *testing.T) {
 	}
 	second := f.open(new(fairfeedv1.SubscribeRequest))
 	want(second, start, subscribed[1])
-	third := f.open(&fairfeedv1.SubscribeRequest{Position: token(first.Reader, start+5), LastWatermark: 42})
-	want(third, start+5)
+	third := f.open(&fairfeedv1.SubscribeRequest{Position: token(first.Reader, start+1), LastWatermark: 42})
+	want(third, start+1)
 
 	if first.WatermarkFloor <= start || second.WatermarkFloor <= first.WatermarkFloor || third.WatermarkFloor != 42 {
 		t.Errorf("the floors are %d, %d and %d; want two fresh timestamps and 42", first.WatermarkFloor, second.WatermarkFloor, third.WatermarkFloor)
@@ -118,7 +118,10 @@ func TestOnlyAValidTakeoverFences(t *testing.T) {
 	f.refuses(&fairfeedv1.SubscribeRequest{Position: []byte("nonsense")}, codes.InvalidArgument, "damaged")
 	f.refuses(&fairfeedv1.SubscribeRequest{Position: token(other, 1)}, codes.InvalidArgument, "payments")
 	f.refuses(&fairfeedv1.SubscribeRequest{Part: 1}, codes.InvalidArgument, "no part 1")
-	f.open(&fairfeedv1.SubscribeRequest{Peek: true})
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: token(reader, 2*f.sub.StartTS)}, codes.InvalidArgument, "in the future")
+	peeked := token(f.open(&fairfeedv1.SubscribeRequest{Peek: true}).Reader, f.sub.StartTS)
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: peeked}, codes.InvalidArgument, "from a peek")
+	f.open(&fairfeedv1.SubscribeRequest{Position: peeked, Peek: true})
 	f.open(&fairfeedv1.SubscribeRequest{Session: reader.Session})
 
 	f.open(new(fairfeedv1.SubscribeRequest))

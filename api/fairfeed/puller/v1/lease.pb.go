@@ -21,10 +21,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The client numbers its leases.
 type HoldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Take          []*Reader              `protobuf:"bytes,1,rep,name=take,proto3" json:"take,omitempty"`
-	Release       []*Reader              `protobuf:"bytes,2,rep,name=release,proto3" json:"release,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Take    map[uint64]*Reader     `protobuf:"bytes,1,rep,name=take,proto3" json:"take,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Release []uint64               `protobuf:"varint,2,rep,packed,name=release,proto3" json:"release,omitempty"`
+	// Whether to renew all the others.
+	Renew         bool `protobuf:"varint,3,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -59,26 +62,34 @@ func (*HoldRequest) Descriptor() ([]byte, []int) {
 	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *HoldRequest) GetTake() []*Reader {
+func (x *HoldRequest) GetTake() map[uint64]*Reader {
 	if x != nil {
 		return x.Take
 	}
 	return nil
 }
 
-func (x *HoldRequest) GetRelease() []*Reader {
+func (x *HoldRequest) GetRelease() []uint64 {
 	if x != nil {
 		return x.Release
 	}
 	return nil
 }
 
+func (x *HoldRequest) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
 type HoldResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How long the leases last, from when the request was sent.
+	// How long the leases that were taken or renewed last, from when the request was sent.
+	// 0 if this puller may have missed a takeover: the client then turns to another.
 	ValidMs uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
-	// These have been displaced, and are not renewed. Each keeps its successor waiting until it is released or lapses.
-	Displaced     []*Reader `protobuf:"bytes,2,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	// But for these, which are displaced. Each keeps its successor waiting until it is released or lapses.
+	Displaced     []uint64 `protobuf:"varint,2,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,7 +131,7 @@ func (x *HoldResponse) GetValidMs() uint32 {
 	return 0
 }
 
-func (x *HoldResponse) GetDisplaced() []*Reader {
+func (x *HoldResponse) GetDisplaced() []uint64 {
 	if x != nil {
 		return x.Displaced
 	}
@@ -439,13 +450,17 @@ var File_fairfeed_puller_v1_lease_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"s\n" +
-	"\vHoldRequest\x12.\n" +
-	"\x04take\x18\x01 \x03(\v2\x1a.fairfeed.puller.v1.ReaderR\x04take\x124\n" +
-	"\arelease\x18\x02 \x03(\v2\x1a.fairfeed.puller.v1.ReaderR\arelease\"c\n" +
+	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\xd1\x01\n" +
+	"\vHoldRequest\x12=\n" +
+	"\x04take\x18\x01 \x03(\v2).fairfeed.puller.v1.HoldRequest.TakeEntryR\x04take\x12\x18\n" +
+	"\arelease\x18\x02 \x03(\x04R\arelease\x12\x14\n" +
+	"\x05renew\x18\x03 \x01(\bR\x05renew\x1aS\n" +
+	"\tTakeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x05value:\x028\x01\"G\n" +
 	"\fHoldResponse\x12\x19\n" +
-	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x128\n" +
-	"\tdisplaced\x18\x02 \x03(\v2\x1a.fairfeed.puller.v1.ReaderR\tdisplaced\"\x13\n" +
+	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x1c\n" +
+	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\"\x13\n" +
 	"\x11AwaitTurnResponse\"`\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
@@ -481,7 +496,7 @@ func file_fairfeed_puller_v1_lease_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_lease_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(*HoldRequest)(nil),       // 0: fairfeed.puller.v1.HoldRequest
 	(*HoldResponse)(nil),      // 1: fairfeed.puller.v1.HoldResponse
@@ -491,27 +506,27 @@ var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(*VacateResponse)(nil),    // 5: fairfeed.puller.v1.VacateResponse
 	(*WitnessRequest)(nil),    // 6: fairfeed.puller.v1.WitnessRequest
 	(*WitnessResponse)(nil),   // 7: fairfeed.puller.v1.WitnessResponse
-	(*Reader)(nil),            // 8: fairfeed.puller.v1.Reader
+	nil,                       // 8: fairfeed.puller.v1.HoldRequest.TakeEntry
+	(*Reader)(nil),            // 9: fairfeed.puller.v1.Reader
 }
 var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
-	8, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.Reader
-	8, // 1: fairfeed.puller.v1.HoldRequest.release:type_name -> fairfeed.puller.v1.Reader
-	8, // 2: fairfeed.puller.v1.HoldResponse.displaced:type_name -> fairfeed.puller.v1.Reader
-	3, // 3: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
-	3, // 4: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
-	0, // 5: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
-	8, // 6: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
-	4, // 7: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
-	6, // 8: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
-	1, // 9: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
-	2, // 10: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
-	5, // 11: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
-	7, // 12: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
+	3, // 1: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
+	3, // 2: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
+	9, // 3: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
+	0, // 4: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
+	9, // 5: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
+	4, // 6: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
+	6, // 7: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
+	1, // 8: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
+	2, // 9: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
+	5, // 10: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
+	7, // 11: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_lease_proto_init() }
@@ -526,7 +541,7 @@ func file_fairfeed_puller_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_lease_proto_rawDesc), len(file_fairfeed_puller_v1_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

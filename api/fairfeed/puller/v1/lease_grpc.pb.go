@@ -31,8 +31,8 @@ const (
 //
 // Keeps a consumer and its successor from handling rows at the same time. Any puller grants leases.
 type LeasesClient interface {
-	// Holds the leases of all of one client's streams. Each request is answered, and renews
-	// them all. When the call ends, they are given up.
+	// Holds the leases of all of one client's streams. Each request is answered.
+	// When the call ends, the leases are given up.
 	Hold(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HoldRequest, HoldResponse], error)
 	// Returns once every earlier consumer of the reader's keys has stopped, or its lease has lapsed.
 	AwaitTurn(ctx context.Context, in *Reader, opts ...grpc.CallOption) (*AwaitTurnResponse, error)
@@ -99,8 +99,8 @@ func (c *leasesClient) Witness(ctx context.Context, in *WitnessRequest, opts ...
 //
 // Keeps a consumer and its successor from handling rows at the same time. Any puller grants leases.
 type LeasesServer interface {
-	// Holds the leases of all of one client's streams. Each request is answered, and renews
-	// them all. When the call ends, they are given up.
+	// Holds the leases of all of one client's streams. Each request is answered.
+	// When the call ends, the leases are given up.
 	Hold(grpc.BidiStreamingServer[HoldRequest, HoldResponse]) error
 	// Returns once every earlier consumer of the reader's keys has stopped, or its lease has lapsed.
 	AwaitTurn(context.Context, *Reader) (*AwaitTurnResponse, error)

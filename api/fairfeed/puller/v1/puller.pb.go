@@ -33,9 +33,7 @@ type Reader struct {
 	Generation     uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Part           uint32                 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	// 0 for a peek.
-	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
-	// The version of this protocol that admitted it.
-	Protocol      uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Session       uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,13 +99,6 @@ func (x *Reader) GetPart() uint32 {
 func (x *Reader) GetSession() uint64 {
 	if x != nil {
 		return x.Session
-	}
-	return 0
-}
-
-func (x *Reader) GetProtocol() uint32 {
-	if x != nil {
-		return x.Protocol
 	}
 	return 0
 }
@@ -739,7 +730,7 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xaf\x01\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x93\x01\n" +
 	"\x06Reader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1e\n" +
@@ -747,8 +738,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x04R\asession\x12\x1a\n" +
-	"\bprotocol\x18\x06 \x01(\rR\bprotocol\"\x8a\x04\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\"\x8a\x04\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +

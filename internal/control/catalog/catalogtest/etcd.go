@@ -13,9 +13,13 @@ import (
 )
 
 // Etcd starts a server with etcd's default limits, which lasts as long as the test.
-func Etcd(t testing.TB) *clientv3.Client {
+func Etcd(t testing.TB) *clientv3.Client { return EtcdWithQuota(t, 0) }
+
+// EtcdWithQuota is Etcd with a quota other than the default.
+func EtcdWithQuota(t testing.TB, quotaBytes int64) *clientv3.Client {
 	t.Helper()
 	cfg := embed.NewConfig()
+	cfg.QuotaBackendBytes = quotaBytes
 	cfg.Dir, cfg.UnsafeNoFsync = t.TempDir(), true
 	cfg.TickMs, cfg.ElectionMs = 10, 100
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())

@@ -19,15 +19,20 @@ type Store struct {
 	mu             sync.Mutex
 	now, safepoint uint64
 	holds          map[string]hold
-	holdCalls      int
-	down           bool
+	// refusedBelow is a safepoint that the collector has taken, and not published yet.
+	refusedBelow uint64
+	delayed      chan func()
+	holdCalls    int
+	down         bool
 }
 
 type hold struct{ ts, expiry uint64 }
 
 // NewStore returns a store with an hour of history.
-func NewStore() *Store {
-	now := tso.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+func NewStore() *Store { return NewStoreAt(tso.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) }
+
+// NewStoreAt is NewStore with its clock at now.
+func NewStoreAt(now uint64) *Store {
 	return &Store{ID: 7, now: now, safepoint: tso.Add(now, -time.Hour), holds: map[string]hold{}}
 }
 
@@ -50,18 +55,40 @@ func (s *Store) Safepoint(context.Context) (uint64, error) {
 }
 
 // Hold sets or releases a hold.
-func (s *Store) Hold(_ context.Context, id string, ts uint64, ttl time.Duration) (uint64, error) {
+func (s *Store) Hold(ctx context.Context, id string, ts uint64, ttl time.Duration) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.holdCalls++
+	if delayed := s.delayed; delayed != nil {
+		s.delayed = nil
+		delayed <- func() { _, _ = s.Hold(ctx, id, ts, ttl) }
+		return 0, context.DeadlineExceeded
+	}
+	lowest := max(s.safepoint, s.refusedBelow)
 	switch {
 	case s.down:
 	case ttl < time.Second:
 		delete(s.holds, id)
-	case ts >= s.safepoint:
+	case ts >= lowest:
 		s.holds[id] = hold{ts, tso.Add(s.now, ttl)}
 	}
-	return s.safepoint, s.errLocked()
+	return lowest, s.errLocked()
+}
+
+// DelayNextHold makes the next call of Hold time out, and take effect only when land is called.
+func (s *Store) DelayNextHold() (land func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delayed := make(chan func(), 1)
+	s.delayed = delayed
+	return func() { (<-delayed)() }
+}
+
+// Refuse ignores holds below ts from now on, though the safepoint stays.
+func (s *Store) Refuse(ts uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refusedBelow = ts
 }
 
 func (s *Store) errLocked() error {

@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+)
+
+// spend has every puller write as fast as its budget lets it for d, and returns what each wrote.
+func spend(t *testing.T, pullers int, room int64, d time.Duration) (written []int64, total int64) {
+	written = make([]int64, pullers)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), d)
+		defer cancel()
+		budgets := make([]*writeBudget, pullers)
+		for i := range budgets {
+			budgets[i] = newWriteBudget()
+			budgets[i].setRoom(room)
+		}
+		var sum atomic.Int64
+		write := func(writer int, kind func(*writeBudget) *allowance) {
+			atomic.AddInt64(&written[writer], batchBytes)
+			left := room - sum.Add(batchBytes)
+			for _, b := range budgets {
+				kind(b).charge(batchBytes)
+				b.setRoom(left)
+			}
+		}
+		var group sync.WaitGroup
+		for i, b := range budgets {
+			group.Go(func() {
+				for b.admitPositions(ctx) == nil && ctx.Err() == nil {
+					write(i, func(b *writeBudget) *allowance { return &b.positions })
+				}
+			})
+			group.Go(func() {
+				for ctx.Err() == nil {
+					if b.admitHead(ctx) == nil {
+						write(i, func(b *writeBudget) *allowance { return &b.heads })
+					} else {
+						wait.Sleep(ctx, time.Second)
+					}
+				}
+			})
+		}
+		group.Wait()
+		total = sum.Load()
+	})
+	return written, total
+}
+
+func TestPullersTogetherWriteUnderAGibibyteInTwoHours(t *testing.T) {
+	for _, pullers := range []int{1, 8} {
+		written, total := spend(t, pullers, math.MaxInt64, 2*time.Hour)
+		if total >= 1<<30 || total < 800<<20 {
+			t.Errorf("%d pullers wrote %d MiB", pullers, total>>20)
+		}
+		for i, share := range written {
+			if share < total/int64(pullers)/2 {
+				t.Errorf("puller %d of %d wrote only %d of %d MiB", i, pullers, share>>20, total>>20)
+			}
+		}
+	}
+}
+
+func TestWritesSlowDownBeforeTheRoomRunsOut(t *testing.T) {
+	const room = 18 << 20
+	if _, total := spend(t, 2, room, 10*time.Minute); total > room*9/10 || total < room/4 {
+		t.Errorf("in ten minutes they used %d of %d bytes", total, room)
+	}
+	if _, total := spend(t, 2, room, 2*time.Hour); total > room {
+		t.Errorf("in two hours they used %d of %d bytes", total, room)
+	}
+}
+
+func TestEveryPullerIsChargedForAWrite(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	other := w.openOn(w.etcd)
+	other.budget.positions.limit(1e-9, 0)
+	catalogtest.Background(t, func(ctx context.Context) error {
+		other.follow(ctx)
+		return nil
+	})
+	check(t, w.deaf().Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+	eventually(func() bool { return other.budget.positions.debt() > float64(recordOverhead) })
+}
+
+func TestAckOverBudgetIsNotReportedUntilItIsStored(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	c := w.openOn(w.etcd) // It writes nothing yet, as if in debt.
+	var now uint64
+	for range 3 {
+		now = w.fake.Advance(time.Second)
+		impatient, cancel := context.WithTimeout(w.ctx, 50*time.Millisecond)
+		wantError(t, c.Ack(impatient, "orders", token(sub, 0, now)), codes.DeadlineExceeded, "not durable yet")
+		cancel()
+	}
+	before := w.revision()
+	catalogtest.Background(t, c.Run)
+	eventually(func() bool { return w.Acked(sub, 0).TS == now })
+	if w.revision() != before+1 {
+		t.Errorf("three waiting positions took %d writes", w.revision()-before)
+	}
+}
+
+func TestSmallPositionsGoBeforeLargeOnes(t *testing.T) {
+	sub := newWorld(t).create("orders", MaxParts, span("a", "z"))
+	queue := newWriteQueue()
+	for part := range MaxParts - 1 {
+		queue.put(progressWrite(sub, part, PartProgress{Owed: scattered(150)}))
+	}
+	small := queue.put(progressWrite(sub, MaxParts-1, PartProgress{}))
+	if batch := queue.takeBatch(); batch[0] != small || len(batch) > 10 {
+		t.Errorf("the first batch has %d writes, and begins with part %d", len(batch), batch[0].write.update.part)
+	}
+}
+
+func TestNearlyFullEtcdIsLeftToTheStore(t *testing.T) {
+	const quota = 8 << 20
+	w := newWorldOn(t, catalogtest.EtcdWithQuota(t, quota))
+	sub := w.consume("orders")
+	for i := 0; must(w.etcd.Status(w.ctx, w.etcd.Endpoints()[0])).DbSizeInUse < quota*3/4; i++ {
+		must(w.etcd.Put(w.ctx, fmt.Sprint("/other/", i), strings.Repeat("x", 7<<10)))
+	}
+	eventually(func() bool { return w.budget.checkRoom(0) != nil })
+	before := w.revision()
+	wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))), codes.ResourceExhausted, "quota")
+	_, err := w.TakeOver(w.ctx, "orders", 0, nil)
+	wantError(t, err, codes.ResourceExhausted, "quota")
+	if w.revision() != before {
+		t.Error("etcd was written to")
+	}
+	check(t, w.Delete(w.ctx, "orders"))
+	// The metrics of all servers in this process are one, so any quota will do.
+	if w.publishedQuota(w.ctx) == 0 {
+		t.Error("etcd's metrics gave no quota")
+	}
+}

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+// watchPoll is how often a wait for the watch looks at the cache.
+const watchPoll = 5 * time.Millisecond
+
+// Confirm returns once the cache has every head that was stored before the call. It costs etcd one small read.
+func (c *Catalog) Confirm(ctx context.Context) error {
+	resp, err := c.getCurrent(ctx, latestHeadKey)
+	if err != nil || len(resp.Kvs) == 0 {
+		return err
+	}
+	return c.awaitRevision(ctx, resp.Kvs[0].ModRevision)
+}
+
+// awaitRevision waits for the watch to deliver a write under live/.
+func (c *Catalog) awaitRevision(ctx context.Context, revision int64) error {
+	_, err := call(ctx, "etcd's watch", func(ctx context.Context) (struct{}, error) {
+		for c.Revision() < revision {
+			if !wait.Sleep(ctx, watchPoll) {
+				return struct{}{}, ctx.Err()
+			}
+		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// Fence returns s's current sessions.
+func (s *Subscription) Fence() *pullerv1.Fence {
+	return &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions}
+}
+
+// FencesAfter returns the sessions of the subscriptions that were written after revision.
+func (c *cache) FencesAfter(revision int64) (fences []*pullerv1.Fence) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.latestHead <= revision {
+		return nil
+	}
+	for _, e := range c.entries {
+		if e.sub.revision > revision {
+			fences = append(fences, e.sub.Fence())
+		}
+	}
+	return fences
+}
