@@ -17,7 +17,8 @@ const (
 	// Slow acknowledgements put off the next, so that a crowd of streams asks for no more than etcd
 	// can do. The pause only doubles each time: pullers restart from these positions, so after one
 	// hiccup they must not be left stale.
-	restMultiple = 5
+	restMultiple   = 5
+	maxAckPatience = 5 * time.Minute
 )
 
 // acker sends the latest position, skipping those before it.
@@ -28,6 +29,8 @@ type acker struct {
 
 	mu      sync.Mutex
 	durable *[]byte
+	// patience grows while acknowledgements queue for the cluster's write budget.
+	patience time.Duration
 }
 
 func (a *acker) set(position []byte) { a.latest.Store(&position) }
@@ -59,9 +62,11 @@ func (a *acker) send(ctx context.Context) error {
 	if position == a.durable {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, max(a.patience, callTimeout))
 	defer cancel()
 	_, err := a.client.Ack(ctx, &fairfeedv1.AckRequest{Name: a.name, Position: *position})
+	a.patience = min(2*time.Since(began), maxAckPatience)
 	if err == nil {
 		a.durable = position
 	}

@@ -43,6 +43,7 @@ type Client struct {
 	fairfeedv1.FairfeedClient
 	puller pullerv1.PullerClient
 	conn   *anyPuller
+	leases *leaseHolder
 }
 
 // New returns a client without waiting for a connection.
@@ -58,11 +59,15 @@ func New(config Config) (*Client, error) {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
 	conn := &anyPuller{pool: peers.New(options...), seeds: slices.Clone(config.Addrs)}
-	return &Client{FairfeedClient: fairfeedv1.NewFairfeedClient(conn), puller: pullerv1.NewPullerClient(conn), conn: conn}, nil
+	return &Client{
+		FairfeedClient: fairfeedv1.NewFairfeedClient(conn), puller: pullerv1.NewPullerClient(conn), conn: conn,
+		leases: newLeaseHolder(conn, peers.New(options...)),
+	}, nil
 }
 
 // Close ends the client's connections. Close its streams first.
 func (c *Client) Close() error {
+	c.leases.close()
 	c.conn.pool.Close()
 	return nil
 }

@@ -40,6 +40,7 @@ type Event struct {
 	WaitingFor string
 
 	encoded []byte
+	handout *handout
 }
 
 // Change is a committed write, or a row of the snapshot. It has the fields Key,
@@ -55,7 +56,15 @@ const (
 
 // Changes yields the changes of a Rows event, each key's in commit order. Their
 // bytes belong to the event and stay valid; keeping one keeps the whole event.
-func (e Event) Changes() iter.Seq[Change] { return change.All(e.encoded) }
+//
+// If the stream's lease lapses meanwhile, the loop over the latest event ends early. Next then
+// returns the rest as another event, or ABORTED if a successor has taken over.
+func (e Event) Changes() iter.Seq[Change] {
+	if e.handout == nil {
+		return change.All(e.encoded)
+	}
+	return e.handout.changes
+}
 
 func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	switch e := response.Event.(type) {

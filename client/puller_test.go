@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -15,6 +18,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -27,6 +31,7 @@ const session = 7
 type fakeCluster struct {
 	pullerv1.UnimplementedPullerServer
 	fairfeedv1.UnimplementedFairfeedServer
+	pullerv1.UnimplementedLeasesServer
 	addrs   []string
 	servers []*grpc.Server
 
@@ -37,6 +42,16 @@ type fakeCluster struct {
 	subscribes []*fairfeedv1.SubscribeRequest
 	tokens     []string
 	reading    int
+
+	// protocol is what Open answers with, if set.
+	protocol uint32
+	// Leases are granted unless withheld, and reported as displaced if that is set.
+	withheld, displaced bool
+	leases, holdCalls   int
+	// turn, if set, holds up AwaitTurn until it is closed.
+	turn chan struct{}
+	// rowsPerMessage is 1 unless set.
+	rowsPerMessage uint64
 }
 
 func startCluster(pullers int) *fakeCluster {
@@ -48,6 +63,7 @@ func startCluster(pullers int) *fakeCluster {
 		}
 		server := grpc.NewServer()
 		pullerv1.RegisterPullerServer(server, c)
+		pullerv1.RegisterLeasesServer(server, c)
 		fairfeedv1.RegisterFairfeedServer(server, c)
 		c.addrs, c.servers = append(c.addrs, listener.Addr().String()), append(c.servers, server)
 		go func() { _ = server.Serve(listener) }()
@@ -82,7 +98,10 @@ func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeReq
 	}
 	_, at, _ := position.Decode(request.Position)
 	layout, err := c.GetLayout(ctx, nil)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return &pullerv1.Plan{
+		Protocol: cmp.Or(c.protocol, version.Protocol), TurnWaitMs: math.MaxUint32,
 		Reader: &pullerv1.Reader{Name: request.Name, Session: session}, Ranges: keys.Set{keys.Everything}.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
 	}, err
 }
@@ -93,16 +112,68 @@ func (c *fakeCluster) each(from uint64, send func(ts uint64) error) (err error) 
 	defer c.locked(func() { c.reading-- })
 	for ts := from + 1; err == nil; ts++ {
 		err = send(ts)
-		time.Sleep(time.Millisecond)
 	}
 	return err
 }
 
 func (c *fakeCluster) Read(request *pullerv1.ReadRequest, stream pullerv1.Puller_ReadServer) error {
+	var encoded []byte
+	var rows uint64
+	c.locked(func() { rows = max(c.rowsPerMessage, 1) })
 	return c.each(request.ResumeTs, func(ts uint64) error {
-		encoded := change.Append(nil, &change.Change{Key: []byte("order/1"), Value: []byte("paid"), CommitTS: ts, Op: client.Put})
-		return stream.Send(&pullerv1.ReadResponse{Changes: encoded, ResolvedTs: ts - 1})
+		encoded = change.Append(encoded, &change.Change{Key: []byte("order/1"), Value: []byte("paid"), CommitTS: ts, Op: client.Put})
+		if (ts-request.ResumeTs)%rows != 0 {
+			return nil
+		}
+		message := &pullerv1.ReadResponse{Changes: encoded, ResolvedTs: ts - 1}
+		encoded = nil
+		time.Sleep(time.Millisecond)
+		return stream.Send(message)
 	})
+}
+
+func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
+	held := map[uint64]bool{}
+	c.locked(func() { c.holdCalls++ })
+	defer c.locked(func() { c.leases -= len(held) })
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		response := &pullerv1.HoldResponse{ValidMs: 60_000}
+		c.locked(func() {
+			c.leases -= len(held)
+			for id := range request.Take {
+				held[id] = true
+			}
+			for _, id := range request.Release {
+				delete(held, id)
+			}
+			c.leases += len(held)
+			if c.withheld {
+				response.ValidMs = 1
+			}
+			if c.displaced {
+				response.Displaced = slices.Collect(maps.Keys(held))
+			}
+		})
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *fakeCluster) AwaitTurn(ctx context.Context, _ *pullerv1.Reader) (*pullerv1.AwaitTurnResponse, error) {
+	var turn chan struct{}
+	c.locked(func() { turn = c.turn })
+	if turn != nil {
+		select {
+		case <-turn:
+		case <-ctx.Done():
+		}
+	}
+	return new(pullerv1.AwaitTurnResponse), ctx.Err()
 }
 
 func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
@@ -116,6 +187,7 @@ func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fai
 	return c.each(plan.ResumeTs, func(ts uint64) error {
 		changes := &fairfeedv1.Changes{Changes: []*fairfeedv1.Change{{Key: []byte("order/1"), Value: []byte("paid"), CommitTs: ts, Op: client.Put}}}
 		_ = stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
+		time.Sleep(time.Millisecond)
 		token, _ := position.Encode(plan.Reader, position.Position{TS: ts - 1})
 		checkpoint := &fairfeedv1.Checkpoint{Position: token, ResumeTs: ts - 1, Watermark: ts - 1}
 		return stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: checkpoint}})

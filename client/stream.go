@@ -12,6 +12,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
@@ -55,8 +56,18 @@ type Stream struct {
 	// err is set before events is closed.
 	err     error
 	acks    *acker
+	life    context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
+
+	// lease is nil for a peek.
+	lease  *lease
+	leases *leaseHolder
+	// turn is closed once no predecessor can be handling rows.
+	turn chan struct{}
+	// Next owns these: the rows that it returned last, and an event that waits for the lease.
+	latest *handout
+	held   *Event
 }
 
 // Subscribe opens a stream, retrying while the cluster is unavailable and ctx
@@ -64,14 +75,23 @@ type Stream struct {
 func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
 	request := &fairfeedv1.SubscribeRequest{
 		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
-		UnlessConnected: options.UnlessConnected, Session: options.Session,
+		UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
 	}
 	plan, err := c.open(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, cancel: cancel}
+	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, life: life, cancel: cancel}
+	if !options.Peek {
+		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, cancel), make(chan struct{})
+		s.workers.Go(func() {
+			c.awaitTurn(life, plan)
+			if life.Err() == nil {
+				close(s.turn)
+			}
+		})
+	}
 	s.workers.Go(func() {
 		if err := s.acks.run(life); err != nil {
 			cancel(err)
@@ -83,6 +103,9 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 			s.err = c.readGateway(life, plan, request, s)
 		} else {
 			s.err = c.readDirect(life, plan, cmp.Or(options.MemoryBytes, defaultMemoryBytes), s)
+		}
+		if status.Code(s.err) == codes.Aborted {
+			cancel(s.err) // What is buffered is the successor's to handle.
 		}
 		if life.Err() != nil {
 			s.err = context.Cause(life)
@@ -97,9 +120,13 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		plan, err := c.puller.Open(limited, request)
 		cancel()
-		if err == nil && plan.CurrentSession != nil {
+		switch {
+		case err == nil && plan.Protocol != version.Protocol:
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"this client speaks protocol %d and the puller speaks %d: upgrade the pullers first", version.Protocol, max(plan.Protocol, 1))
+		case err == nil && plan.CurrentSession != nil:
 			request.ReplacesSession = plan.CurrentSession
-		} else if err == nil || merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
+		case err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !wait.Sleep(ctx, retryDelay):
 			return plan, err
 		}
 	}
@@ -139,22 +166,6 @@ func (s *Stream) push(ctx context.Context, event Event) error {
 	}
 }
 
-// Next blocks for the next event. An error other than ctx's is final, and is a gRPC status.
-func (s *Stream) Next(ctx context.Context) (Event, error) {
-	if err := ctx.Err(); err != nil {
-		return Event{}, err
-	}
-	select {
-	case event, open := <-s.events:
-		if !open {
-			return Event{}, s.err
-		}
-		return event, nil
-	case <-ctx.Done():
-		return Event{}, ctx.Err()
-	}
-}
-
 // Ack records a position in the background, at most once a second, retrying as
 // needed. If the cluster refuses it, Next and Flush return the reason.
 func (s *Stream) Ack(position []byte) { s.acks.set(position) }
@@ -162,8 +173,9 @@ func (s *Stream) Ack(position []byte) { s.acks.set(position) }
 // Flush waits until the last position given to Ack is durable.
 func (s *Stream) Flush(ctx context.Context) error { return s.acks.flush(ctx) }
 
-// Close ends the stream without flushing.
+// Close ends the stream without flushing, and lets a successor start.
 func (s *Stream) Close() {
 	s.cancel(errClosed)
+	s.release()
 	s.workers.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/control/admin"
+	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
@@ -17,35 +18,43 @@ import (
 // gateway is the public service: administration, and Subscribe, which merges a consumer's legs for it.
 type gateway struct {
 	*admin.Service
-	cluster gatewayCluster
-	memory  *budget.Bytes
+	consumers consumers
+	cluster   gatewayCluster
+	memory    *budget.Bytes
 }
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
-		Service: service, memory: budget.New(p.memoryShare(gatewayShare)),
+		Service: service, consumers: p.consumers, memory: budget.New(p.memoryShare(gatewayShare)),
 		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}},
 	}
 }
 
 func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
 	ctx := stream.Context()
-	plan, err := g.cluster.local.Open(ctx, request)
+	plan, err := g.consumers.open(ctx, request)
 	if err != nil {
 		return err
 	}
 	if plan.CurrentSession != nil {
 		return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), *plan.CurrentSession)
 	}
-	err = merge.Run(ctx, merge.Config{
-		Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Event: stream.Send,
-		Changes: func(encoded []byte) error {
-			// Unknown fields are written out as they are, so nothing is decoded.
-			changes := new(fairfeedv1.Changes)
-			changes.ProtoReflect().SetUnknown(encoded)
-			return stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
-		},
-	})
+	run := func(send lease.Send) error {
+		return merge.Run(ctx, merge.Config{
+			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Event: send,
+			Changes: func(encoded []byte) error {
+				// Unknown fields are written out as they are, so nothing is decoded.
+				changes := new(fairfeedv1.Changes)
+				changes.ProtoReflect().SetUnknown(encoded)
+				return send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
+			},
+		})
+	}
+	if request.Peek || request.Protocol != 0 {
+		err = run(stream.Send) // A peek needs no lease, and the Go client holds its own.
+	} else {
+		err = g.consumers.leases.Serve(ctx, plan.Reader, stream.Send, run)
+	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()
 	}

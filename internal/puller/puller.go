@@ -30,6 +30,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admin"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -52,7 +53,11 @@ const (
 	gcPercent = 400
 )
 
-const connectRetryDelay = 200 * time.Millisecond
+const (
+	connectRetryDelay = 200 * time.Millisecond
+	// memberSyncInterval is how often the placement server is asked for its members, which hold etcd.
+	memberSyncInterval = 5 * time.Second
+)
 
 // Config describes one puller.
 type Config struct {
@@ -76,20 +81,21 @@ type Config struct {
 
 // Puller is one member of a cluster.
 type Puller struct {
-	config   Config
-	store    *tikv.Store
-	etcd     *clientv3.Client
-	peers    *peers.Pool
-	catalog  *catalog.Catalog
-	member   *cluster.Member
-	slots    *slots.Broker
-	log      *changelog.Log
-	feed     *feed.Feed
-	backfill *backfill.Pool
-	legs     *leg.Service
-	gateway  *gateway
-	sinks    *sink.Host
-	draining atomic.Bool
+	config    Config
+	store     *tikv.Store
+	etcd      *clientv3.Client
+	peers     *peers.Pool
+	catalog   *catalog.Catalog
+	member    *cluster.Member
+	slots     *slots.Broker
+	log       *changelog.Log
+	feed      *feed.Feed
+	backfill  *backfill.Pool
+	legs      *leg.Service
+	consumers consumers
+	gateway   *gateway
+	sinks     *sink.Host
+	draining  atomic.Bool
 
 	hugePages *hugePages
 	// followCost is how long followAssigned last took.
@@ -153,7 +159,7 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 		DialKeepAliveTime: peers.KeepaliveInterval, DialKeepAliveTimeout: peers.KeepaliveInterval / 2,
 	}
 	if len(etcd.Endpoints) == 0 {
-		etcd.Endpoints = config.PD
+		etcd.Endpoints, etcd.AutoSyncInterval = config.PD, memberSyncInterval
 	}
 	if etcd.TLS, err = config.StoreTLS.Load(); err != nil {
 		return err
@@ -161,7 +167,9 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	if p.etcd, err = clientv3.New(etcd); err != nil {
 		return fmt.Errorf("connecting to etcd: %w", err)
 	}
-	p.catalog, err = catalog.Open(ctx, catalog.Config{Etcd: p.etcd, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger})
+	p.catalog, err = catalog.Open(ctx, catalog.Config{
+		Etcd: p.etcd, EtcdTLS: etcd.TLS, Store: p.store, HoldTTL: config.HoldTTL, OutdatedPuller: p.outdatedMember, Logger: config.Logger,
+	})
 	return err
 }
 
@@ -196,6 +204,7 @@ func (p *Puller) assemble(now uint64) {
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
 	p.sinks = p.newSinkHost(sinkShare)
+	p.consumers = consumers{p.legs, p.catalog, lease.New(lease.Config{Catalog: p.catalog, Peers: p.otherMembers, Dial: p.peers.Conn})}
 	p.gateway = newGateway(p, admin.New(admin.Config{
 		Sinks:   adminSinks{p.sinks},
 		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,
@@ -213,7 +222,8 @@ func (p *Puller) assemble(now uint64) {
 // Register adds the puller's services.
 func (p *Puller) Register(server grpc.ServiceRegistrar) {
 	fairfeedv1.RegisterFairfeedServer(server, p.gateway)
-	pullerv1.RegisterPullerServer(server, p.legs)
+	pullerv1.RegisterPullerServer(server, p.consumers)
+	pullerv1.RegisterLeasesServer(server, p.consumers.leases)
 	peerv1.RegisterPeerServer(server, inspector{puller: p})
 	p.slots.Register(server)
 	p.sinks.Register(server)
@@ -226,7 +236,7 @@ func (p *Puller) API() fairfeedv1.FairfeedServer { return p.gateway }
 func (p *Puller) Run(ctx context.Context) error {
 	defer p.close()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.keepHolds} {
+	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
 	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.feed.Run, p.followCluster, p.collectGarbage} {

@@ -97,7 +97,7 @@ func putHeadOps(name string, head *catalogv1.Head) []clientv3.Op {
 }
 
 func needsFormat2(head *catalogv1.Head) bool {
-	return head.Rolling || head.Spec.GetStart() == fairfeedv1.SubscriptionSpec_ROLLING || head.Lost
+	return head.Rolling || head.Spec.GetStart() == fairfeedv1.SubscriptionSpec_ROLLING || head.Lost || head.Spec.GetSink() != ""
 }
 
 func (s *shape) encode() []byte {

@@ -1,0 +1,249 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// renewInterval is how often leases are renewed, and how long a puller has to answer at first.
+const renewInterval = time.Second
+
+var errNoLease = status.Error(codes.Unavailable, "the puller grants no leases")
+
+// origin makes moments into integers, on the monotonic clock.
+var origin = time.Now()
+
+// lease is a stream's right to hand out rows. A successor gets none while it lasts.
+type lease struct {
+	id     uint64
+	reader *pullerv1.Reader
+	// lapses counts from origin. It is 0 while no puller vouches for the lease.
+	lapses  atomic.Int64
+	granted wait.Signal
+	// end stops the stream.
+	end context.CancelCauseFunc
+}
+
+// valid reads the clock, so it is right even as a frozen process wakes.
+func (l *lease) valid() bool { return int64(time.Since(origin)) < l.lapses.Load() }
+
+// leaseHolder renews the leases of all of a client's streams, with one message a second.
+type leaseHolder struct {
+	pullers *anyPuller
+	// pool is its own, so that a renewal never queues behind rows.
+	pool    *peers.Pool
+	changed wait.Signal
+	stop    context.CancelFunc
+	done    chan struct{}
+
+	mu     sync.Mutex
+	lastID uint64
+	leases map[uint64]*lease
+	// unsent is the leases that were taken or released since the last request.
+	unsent []uint64
+}
+
+func newLeaseHolder(pullers *anyPuller, pool *peers.Pool) *leaseHolder {
+	ctx, stop := context.WithCancel(context.Background())
+	h := &leaseHolder{pullers: pullers, pool: pool, changed: wait.NewSignal(), stop: stop, done: make(chan struct{}), leases: map[uint64]*lease{}}
+	go h.run(ctx)
+	return h
+}
+
+func (h *leaseHolder) close() {
+	h.stop()
+	<-h.done
+	h.pool.Close()
+}
+
+func (h *leaseHolder) take(reader *pullerv1.Reader, end context.CancelCauseFunc) *lease {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastID++
+	l := &lease{id: h.lastID, reader: reader, granted: wait.NewSignal(), end: end}
+	h.leases[l.id], h.unsent = l, append(h.unsent, l.id)
+	h.changed.Raise()
+	return l
+}
+
+func (h *leaseHolder) release(l *lease) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.leases[l.id] != nil {
+		l.lapses.Store(0)
+		delete(h.leases, l.id)
+		h.unsent = append(h.unsent, l.id)
+		h.changed.Raise()
+	}
+}
+
+func (h *leaseHolder) run(ctx context.Context) {
+	defer close(h.done)
+	for patience := renewInterval; h.awaitLeases(ctx); {
+		address, _ := h.pullers.pick()
+		began := time.Now()
+		served, err := h.holdAt(ctx, address, patience)
+		switch code := status.Code(err); {
+		case err == nil:
+			continue
+		case code == codes.Unauthenticated || code == codes.PermissionDenied:
+			h.each(func(l *lease) { l.end(err) })
+		case served:
+			patience = renewInterval
+		case code == codes.Canceled:
+			// Perhaps every puller is slow, and not this one frozen.
+			patience = min(2*patience, callTimeout)
+		}
+		h.pullers.failed(address)
+		wait.Sleep(ctx, retryDelay-time.Since(began))
+	}
+}
+
+// awaitLeases waits until there are some, and marks them all as unsent. It reports false if ctx ends.
+func (h *leaseHolder) awaitLeases(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		h.mu.Lock()
+		h.unsent = slices.Collect(maps.Keys(h.leases))
+		some := len(h.unsent) > 0
+		h.mu.Unlock()
+		if some {
+			return true
+		}
+		h.changed.Wait(ctx)
+	}
+	return false
+}
+
+func (h *leaseHolder) each(do func(*lease)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, l := range h.leases {
+		do(l)
+	}
+}
+
+// holdAt keeps the leases at one puller, until it fails or there are none. It reports whether the puller ever answered.
+func (h *leaseHolder) holdAt(ctx context.Context, address string, patience time.Duration) (served bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	// The puller takes the end of the call for a release, so the leases are void first.
+	hangUp := func() {
+		h.each(func(l *lease) { l.lapses.Store(0) })
+		cancel()
+	}
+	defer hangUp()
+	silence := time.AfterFunc(patience, hangUp)
+	defer silence.Stop()
+	stream, err := pullerv1.NewLeasesClient(h.pool.Conn(address)).Hold(ctx)
+	if err != nil {
+		return false, err
+	}
+	answers := make(chan *pullerv1.HoldResponse, 1)
+	var broken error
+	go func() {
+		// It reads between requests too, to learn at once of a broken connection.
+		defer close(answers)
+		for {
+			var answer *pullerv1.HoldResponse
+			if answer, broken = stream.Recv(); broken != nil {
+				return
+			}
+			answers <- answer
+		}
+	}()
+
+	renewals := time.NewTicker(renewInterval)
+	defer renewals.Stop()
+	for renew := false; ; served = true {
+		request, due := h.nextRequest(renew)
+		if request == nil {
+			return served, nil
+		}
+		sent := time.Since(origin)
+		_ = stream.Send(request) // Recv gives the reason.
+		answer, open := <-answers
+		if !open {
+			return served, broken
+		}
+		if !silence.Stop() {
+			return served, status.FromContextError(context.Canceled).Err()
+		}
+		if answer.ValidMs == 0 {
+			return served, errNoLease
+		}
+		h.grant(due, sent+time.Duration(answer.ValidMs)*time.Millisecond, answer.Displaced)
+		select {
+		case <-renewals.C:
+			renew = true
+		case <-h.changed:
+			renew = false
+		case <-answers:
+			return true, broken
+		}
+		silence.Reset(patience)
+	}
+}
+
+// nextRequest also returns the leases that its answer is about. It returns nil if there are no leases.
+func (h *leaseHolder) nextRequest(renew bool) (*pullerv1.HoldRequest, map[uint64]*lease) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.leases) == 0 {
+		return nil, nil
+	}
+	request, due := &pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{}, Renew: renew}, map[uint64]*lease{}
+	for _, id := range h.unsent {
+		if l := h.leases[id]; l != nil {
+			request.Take[id], due[id] = l.reader, l
+		} else {
+			request.Release = append(request.Release, id)
+		}
+	}
+	h.unsent = nil
+	if renew {
+		due = maps.Clone(h.leases)
+	}
+	return request, due
+}
+
+func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, displaced []uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range displaced {
+		if l := due[id]; l != nil {
+			l.lapses.Store(0)
+			l.end(position.Displaced(l.reader))
+			delete(due, id)
+		}
+	}
+	for id, l := range due {
+		if h.leases[id] != nil {
+			l.lapses.Store(int64(lapses))
+			l.granted.Raise()
+		}
+	}
+}
+
+// awaitTurn returns once no earlier consumer can be handling the plan's rows. Time alone ensures that, if no puller answers.
+func (c *Client) awaitTurn(ctx context.Context, plan *pullerv1.Plan) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(plan.TurnWaitMs)*time.Millisecond)
+	defer cancel()
+	for ctx.Err() == nil {
+		address, _ := c.conn.pick()
+		if _, err := pullerv1.NewLeasesClient(c.conn.pool.Conn(address)).AwaitTurn(ctx, plan.Reader); err == nil {
+			return
+		}
+		wait.Sleep(ctx, retryDelay)
+	}
+}

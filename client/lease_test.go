@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/client"
+)
+
+func isRows(event client.Event) bool { return event.Kind == client.Rows }
+
+func waitsFor(what string) func(client.Event) bool {
+	return func(event client.Event) bool { return strings.Contains(event.WaitingFor, what) }
+}
+
+// cutShort returns a stream whose consumer was in the midst of an event when spoil cost it its lease.
+func (f *fixture) cutShort(spoil func()) *client.Stream {
+	const rows = 100
+	f.locked(func() { f.rowsPerMessage = rows })
+	stream := f.subscribe(client.Options{})
+	event := f.until(stream, isRows)
+	f.last -= rows
+	for range event.Changes() {
+		if f.last++; f.last == 10 {
+			f.locked(spoil)
+			for count(event) == rows {
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+	}
+	return stream
+}
+
+func count(event client.Event) (rows int) {
+	for range event.Changes() {
+		rows++
+	}
+	return rows
+}
+
+func TestSuccessorGetsNoRowBeforeItsTurn(t *testing.T) {
+	f := newFixture(t, 1)
+	f.turn = make(chan struct{})
+	stream := f.subscribe(client.Options{})
+	f.until(stream, waitsFor("previous consumer"))
+	if f.last != 1 || f.watermark != 0 {
+		t.Fatalf("it got the change at %d and watermark %d", f.last, f.watermark)
+	}
+	close(f.turn)
+	f.until(stream, reaches(5))
+}
+
+func TestDisplacedStreamStopsInTheMidstOfAnEvent(t *testing.T) {
+	f := newFixture(t, 1)
+	stream := f.cutShort(func() { f.displaced = true })
+	f.locked(func() {
+		if f.last != 10 || f.leases != 1 {
+			t.Errorf("the consumer got as far as %d, and holds %d leases before it knows", f.last, f.leases)
+		}
+	})
+	if _, err := stream.Next(t.Context()); status.Code(err) != codes.Aborted {
+		t.Errorf("Next: %v", err)
+	}
+	f.eventually(func() bool { return f.leases == 0 })
+}
+
+func TestLapsedLeaseDelaysRowsAndLosesNone(t *testing.T) {
+	f := newFixture(t, 1)
+	f.locked(func() { f.rowsPerMessage = 2000 })
+	stream := f.subscribe(client.Options{})
+	f.until(stream, func(event client.Event) bool { return event.Kind == client.Opened })
+	event, err := stream.Next(t.Context())
+	for ; err == nil && !isRows(event); event, err = stream.Next(t.Context()) {
+	}
+	f.locked(func() { f.withheld = true })
+	for range event.Changes() {
+		f.last++
+		time.Sleep(5 * time.Millisecond)
+	}
+	if f.last > 2000 {
+		t.Fatal("the whole event was handed out")
+	}
+	f.until(stream, waitsFor("no other consumer"))
+	f.locked(func() { f.withheld = false })
+	f.until(stream, reaches(2000))
+}
+
+func TestStreamsShareOneLeaseCall(t *testing.T) {
+	f := newFixture(t, 1)
+	var streams []*client.Stream
+	for range 20 {
+		streams = append(streams, f.subscribe(client.Options{}))
+	}
+	f.subscribe(client.Options{Peek: true})
+	f.eventually(func() bool { return f.leases == len(streams) })
+	f.locked(func() {
+		if f.holdCalls >= len(streams)/2 {
+			t.Errorf("%d streams made %d calls", len(streams), f.holdCalls)
+		}
+	})
+	streams[0].Close()
+	f.eventually(func() bool { return f.leases == len(streams)-1 })
+}
+
+func TestPullerOfAnotherProtocolIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	f.protocol = 1
+	if _, err := f.client.Subscribe(t.Context(), "orders", client.Options{}); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("Subscribe: %v", err)
+	}
+}

@@ -1,0 +1,200 @@
+// Package lease keeps a consumer and its successor from handling rows at the same time.
+//
+// A consumer handles rows only under a lease, which any puller grants from memory. A lease ends
+// at most Term after the last moment at which its puller knew of every takeover. So a successor
+// that waits for Term is safe, and it waits less when every puller says that its predecessors have let go.
+//
+// journal/takeover-lease.md has the reasons, and the failures that this does not cover.
+package lease
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+)
+
+// Term is the longest that a lease lasts. It is no longer than a puller's membership
+// outlasts its contact with etcd, so a puller that is no member has no lease outstanding.
+const Term = 5 * time.Second
+
+// Config connects a Service to its puller.
+type Config struct {
+	Catalog *catalog.Catalog
+	// Peers lists the other members of the cluster.
+	Peers func() []string
+	Dial  func(address string) grpc.ClientConnInterface
+
+	term time.Duration
+}
+
+// Service implements pullerv1.LeasesServer.
+type Service struct {
+	pullerv1.UnimplementedLeasesServer
+	config Config
+
+	mu struct {
+		sync.Mutex
+		leases map[string]map[*lease]struct{} // by subscription
+		knowledge
+	}
+}
+
+// lease is one consumer's right to handle rows.
+type lease struct {
+	reader   *pullerv1.Reader
+	released chan struct{}
+	// lapses is guarded by Service.mu. It is zero for a plain stream that is not displaced.
+	lapses time.Time
+}
+
+// New returns a service that grants nothing until Run has heard from etcd or every peer.
+func New(config Config) *Service {
+	config.term = cmp.Or(config.term, Term)
+	s := &Service{config: config}
+	s.mu.leases = map[string]map[*lease]struct{}{}
+	s.mu.knowledge = newKnowledge()
+	return s
+}
+
+// Hold serves one Go client. A client that dies closes its connection, and so releases its leases at once.
+func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
+	held := map[uint64]*lease{}
+	defer func() {
+		for _, l := range held {
+			s.release(l)
+		}
+	}()
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		due := map[uint64]*lease{}
+		for id, reader := range request.Take {
+			if held[id] == nil {
+				held[id] = s.take(reader, time.Now())
+			}
+			due[id] = held[id]
+		}
+		for _, id := range request.Release {
+			if l := held[id]; l != nil {
+				s.release(l)
+				delete(held, id)
+			}
+		}
+		if request.Renew {
+			due = held
+		}
+		if err := stream.Send(s.renew(due)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) take(reader *pullerv1.Reader, lapses time.Time) *lease {
+	l := &lease{reader: reader, lapses: lapses, released: make(chan struct{})}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.leases[reader.GetName()] == nil {
+		s.mu.leases[reader.GetName()] = map[*lease]struct{}{}
+	}
+	s.mu.leases[reader.GetName()][l] = struct{}{}
+	return l
+}
+
+func (s *Service) release(l *lease) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	name := l.reader.GetName()
+	delete(s.mu.leases[name], l)
+	if len(s.mu.leases[name]) == 0 {
+		delete(s.mu.leases, name)
+	}
+	close(l.released)
+}
+
+func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.inTouchLocked() {
+		// Ending the call would release leases that the client may still rely on.
+		return &pullerv1.HoldResponse{}
+	}
+	lapses := s.mu.completeAt.Add(s.config.term)
+	response := &pullerv1.HoldResponse{ValidMs: uint32(time.Until(lapses).Milliseconds())}
+	for id, l := range due {
+		if s.displacedLocked(l.reader) {
+			response.Displaced = append(response.Displaced, id)
+		} else {
+			l.lapses = lapses
+		}
+	}
+	return response
+}
+
+// inTouchLocked reports whether a lease granted now would last long enough for its client to renew it elsewhere.
+func (s *Service) inTouchLocked() bool { return time.Since(s.mu.completeAt) <= s.config.term/2 }
+
+func (s *Service) displacedLocked(reader *pullerv1.Reader) bool {
+	sub := s.config.Catalog.Cached(reader.GetName())
+	return sub != nil && displaces(sub.Fence(), reader) || displaces(s.mu.heard[reader.GetName()].fence, reader)
+}
+
+// displaces reports whether fence has a later consumer for reader's part. A change in the
+// number of parts raises every session above all earlier ones.
+func displaces(fence *pullerv1.Fence, reader *pullerv1.Reader) bool {
+	sessions := fence.GetSessions()
+	if len(sessions) == 0 || fence.SubscriptionId != reader.GetSubscriptionId() {
+		return false
+	}
+	if int(reader.GetPart()) >= len(sessions) {
+		return slices.Max(sessions) > reader.GetSession()
+	}
+	return sessions[reader.GetPart()] > reader.GetSession()
+}
+
+// Vacate waits until no lease that this puller granted is in the way of a part's new consumer.
+func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (*pullerv1.VacateResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
+	defer cancel()
+	for _, l := range s.inTheWay(request) {
+		var lapsed <-chan time.Time
+		if !l.lapses.IsZero() {
+			lapsed = time.After(time.Until(l.lapses))
+		}
+		select {
+		case <-l.released:
+		case <-lapsed:
+		case <-ctx.Done():
+			return &pullerv1.VacateResponse{Occupied: true}, nil
+		}
+	}
+	return &pullerv1.VacateResponse{}, nil
+}
+
+// inTheWay returns copies of the leases to wait for. From then on no displaced one is granted or renewed.
+func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.hear(request.Fence)
+	for l := range s.mu.leases[request.Fence.GetName()] {
+		switch {
+		case l.reader.GetSubscriptionId() != request.Fence.GetSubscriptionId() || l.reader.GetPart() != request.Part:
+		case displaces(request.Fence, l.reader):
+			if l.lapses.IsZero() {
+				l.lapses = time.Now().Add(s.config.term)
+			}
+			leases = append(leases, *l)
+		case request.Current:
+			leases = append(leases, lease{released: l.released})
+		}
+	}
+	return leases
+}

@@ -1,0 +1,86 @@
+package puller
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/control/lease"
+	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+)
+
+// consumers admits consumers, with regard to those that are connected. Its legs serve them.
+type consumers struct {
+	*leg.Service
+	catalog *catalog.Catalog
+	leases  *lease.Service
+}
+
+// Open admits a Go client.
+func (c consumers) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+	if request.Protocol != version.Protocol {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"this puller speaks protocol %d and the client speaks %d: build the client from the pullers' release of fairfeed",
+			version.Protocol, max(request.Protocol, 1))
+	}
+	return c.open(ctx, request)
+}
+
+func (c consumers) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+	if request.UnlessConnected && request.Session == 0 && !request.Peek {
+		if err := c.checkVacant(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	plan, err := c.Service.Open(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	plan.Protocol = version.Protocol
+	if plan.Reader != nil {
+		plan.TurnWaitMs = uint32(c.leases.TurnWait(plan.Reader).Milliseconds())
+	}
+	return plan, nil
+}
+
+// checkVacant refuses a request whose part has a consumer. It pins the session
+// that the request replaces, so that one who comes meanwhile is not displaced either.
+func (c consumers) checkVacant(ctx context.Context, request *fairfeedv1.SubscribeRequest) error {
+	sub, err := c.catalog.Refresh(ctx, request.Name)
+	if err != nil || int(request.Part) >= len(sub.Parts) {
+		return err
+	}
+	if c.leases.Connected(ctx, sub, request.Part) {
+		return status.Errorf(codes.AlreadyExists, "a consumer is connected to part %d of subscription %q", request.Part, sub.Name)
+	}
+	if request.ReplacesSession == nil {
+		request.ReplacesSession = new(sub.Parts[request.Part].Session)
+	}
+	return nil
+}
+
+// otherMembers returns the addresses of the members but this one.
+func (p *Puller) otherMembers() (addresses []string) {
+	for _, member := range p.member.View().Members {
+		if member.Address != p.config.Advertise {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
+}
+
+// outdatedMember returns the address of a member of an earlier release, or "".
+func (p *Puller) outdatedMember() string {
+	members := p.member.View().Members
+	if i := slices.IndexFunc(members, func(member cluster.Info) bool { return member.Outdated }); i >= 0 {
+		return members[i].Address
+	}
+	return ""
+}
