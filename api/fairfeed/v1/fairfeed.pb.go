@@ -78,7 +78,7 @@ func (x SubscriptionSpec_Start) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscriptionSpec_Start.Descriptor instead.
 func (SubscriptionSpec_Start) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{1, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Subscription_State int32
@@ -137,7 +137,7 @@ func (x Subscription_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Subscription_State.Descriptor instead.
 func (Subscription_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{2, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type SinkStatus_State int32
@@ -195,7 +195,7 @@ func (x SinkStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkStatus_State.Descriptor instead.
 func (SinkStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Change_Op int32
@@ -248,7 +248,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type LossForecast_Verdict int32
@@ -298,7 +298,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -354,6 +354,129 @@ func (x *KeyRange) GetEnd() []byte {
 	return nil
 }
 
+// The union of some ranges and prefixes.
+type Keys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Prefixes      [][]byte               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keys) Reset() {
+	*x = Keys{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keys) ProtoMessage() {}
+
+func (x *Keys) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keys.ProtoReflect.Descriptor instead.
+func (*Keys) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Keys) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Keys) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+// Some keys of one part: all that are in ranges, and those in hashed_ranges
+// whose CRC-32 (IEEE, as in zlib), modulo parts, equals part.
+type PartKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	HashedRanges  []*KeyRange            `protobuf:"bytes,2,rep,name=hashed_ranges,json=hashedRanges,proto3" json:"hashed_ranges,omitempty"`
+	Part          uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32                 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartKeys) Reset() {
+	*x = PartKeys{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartKeys) ProtoMessage() {}
+
+func (x *PartKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartKeys.ProtoReflect.Descriptor instead.
+func (*PartKeys) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartKeys) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *PartKeys) GetHashedRanges() []*KeyRange {
+	if x != nil {
+		return x.HashedRanges
+	}
+	return nil
+}
+
+func (x *PartKeys) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *PartKeys) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
 type SubscriptionSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -377,7 +500,7 @@ type SubscriptionSpec struct {
 
 func (x *SubscriptionSpec) Reset() {
 	*x = SubscriptionSpec{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[1]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +512,7 @@ func (x *SubscriptionSpec) String() string {
 func (*SubscriptionSpec) ProtoMessage() {}
 
 func (x *SubscriptionSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[1]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +525,7 @@ func (x *SubscriptionSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionSpec.ProtoReflect.Descriptor instead.
 func (*SubscriptionSpec) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubscriptionSpec) GetName() string {
@@ -473,9 +596,11 @@ type Subscription struct {
 	Spec       *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	CreateTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	// Where the current generation began.
-	StartTs    uint64             `protobuf:"varint,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Generation uint64             `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	State      Subscription_State `protobuf:"varint,5,opt,name=state,proto3,enum=fairfeed.v1.Subscription_State" json:"state,omitempty"`
+	StartTs    uint64 `protobuf:"varint,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// When it was last changed in place, as a timestamp; 0 if this generation has seen no change.
+	Edition uint64             `protobuf:"varint,21,opt,name=edition,proto3" json:"edition,omitempty"`
+	State   Subscription_State `protobuf:"varint,5,opt,name=state,proto3,enum=fairfeed.v1.Subscription_State" json:"state,omitempty"`
 	// What the subscription waits for, or why it failed, in words.
 	StateReason string `protobuf:"bytes,6,opt,name=state_reason,json=stateReason,proto3" json:"state_reason,omitempty"`
 	// How far the pullers have received its shards.
@@ -501,7 +626,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[2]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +638,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[2]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +651,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Subscription) GetSpec() *SubscriptionSpec {
@@ -553,6 +678,13 @@ func (x *Subscription) GetStartTs() uint64 {
 func (x *Subscription) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Subscription) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
 	}
 	return 0
 }
@@ -641,12 +773,14 @@ func (x *Subscription) GetOverCapacity() string {
 	return ""
 }
 
-// One consumer's share of a subscription. Its keys are fixed at creation.
+// One consumer's share of a subscription. A key stays in its part until the parts are divided again.
 type Part struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Ranges       []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	CheckpointTs uint64                 `protobuf:"varint,2,opt,name=checkpoint_ts,json=checkpointTs,proto3" json:"checkpoint_ts,omitempty"`
-	Connected    bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// It has a share of these too, as PartKeys says.
+	HashedRanges []*KeyRange `protobuf:"bytes,11,rep,name=hashed_ranges,json=hashedRanges,proto3" json:"hashed_ranges,omitempty"`
+	CheckpointTs uint64      `protobuf:"varint,2,opt,name=checkpoint_ts,json=checkpointTs,proto3" json:"checkpoint_ts,omitempty"`
+	Connected    bool        `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
 	// Set if the subscription has a sink.
 	Sink *SinkStatus `protobuf:"bytes,4,opt,name=sink,proto3" json:"sink,omitempty"`
 	// How long its consumer has left what was sent unread or unacknowledged.
@@ -657,7 +791,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[3]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +803,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[3]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,12 +816,19 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetRanges() []*KeyRange {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Part) GetHashedRanges() []*KeyRange {
+	if x != nil {
+		return x.HashedRanges
 	}
 	return nil
 }
@@ -735,7 +876,7 @@ type SinkStatus struct {
 
 func (x *SinkStatus) Reset() {
 	*x = SinkStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +888,7 @@ func (x *SinkStatus) String() string {
 func (*SinkStatus) ProtoMessage() {}
 
 func (x *SinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +901,7 @@ func (x *SinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkStatus.ProtoReflect.Descriptor instead.
 func (*SinkStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SinkStatus) GetState() SinkStatus_State {
@@ -820,7 +961,7 @@ type ScanStatus struct {
 
 func (x *ScanStatus) Reset() {
 	*x = ScanStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +973,7 @@ func (x *ScanStatus) String() string {
 func (*ScanStatus) ProtoMessage() {}
 
 func (x *ScanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +986,7 @@ func (x *ScanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStatus.ProtoReflect.Descriptor instead.
 func (*ScanStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanStatus) GetShardsTotal() uint64 {
@@ -964,7 +1105,7 @@ type Pacing struct {
 
 func (x *Pacing) Reset() {
 	*x = Pacing{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1117,7 @@ func (x *Pacing) String() string {
 func (*Pacing) ProtoMessage() {}
 
 func (x *Pacing) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1130,7 @@ func (x *Pacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pacing.ProtoReflect.Descriptor instead.
 func (*Pacing) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pacing) GetReason() string {
@@ -1029,7 +1170,7 @@ type ShardCounts struct {
 
 func (x *ShardCounts) Reset() {
 	*x = ShardCounts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1182,7 @@ func (x *ShardCounts) String() string {
 func (*ShardCounts) ProtoMessage() {}
 
 func (x *ShardCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1195,7 @@ func (x *ShardCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCounts.ProtoReflect.Descriptor instead.
 func (*ShardCounts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardCounts) GetTotal() uint64 {
@@ -1107,7 +1248,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1260,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1273,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardStatus) GetShardId() uint64 {
@@ -1193,7 +1334,7 @@ type CreateSubscriptionRequest struct {
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1346,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1359,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -1236,7 +1377,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1389,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1402,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -1274,7 +1415,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1427,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1440,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -1320,7 +1461,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1473,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1486,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -1375,7 +1516,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1528,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1541,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -1431,6 +1572,95 @@ func (x *UpdateSubscriptionRequest) GetSink() string {
 	return ""
 }
 
+type ChangeSubscriptionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Keys to follow too. Their rows come as in a rolling snapshot, and no other key's.
+	Add *Keys `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
+	// Keys to stop following, which consumers are told to clear.
+	Remove *Keys `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Keys that consumers are told to clear, and whose rows then come again.
+	Rescan *Keys `protobuf:"bytes,4,opt,name=rescan,proto3" json:"rescan,omitempty"`
+	// If not 0, divides the keys anew among this many parts. Those that change parts are scanned again.
+	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	// Scans neither the keys that are added nor those that change parts.
+	ChangesOnly   bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeSubscriptionRequest) Reset() {
+	*x = ChangeSubscriptionRequest{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeSubscriptionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeSubscriptionRequest) ProtoMessage() {}
+
+func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
+func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ChangeSubscriptionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeSubscriptionRequest) GetAdd() *Keys {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetRemove() *Keys {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetRescan() *Keys {
+	if x != nil {
+		return x.Rescan
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *ChangeSubscriptionRequest) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
 type SeekSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1446,7 +1676,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1688,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1701,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -1511,7 +1741,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1753,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1766,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -1554,7 +1784,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1796,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1809,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -1590,7 +1820,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1832,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1845,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 type Export struct {
@@ -1629,7 +1859,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1871,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1884,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -1692,14 +1922,21 @@ type ExportedSubscription struct {
 	// Whether that snapshot is a rolling one.
 	Rolling bool `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	// Why it failed, if the store has lost some of its data.
-	Loss          string `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss string `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Whether the parts' ranges are only those that each has whole. All other keys are divided by hash.
+	Hashed bool `protobuf:"varint,13,opt,name=hashed,proto3" json:"hashed,omitempty"`
+	// The edition before the first of edits.
+	BaseEdition uint64  `protobuf:"varint,14,opt,name=base_edition,json=baseEdition,proto3" json:"base_edition,omitempty"`
+	Edits       []*Edit `protobuf:"bytes,15,rep,name=edits,proto3" json:"edits,omitempty"`
+	// Stands for the keys and parts that it was created with, if it has been changed.
+	CreatedDigest []byte `protobuf:"bytes,16,opt,name=created_digest,json=createdDigest,proto3" json:"created_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1948,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1961,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -1797,6 +2034,104 @@ func (x *ExportedSubscription) GetLoss() string {
 	return ""
 }
 
+func (x *ExportedSubscription) GetHashed() bool {
+	if x != nil {
+		return x.Hashed
+	}
+	return false
+}
+
+func (x *ExportedSubscription) GetBaseEdition() uint64 {
+	if x != nil {
+		return x.BaseEdition
+	}
+	return 0
+}
+
+func (x *ExportedSubscription) GetEdits() []*Edit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetCreatedDigest() []byte {
+	if x != nil {
+		return x.CreatedDigest
+	}
+	return nil
+}
+
+// One change in place, as it concerns the positions from before it.
+type Edit struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Edition uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	Scan    []*KeyRange            `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
+	Clear   []*KeyRange            `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
+	// Whether the keys were divided anew.
+	Divided       bool `protobuf:"varint,4,opt,name=divided,proto3" json:"divided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edit) Reset() {
+	*x = Edit{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edit) ProtoMessage() {}
+
+func (x *Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edit.ProtoReflect.Descriptor instead.
+func (*Edit) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Edit) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Edit) GetScan() []*KeyRange {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *Edit) GetClear() []*KeyRange {
+	if x != nil {
+		return x.Clear
+	}
+	return nil
+}
+
+func (x *Edit) GetDivided() bool {
+	if x != nil {
+		return x.Divided
+	}
+	return false
+}
+
 // Its ranges stand for the subscription's keys within them.
 type ExportedPart struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1809,13 +2144,15 @@ type ExportedPart struct {
 	// How much of the snapshot is acknowledged.
 	SnapshotRows  uint64 `protobuf:"varint,5,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
 	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// The last edition that is acknowledged.
+	Edition       uint64 `protobuf:"varint,7,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2164,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2177,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -1885,6 +2222,13 @@ func (x *ExportedPart) GetSnapshotBytes() uint64 {
 	return 0
 }
 
+func (x *ExportedPart) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1913,7 +2257,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2269,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2282,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -2014,6 +2358,8 @@ type SubscribeResponse struct {
 	//	*SubscribeResponse_SnapshotFinished
 	//	*SubscribeResponse_Rewind
 	//	*SubscribeResponse_Heartbeat
+	//	*SubscribeResponse_Clear
+	//	*SubscribeResponse_Reassigned
 	Event         isSubscribeResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2021,7 +2367,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2379,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2392,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -2110,6 +2456,24 @@ func (x *SubscribeResponse) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
+func (x *SubscribeResponse) GetClear() *PartKeys {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_Clear); ok {
+			return x.Clear
+		}
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetReassigned() *PartKeys {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_Reassigned); ok {
+			return x.Reassigned
+		}
+	}
+	return nil
+}
+
 type isSubscribeResponse_Event interface {
 	isSubscribeResponse_Event()
 }
@@ -2138,6 +2502,18 @@ type SubscribeResponse_Heartbeat struct {
 	Heartbeat *Heartbeat `protobuf:"bytes,6,opt,name=heartbeat,proto3,oneof"`
 }
 
+type SubscribeResponse_Clear struct {
+	// Delete these keys from your copy: they are no longer followed, or their rows come again.
+	// It follows Opened, and comes again until you resume from a later position.
+	Clear *PartKeys `protobuf:"bytes,7,opt,name=clear,proto3,oneof"`
+}
+
+type SubscribeResponse_Reassigned struct {
+	// The keys were divided anew, and this part now has no others than these. If it has a copy
+	// of its own, delete the others. If the parts share one, do nothing. It comes like clear.
+	Reassigned *PartKeys `protobuf:"bytes,8,opt,name=reassigned,proto3,oneof"`
+}
+
 func (*SubscribeResponse_Opened) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Changes) isSubscribeResponse_Event() {}
@@ -2150,6 +2526,10 @@ func (*SubscribeResponse_Rewind) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Heartbeat) isSubscribeResponse_Event() {}
 
+func (*SubscribeResponse_Clear) isSubscribeResponse_Event() {}
+
+func (*SubscribeResponse_Reassigned) isSubscribeResponse_Event() {}
+
 // The first event of every stream.
 type Opened struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,14 +2538,16 @@ type Opened struct {
 	// Changes above this follow.
 	ResumeTs uint64 `protobuf:"varint,3,opt,name=resume_ts,json=resumeTs,proto3" json:"resume_ts,omitempty"`
 	// Whether snapshot rows follow.
-	Snapshot      bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The subscription's edition, whose keys this stream carries.
+	Edition       uint64 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2559,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2572,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -2221,6 +2603,13 @@ func (x *Opened) GetSnapshot() bool {
 	return false
 }
 
+func (x *Opened) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 type Changes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -2230,7 +2619,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2631,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2644,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -2279,7 +2668,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2680,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2693,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2357,7 +2746,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2758,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2771,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -2415,7 +2804,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2816,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2829,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -2461,7 +2850,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2862,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2875,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -2513,7 +2902,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2914,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2927,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -2558,7 +2947,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2959,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2972,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AckRequest) GetName() string {
@@ -2608,7 +2997,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +3009,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +3022,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 type GetClusterStatusRequest struct {
@@ -2644,7 +3033,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +3045,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +3058,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 type UpdateClusterRequest struct {
@@ -2682,7 +3071,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +3083,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +3096,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -2734,7 +3123,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +3135,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +3148,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -2836,7 +3225,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +3237,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +3250,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -2899,7 +3288,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3300,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3313,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -3018,7 +3407,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3419,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3432,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -3078,7 +3467,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3479,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3492,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -3135,7 +3524,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3536,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3549,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -3217,7 +3606,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3618,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3631,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -3297,7 +3686,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3698,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3711,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -3388,7 +3777,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1afairfeed/v1/fairfeed.proto\x12\vfairfeed.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x87\x03\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"Q\n" +
+	"\x04Keys\x12-\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\fR\bprefixes\"\x9f\x01\n" +
+	"\bPartKeys\x12-\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
+	"\rhashed_ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\rR\x05parts\"\x87\x03\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -3403,7 +3800,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
 	"\tTIMESTAMP\x10\x02\x12\v\n" +
-	"\aROLLING\x10\x03\"\xa7\x06\n" +
+	"\aROLLING\x10\x03\"\xc1\x06\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -3411,7 +3808,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bstart_ts\x18\x03 \x01(\x04R\astartTs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x125\n" +
+	"generation\x12\x18\n" +
+	"\aedition\x18\x15 \x01(\x04R\aedition\x125\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1f.fairfeed.v1.Subscription.StateR\x05state\x12!\n" +
 	"\fstate_reason\x18\x06 \x01(\tR\vstateReason\x12\x1f\n" +
 	"\vresolved_ts\x18\a \x01(\x04R\n" +
@@ -3434,9 +3832,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PAUSED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\"\xdb\x01\n" +
+	"\x06FAILED\x10\x05\"\x97\x02\n" +
 	"\x04Part\x12-\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
+	"\rhashed_ranges\x18\v \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12+\n" +
 	"\x04sink\x18\x04 \x01(\v2\x17.fairfeed.v1.SinkStatusR\x04sink\x124\n" +
@@ -3512,7 +3911,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04sink\x18\x04 \x01(\tH\x02R\x04sink\x88\x01\x01B\t\n" +
 	"\a_pausedB\x17\n" +
 	"\x15_scan_rows_per_secondB\a\n" +
-	"\x05_sink\"s\n" +
+	"\x05_sink\"\xe3\x01\n" +
+	"\x19ChangeSubscriptionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
+	"\x06remove\x18\x03 \x01(\v2\x11.fairfeed.v1.KeysR\x06remove\x12)\n" +
+	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
+	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\"s\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1a\n" +
@@ -3526,7 +3932,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
-	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xe4\x02\n" +
+	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\"\xef\x03\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -3540,14 +3946,24 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05parts\x18\a \x03(\v2\x19.fairfeed.v1.ExportedPartR\x05parts\x12\x1a\n" +
 	"\bsnapshot\x18\b \x01(\bR\bsnapshot\x12\x18\n" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x12\n" +
-	"\x04loss\x18\f \x01(\tR\x04loss\"\xfd\x01\n" +
+	"\x04loss\x18\f \x01(\tR\x04loss\x12\x16\n" +
+	"\x06hashed\x18\r \x01(\bR\x06hashed\x12!\n" +
+	"\fbase_edition\x18\x0e \x01(\x04R\vbaseEdition\x12'\n" +
+	"\x05edits\x18\x0f \x03(\v2\x11.fairfeed.v1.EditR\x05edits\x12%\n" +
+	"\x0ecreated_digest\x18\x10 \x01(\fR\rcreatedDigest\"\x92\x01\n" +
+	"\x04Edit\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
+	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
+	"\x05clear\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05clear\x12\x18\n" +
+	"\adivided\x18\x04 \x01(\bR\adivided\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
 	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12#\n" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
-	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"\xb7\x02\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
+	"\aedition\x18\a \x01(\x04R\aedition\"\xb7\x02\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
@@ -3558,7 +3974,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01\x12)\n" +
 	"\x10unless_connected\x18\b \x01(\bR\x0funlessConnected\x12\x1a\n" +
 	"\bprotocol\x18\t \x01(\rR\bprotocolB\x13\n" +
-	"\x11_replaces_session\"\xed\x02\n" +
+	"\x11_replaces_session\"\xd5\x03\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +
 	"\achanges\x18\x02 \x01(\v2\x14.fairfeed.v1.ChangesH\x00R\achanges\x129\n" +
@@ -3567,15 +3983,20 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"checkpoint\x12L\n" +
 	"\x11snapshot_finished\x18\x04 \x01(\v2\x1d.fairfeed.v1.SnapshotFinishedH\x00R\x10snapshotFinished\x12-\n" +
 	"\x06rewind\x18\x05 \x01(\v2\x13.fairfeed.v1.RewindH\x00R\x06rewind\x126\n" +
-	"\theartbeat\x18\x06 \x01(\v2\x16.fairfeed.v1.HeartbeatH\x00R\theartbeatB\a\n" +
-	"\x05event\"{\n" +
+	"\theartbeat\x18\x06 \x01(\v2\x16.fairfeed.v1.HeartbeatH\x00R\theartbeat\x12-\n" +
+	"\x05clear\x18\a \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\x05clear\x127\n" +
+	"\n" +
+	"reassigned\x18\b \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\n" +
+	"reassignedB\a\n" +
+	"\x05event\"\x95\x01\n" +
 	"\x06Opened\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\x12\x1a\n" +
-	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\"8\n" +
+	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\x12\x18\n" +
+	"\aedition\x18\x05 \x01(\x04R\aedition\"8\n" +
 	"\aChanges\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.fairfeed.v1.ChangeR\achanges\"\xd9\x01\n" +
 	"\x06Change\x12\x10\n" +
@@ -3674,12 +4095,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x04R\x06queued\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\x04R\arunning\x12.\n" +
-	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\x90\b\n" +
+	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\xe9\b\n" +
 	"\bFairfeed\x12W\n" +
 	"\x12CreateSubscription\x12&.fairfeed.v1.CreateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12b\n" +
 	"\x11ListSubscriptions\x12%.fairfeed.v1.ListSubscriptionsRequest\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12[\n" +
 	"\x14DescribeSubscription\x12(.fairfeed.v1.DescribeSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12W\n" +
-	"\x12UpdateSubscription\x12&.fairfeed.v1.UpdateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12S\n" +
+	"\x12UpdateSubscription\x12&.fairfeed.v1.UpdateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12W\n" +
+	"\x12ChangeSubscription\x12&.fairfeed.v1.ChangeSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12S\n" +
 	"\x10SeekSubscription\x12$.fairfeed.v1.SeekSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12e\n" +
 	"\x12DeleteSubscription\x12&.fairfeed.v1.DeleteSubscriptionRequest\x1a'.fairfeed.v1.DeleteSubscriptionResponse\x12S\n" +
 	"\x13ExportSubscriptions\x12'.fairfeed.v1.ExportSubscriptionsRequest\x1a\x13.fairfeed.v1.Export\x12R\n" +
@@ -3702,7 +4124,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(Subscription_State)(0),             // 1: fairfeed.v1.Subscription.State
@@ -3710,123 +4132,141 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(Change_Op)(0),                      // 3: fairfeed.v1.Change.Op
 	(LossForecast_Verdict)(0),           // 4: fairfeed.v1.LossForecast.Verdict
 	(*KeyRange)(nil),                    // 5: fairfeed.v1.KeyRange
-	(*SubscriptionSpec)(nil),            // 6: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 7: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 8: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 9: fairfeed.v1.SinkStatus
-	(*ScanStatus)(nil),                  // 10: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 11: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 12: fairfeed.v1.ShardCounts
-	(*ShardStatus)(nil),                 // 13: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 14: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 15: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 16: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 17: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 18: fairfeed.v1.UpdateSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 19: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 20: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 21: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 22: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 23: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 24: fairfeed.v1.ExportedSubscription
-	(*ExportedPart)(nil),                // 25: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 26: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 27: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 28: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 29: fairfeed.v1.Changes
-	(*Change)(nil),                      // 30: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 31: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 32: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 33: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 34: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 35: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 36: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 37: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 38: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 39: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 40: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 41: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 42: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 43: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 44: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 45: fairfeed.v1.QueueStatus
-	(*Headroom_Resource)(nil),           // 46: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 47: google.protobuf.Timestamp
+	(*Keys)(nil),                        // 6: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 7: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 8: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 9: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 10: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 11: fairfeed.v1.SinkStatus
+	(*ScanStatus)(nil),                  // 12: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 13: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 14: fairfeed.v1.ShardCounts
+	(*ShardStatus)(nil),                 // 15: fairfeed.v1.ShardStatus
+	(*CreateSubscriptionRequest)(nil),   // 16: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 17: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 18: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 19: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 20: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 21: fairfeed.v1.ChangeSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 22: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 23: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 24: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 25: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 26: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 27: fairfeed.v1.ExportedSubscription
+	(*Edit)(nil),                        // 28: fairfeed.v1.Edit
+	(*ExportedPart)(nil),                // 29: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 30: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 31: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 32: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 33: fairfeed.v1.Changes
+	(*Change)(nil),                      // 34: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 35: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 36: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 37: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 38: fairfeed.v1.Heartbeat
+	(*AckRequest)(nil),                  // 39: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 40: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 41: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 42: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 43: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 44: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 45: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 46: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 47: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 48: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 49: fairfeed.v1.QueueStatus
+	(*Headroom_Resource)(nil),           // 50: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 51: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	5,  // 0: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
-	0,  // 1: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
-	6,  // 2: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	47, // 3: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
-	1,  // 4: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	8,  // 5: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	10, // 6: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	12, // 7: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	13, // 8: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	47, // 9: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	5,  // 10: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	9,  // 11: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	2,  // 12: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	47, // 13: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	11, // 14: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	5,  // 15: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	5,  // 16: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 17: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	7,  // 18: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	24, // 19: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	6,  // 20: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	47, // 21: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	25, // 22: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	5,  // 23: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 24: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	28, // 25: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	29, // 26: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	31, // 27: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	32, // 28: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	33, // 29: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	34, // 30: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	30, // 31: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	3,  // 32: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	5,  // 33: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	41, // 34: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	43, // 35: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	44, // 36: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	45, // 37: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	40, // 38: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	4,  // 39: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	12, // 40: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	42, // 41: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	46, // 42: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	5,  // 43: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	14, // 44: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	15, // 45: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	17, // 46: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	18, // 47: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	19, // 48: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	20, // 49: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	22, // 50: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	23, // 51: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	26, // 52: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	35, // 53: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	37, // 54: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	38, // 55: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	7,  // 56: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	16, // 57: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	7,  // 58: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	7,  // 59: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	7,  // 60: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	21, // 61: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	23, // 62: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	16, // 63: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	27, // 64: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	36, // 65: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	39, // 66: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	39, // 67: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	56, // [56:68] is the sub-list for method output_type
-	44, // [44:56] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	5,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	0,  // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
+	8,  // 5: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	51, // 6: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	1,  // 7: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
+	10, // 8: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	12, // 9: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	14, // 10: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	15, // 11: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	51, // 12: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	5,  // 13: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 14: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	11, // 15: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	2,  // 16: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	51, // 17: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	13, // 18: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	5,  // 19: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	5,  // 20: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	8,  // 21: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	9,  // 22: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	6,  // 23: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	6,  // 24: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	6,  // 25: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	27, // 26: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	8,  // 27: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	51, // 28: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	29, // 29: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	28, // 30: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	5,  // 31: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	5,  // 32: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	5,  // 33: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 34: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	32, // 35: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	33, // 36: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	35, // 37: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	36, // 38: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	37, // 39: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	38, // 40: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	7,  // 41: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	7,  // 42: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	34, // 43: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	3,  // 44: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	5,  // 45: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	45, // 46: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	47, // 47: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	48, // 48: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	49, // 49: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	44, // 50: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	4,  // 51: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	14, // 52: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	46, // 53: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	50, // 54: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	5,  // 55: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	16, // 56: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	17, // 57: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	19, // 58: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	20, // 59: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	21, // 60: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	22, // 61: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	23, // 62: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	25, // 63: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	26, // 64: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	30, // 65: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	39, // 66: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	41, // 67: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	42, // 68: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	9,  // 69: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	18, // 70: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	9,  // 71: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 72: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 73: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 74: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	24, // 75: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	26, // 76: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	18, // 77: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	31, // 78: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	40, // 79: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	43, // 80: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	43, // 81: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	69, // [69:82] is the sub-list for method output_type
+	56, // [56:69] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -3834,24 +4274,26 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	if File_fairfeed_v1_fairfeed_proto != nil {
 		return
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[13].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[26].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
 		(*SubscribeResponse_SnapshotFinished)(nil),
 		(*SubscribeResponse_Rewind)(nil),
 		(*SubscribeResponse_Heartbeat)(nil),
+		(*SubscribeResponse_Clear)(nil),
+		(*SubscribeResponse_Reassigned)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   42,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Fairfeed_ListSubscriptions_FullMethodName    = "/fairfeed.v1.Fairfeed/ListSubscriptions"
 	Fairfeed_DescribeSubscription_FullMethodName = "/fairfeed.v1.Fairfeed/DescribeSubscription"
 	Fairfeed_UpdateSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/UpdateSubscription"
+	Fairfeed_ChangeSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/ChangeSubscription"
 	Fairfeed_SeekSubscription_FullMethodName     = "/fairfeed.v1.Fairfeed/SeekSubscription"
 	Fairfeed_DeleteSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/DeleteSubscription"
 	Fairfeed_ExportSubscriptions_FullMethodName  = "/fairfeed.v1.Fairfeed/ExportSubscriptions"
@@ -48,6 +49,10 @@ type FairfeedClient interface {
 	DescribeSubscription(ctx context.Context, in *DescribeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	// Pauses, resumes, or changes the scan's rate limit.
 	UpdateSubscription(ctx context.Context, in *UpdateSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
+	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
+	// positions stay. Open streams end with UNAVAILABLE, and learn what to do when they reconnect.
+	// A change of parts ends them with ABORTED.
+	ChangeSubscription(ctx context.Context, in *ChangeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	// Starts a new generation at a timestamp. Open streams end with ABORTED.
 	SeekSubscription(ctx context.Context, in *SeekSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	DeleteSubscription(ctx context.Context, in *DeleteSubscriptionRequest, opts ...grpc.CallOption) (*DeleteSubscriptionResponse, error)
@@ -105,6 +110,16 @@ func (c *fairfeedClient) UpdateSubscription(ctx context.Context, in *UpdateSubsc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Subscription)
 	err := c.cc.Invoke(ctx, Fairfeed_UpdateSubscription_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *fairfeedClient) ChangeSubscription(ctx context.Context, in *ChangeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Subscription)
+	err := c.cc.Invoke(ctx, Fairfeed_ChangeSubscription_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +228,10 @@ type FairfeedServer interface {
 	DescribeSubscription(context.Context, *DescribeSubscriptionRequest) (*Subscription, error)
 	// Pauses, resumes, or changes the scan's rate limit.
 	UpdateSubscription(context.Context, *UpdateSubscriptionRequest) (*Subscription, error)
+	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
+	// positions stay. Open streams end with UNAVAILABLE, and learn what to do when they reconnect.
+	// A change of parts ends them with ABORTED.
+	ChangeSubscription(context.Context, *ChangeSubscriptionRequest) (*Subscription, error)
 	// Starts a new generation at a timestamp. Open streams end with ABORTED.
 	SeekSubscription(context.Context, *SeekSubscriptionRequest) (*Subscription, error)
 	DeleteSubscription(context.Context, *DeleteSubscriptionRequest) (*DeleteSubscriptionResponse, error)
@@ -247,6 +266,9 @@ func (UnimplementedFairfeedServer) DescribeSubscription(context.Context, *Descri
 }
 func (UnimplementedFairfeedServer) UpdateSubscription(context.Context, *UpdateSubscriptionRequest) (*Subscription, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateSubscription not implemented")
+}
+func (UnimplementedFairfeedServer) ChangeSubscription(context.Context, *ChangeSubscriptionRequest) (*Subscription, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeSubscription not implemented")
 }
 func (UnimplementedFairfeedServer) SeekSubscription(context.Context, *SeekSubscriptionRequest) (*Subscription, error) {
 	return nil, status.Error(codes.Unimplemented, "method SeekSubscription not implemented")
@@ -361,6 +383,24 @@ func _Fairfeed_UpdateSubscription_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(FairfeedServer).UpdateSubscription(ctx, req.(*UpdateSubscriptionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Fairfeed_ChangeSubscription_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeSubscriptionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FairfeedServer).ChangeSubscription(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fairfeed_ChangeSubscription_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FairfeedServer).ChangeSubscription(ctx, req.(*ChangeSubscriptionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -524,6 +564,10 @@ var Fairfeed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateSubscription",
 			Handler:    _Fairfeed_UpdateSubscription_Handler,
+		},
+		{
+			MethodName: "ChangeSubscription",
+			Handler:    _Fairfeed_ChangeSubscription_Handler,
 		},
 		{
 			MethodName: "SeekSubscription",

@@ -20,6 +20,7 @@ import (
 var callers = map[string]Role{
 	fairfeedv1.Fairfeed_CreateSubscription_FullMethodName:   Admin,
 	fairfeedv1.Fairfeed_UpdateSubscription_FullMethodName:   Admin,
+	fairfeedv1.Fairfeed_ChangeSubscription_FullMethodName:   Admin,
 	fairfeedv1.Fairfeed_SeekSubscription_FullMethodName:     Admin,
 	fairfeedv1.Fairfeed_DeleteSubscription_FullMethodName:   Admin,
 	fairfeedv1.Fairfeed_ExportSubscriptions_FullMethodName:  Admin,

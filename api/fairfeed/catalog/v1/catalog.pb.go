@@ -126,7 +126,7 @@ type Head struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// A timestamp of its own, taken when this generation was accepted or imported.
+	// A timestamp of its own, taken when this generation was accepted, imported or changed.
 	// It names the provisional GC hold and the shape's chunks.
 	AcceptTs     uint64 `protobuf:"varint,3,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
 	CreateUnixMs int64  `protobuf:"varint,4,opt,name=create_unix_ms,json=createUnixMs,proto3" json:"create_unix_ms,omitempty"`
@@ -150,6 +150,11 @@ type Head struct {
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
 	ImportTs uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
+	// Whether the shape has territories in place of cuts, and whether it has editions.
+	Hashed bool `protobuf:"varint,23,opt,name=hashed,proto3" json:"hashed,omitempty"`
+	Edited bool `protobuf:"varint,24,opt,name=edited,proto3" json:"edited,omitempty"`
+	// Stands for the keys and parts that it was created with, if it has been changed.
+	CreatedDigest []byte `protobuf:"bytes,25,opt,name=created_digest,json=createdDigest,proto3" json:"created_digest,omitempty"`
 	// Rises whenever spec.sink is set, even to what it was, which starts a stopped sink again.
 	SinkVersion   uint64 `protobuf:"varint,22,opt,name=sink_version,json=sinkVersion,proto3" json:"sink_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -305,6 +310,27 @@ func (x *Head) GetImportTs() uint64 {
 	return 0
 }
 
+func (x *Head) GetHashed() bool {
+	if x != nil {
+		return x.Hashed
+	}
+	return false
+}
+
+func (x *Head) GetEdited() bool {
+	if x != nil {
+		return x.Edited
+	}
+	return false
+}
+
+func (x *Head) GetCreatedDigest() []byte {
+	if x != nil {
+		return x.CreatedDigest
+	}
+	return nil
+}
+
 func (x *Head) GetSinkVersion() uint64 {
 	if x != nil {
 		return x.SinkVersion
@@ -312,13 +338,17 @@ func (x *Head) GetSinkVersion() uint64 {
 	return 0
 }
 
-// What does not change within a generation, and may be large.
+// What does not change within an acceptance, and may be large.
 type Shape struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*v1.KeyRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The first key of each part but the first.
-	Cuts          [][]byte `protobuf:"bytes,2,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	Census        *Census  `protobuf:"bytes,3,opt,name=census,proto3" json:"census,omitempty"`
+	Cuts        [][]byte           `protobuf:"bytes,2,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Census      *Census            `protobuf:"bytes,3,opt,name=census,proto3" json:"census,omitempty"`
+	Territories []*Shape_Territory `protobuf:"bytes,4,rep,name=territories,proto3" json:"territories,omitempty"`
+	// The edition before the first of edits.
+	BaseEdition   uint64     `protobuf:"varint,5,opt,name=base_edition,json=baseEdition,proto3" json:"base_edition,omitempty"`
+	Edits         []*v1.Edit `protobuf:"bytes,6,rep,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +400,27 @@ func (x *Shape) GetCuts() [][]byte {
 func (x *Shape) GetCensus() *Census {
 	if x != nil {
 		return x.Census
+	}
+	return nil
+}
+
+func (x *Shape) GetTerritories() []*Shape_Territory {
+	if x != nil {
+		return x.Territories
+	}
+	return nil
+}
+
+func (x *Shape) GetBaseEdition() uint64 {
+	if x != nil {
+		return x.BaseEdition
+	}
+	return 0
+}
+
+func (x *Shape) GetEdits() []*v1.Edit {
+	if x != nil {
+		return x.Edits
 	}
 	return nil
 }
@@ -454,6 +505,8 @@ type Progress struct {
 	AdvanceTs     uint64 `protobuf:"varint,4,opt,name=advance_ts,json=advanceTs,proto3" json:"advance_ts,omitempty"`
 	SnapshotRows  uint64 `protobuf:"varint,5,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
 	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// The last edition that is acknowledged. The scans of later ones are in owed already.
+	Edition       uint64 `protobuf:"varint,7,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +579,13 @@ func (x *Progress) GetSnapshotRows() uint64 {
 func (x *Progress) GetSnapshotBytes() uint64 {
 	if x != nil {
 		return x.SnapshotBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
 	}
 	return 0
 }
@@ -611,6 +671,51 @@ func (x *Hold) GetSole() bool {
 	return false
 }
 
+// The spans that each part has whole. All other keys are divided by hash.
+type Shape_Territory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*v1.KeyRange         `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shape_Territory) Reset() {
+	*x = Shape_Territory{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shape_Territory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shape_Territory) ProtoMessage() {}
+
+func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
+func (*Shape_Territory) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 type Census_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -621,7 +726,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +738,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +780,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +792,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +839,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xab\x04\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x82\x05\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -756,12 +861,20 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"openUnixMs\x12\x18\n" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1b\n" +
-	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12!\n" +
-	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\"\x7f\n" +
+	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12\x16\n" +
+	"\x06hashed\x18\x17 \x01(\bR\x06hashed\x12\x16\n" +
+	"\x06edited\x18\x18 \x01(\bR\x06edited\x12%\n" +
+	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
+	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\"\xcd\x02\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
-	"\x06census\x18\x03 \x01(\v2\x1b.fairfeed.catalog.v1.CensusR\x06census\"\xbb\x03\n" +
+	"\x06census\x18\x03 \x01(\v2\x1b.fairfeed.catalog.v1.CensusR\x06census\x12F\n" +
+	"\vterritories\x18\x04 \x03(\v2$.fairfeed.catalog.v1.Shape.TerritoryR\vterritories\x12!\n" +
+	"\fbase_edition\x18\x05 \x01(\x04R\vbaseEdition\x12'\n" +
+	"\x05edits\x18\x06 \x03(\v2\x11.fairfeed.v1.EditR\x05edits\x1a8\n" +
+	"\tTerritory\x12+\n" +
+	"\x05spans\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\"\xbb\x03\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\x04R\x06shards\x12S\n" +
 	"\x0eshards_by_node\x18\x02 \x03(\v2-.fairfeed.catalog.v1.Census.ShardsByNodeEntryR\fshardsByNode\x126\n" +
@@ -776,7 +889,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aSection\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\x04R\x06shards\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xcd\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xe7\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12)\n" +
@@ -784,7 +897,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"advance_ts\x18\x04 \x01(\x04R\tadvanceTs\x12#\n" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
-	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"\x85\x01\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
+	"\aedition\x18\a \x01(\x04R\aedition\"\x85\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -804,7 +918,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Settings)(nil),            // 1: fairfeed.catalog.v1.Settings
@@ -813,25 +927,30 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Census)(nil),              // 4: fairfeed.catalog.v1.Census
 	(*Progress)(nil),            // 5: fairfeed.catalog.v1.Progress
 	(*Hold)(nil),                // 6: fairfeed.catalog.v1.Hold
-	(*Census_Mark)(nil),         // 7: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 8: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 9: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 10: fairfeed.v1.SubscriptionSpec
-	(*v1.KeyRange)(nil),         // 11: fairfeed.v1.KeyRange
+	(*Shape_Territory)(nil),     // 7: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 8: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 9: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 10: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 11: fairfeed.v1.SubscriptionSpec
+	(*v1.KeyRange)(nil),         // 12: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 13: fairfeed.v1.Edit
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	10, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	11, // 1: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	11, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	12, // 1: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
 	4,  // 2: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	8,  // 3: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	7,  // 4: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	9,  // 5: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	11, // 6: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 3: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	13, // 4: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	9,  // 5: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	8,  // 6: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	10, // 7: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	12, // 8: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	12, // 9: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -845,7 +964,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

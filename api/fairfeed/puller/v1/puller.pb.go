@@ -33,7 +33,9 @@ type Reader struct {
 	Generation     uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Part           uint32                 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	// 0 for a peek.
-	Session       uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	// The last change in place that it knows of.
+	Edition       uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,13 @@ func (x *Reader) GetSession() uint64 {
 	return 0
 }
 
+func (x *Reader) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 type Plan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reader    *Reader                `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
@@ -121,7 +130,11 @@ type Plan struct {
 	// The puller's version of this protocol.
 	Protocol uint32 `protobuf:"varint,14,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// An earlier consumer may be handling rows for up to this long. See Leases.AwaitTurn.
-	TurnWaitMs    uint32 `protobuf:"varint,15,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
+	TurnWaitMs uint32 `protobuf:"varint,15,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
+	// The events that follow Opened.
+	Preface []*v1.SubscribeResponse `protobuf:"bytes,16,rep,name=preface,proto3" json:"preface,omitempty"`
+	// A position that opens the same stream again, preface included.
+	Position      []byte `protobuf:"bytes,17,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +251,20 @@ func (x *Plan) GetTurnWaitMs() uint32 {
 		return x.TurnWaitMs
 	}
 	return 0
+}
+
+func (x *Plan) GetPreface() []*v1.SubscribeResponse {
+	if x != nil {
+		return x.Preface
+	}
+	return nil
+}
+
+func (x *Plan) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 type GetLayoutRequest struct {
@@ -730,7 +757,7 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x93\x01\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xad\x01\n" +
 	"\x06Reader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1e\n" +
@@ -738,7 +765,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x04R\asession\"\x8a\x04\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\"\xe0\x04\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -752,7 +780,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\r \x01(\x04R\rsnapshotBytes\x12\x1a\n" +
 	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12 \n" +
 	"\fturn_wait_ms\x18\x0f \x01(\rR\n" +
-	"turnWaitMsB\x12\n" +
+	"turnWaitMs\x128\n" +
+	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
+	"\bposition\x18\x11 \x01(\fR\bpositionB\x12\n" +
 	"\x10_current_session\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
@@ -815,45 +845,47 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 
 var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
-	(*Reader)(nil),              // 0: fairfeed.puller.v1.Reader
-	(*Plan)(nil),                // 1: fairfeed.puller.v1.Plan
-	(*GetLayoutRequest)(nil),    // 2: fairfeed.puller.v1.GetLayoutRequest
-	(*Layout)(nil),              // 3: fairfeed.puller.v1.Layout
-	(*Leg)(nil),                 // 4: fairfeed.puller.v1.Leg
-	(*Progress)(nil),            // 5: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),         // 6: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),        // 7: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),       // 8: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),         // 9: fairfeed.v1.KeyRange
-	(*v1.Slice)(nil),            // 10: fairfeed.v1.Slice
-	(*v1.SubscribeRequest)(nil), // 11: fairfeed.v1.SubscribeRequest
+	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
+	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
+	(*GetLayoutRequest)(nil),     // 2: fairfeed.puller.v1.GetLayoutRequest
+	(*Layout)(nil),               // 3: fairfeed.puller.v1.Layout
+	(*Leg)(nil),                  // 4: fairfeed.puller.v1.Leg
+	(*Progress)(nil),             // 5: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),          // 6: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),         // 7: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),        // 8: fairfeed.puller.v1.ProbeResponse
+	(*v1.KeyRange)(nil),          // 9: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 10: fairfeed.v1.SubscribeResponse
+	(*v1.Slice)(nil),             // 11: fairfeed.v1.Slice
+	(*v1.SubscribeRequest)(nil),  // 12: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
 	9,  // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
 	9,  // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	3,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	10, // 4: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 5: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	9,  // 6: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	9,  // 7: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	4,  // 8: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	5,  // 9: fairfeed.puller.v1.ReadRequest.ahead:type_name -> fairfeed.puller.v1.Progress
-	9,  // 10: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	5,  // 11: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	11, // 12: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	2,  // 13: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	6,  // 14: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	4,  // 15: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 16: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	3,  // 17: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	7,  // 18: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	8,  // 19: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	11, // 5: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	0,  // 6: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	9,  // 7: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	9,  // 8: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	4,  // 9: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	5,  // 10: fairfeed.puller.v1.ReadRequest.ahead:type_name -> fairfeed.puller.v1.Progress
+	9,  // 11: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	5,  // 12: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	12, // 13: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	2,  // 14: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	6,  // 15: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	4,  // 16: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 17: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	3,  // 18: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	7,  // 19: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	8,  // 20: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
