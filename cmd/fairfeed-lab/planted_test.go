@@ -134,7 +134,7 @@ func readThrough(t *testing.T, proxy *tamperer, truth *workload.Workload, name s
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 
-	checker := check.New(check.Config{Workload: truth, Ranges: ranges, StartTS: created.StartTs, Snapshot: true, FirstReceipt: func(uint64, uint64) {}})
+	checker := check.New(check.Config{Workload: truth, Keys: check.Keys{Ranges: ranges}, StartTS: created.StartTs, Snapshot: true, FirstReceipt: func(uint64, uint64) {}})
 	reader := consumer.New(consumer.Config{Pullers: []string{listener.Addr().String()}, Name: name, Gateway: true, Checker: checker, Clock: clock.Local()})
 	reader.Start(t.Context())
 	_ = clock.Until(t.Context(), func() bool {

@@ -9,10 +9,8 @@
 package check
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
-	"sort"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -22,9 +20,8 @@ import (
 // Config describes what one consumer should receive.
 type Config struct {
 	Workload *workload.Workload
-	// Ranges are sorted and disjoint.
-	Ranges  []*fairfeedv1.KeyRange
-	StartTS uint64
+	Keys     Keys
+	StartTS  uint64
 	// Snapshot is whether one was asked for, and Rolling whether its rows may be as of any time since the start.
 	Snapshot, Rolling bool
 	// FirstReceipt is told of each change when it first arrives.
@@ -76,7 +73,7 @@ type Checker struct {
 
 // New returns a checker for a consumer that has received nothing.
 func New(config Config) *Checker {
-	c := &Checker{PageTimestamps: map[uint64]bool{}, config: config, rows: newBackgroundRows(config.Workload, config.Ranges)}
+	c := &Checker{PageTimestamps: map[uint64]bool{}, config: config, rows: newBackgroundRows(config.Workload, config.Keys)}
 	c.ledger = newLedger(c.rows, &c.config, &c.Tally)
 	if !config.Snapshot {
 		// Scattered changes would otherwise fault in every page during the first measured seconds.
@@ -133,7 +130,7 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	}
 	history, computed := c.config.Workload.Find(change.Key)
 	if !computed || !history.Background() {
-		if !c.inRange(change.Key) {
+		if !c.config.Keys.Contains(change.Key) {
 			return outOfRange
 		}
 		if version, ingested := c.config.Workload.Ingested(change.Key); ingested {
@@ -143,7 +140,7 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 		return ""
 	}
 	slot, ok := c.rows.slot(history.Row)
-	if !ok {
+	if !ok || c.rows.hashed.contains(slot) && !c.config.Keys.Contains(change.Key) {
 		return outOfRange
 	}
 	base := history.At(start)
@@ -182,12 +179,6 @@ const (
 	neverCommitted = "no such change was committed"
 	wrongValue     = "not the true value"
 )
-
-func (c *Checker) inRange(key []byte) bool {
-	ranges := c.config.Ranges
-	i := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].Start, key) > 0 }) - 1
-	return i >= 0 && (len(ranges[i].End) == 0 || bytes.Compare(key, ranges[i].End) < 0)
-}
 
 // Receive enters a verified batch.
 func (c *Checker) Receive(b *Batch) {
@@ -248,7 +239,7 @@ func (c *Checker) enter(checkpoint bool, event func(*ledger)) {
 // The record must have been read after the last event arrived.
 func (c *Checker) Finish(record *Record) {
 	c.ledger.sweep()
-	keys := record.within(c.config.Ranges)
+	keys := record.within(c.config.Keys)
 	c.diary.replay(keys, newLedger(keys, &c.config, &c.Tally))
 	c.ledger, c.diary = nil, nil
 }

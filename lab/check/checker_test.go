@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -86,7 +87,7 @@ type session struct {
 
 func (w *world) open() *session {
 	s := &session{world: w}
-	s.Checker = New(Config{Workload: w.workload, Ranges: w.ranges, StartTS: start, Snapshot: true, FirstReceipt: func(uint64, uint64) { s.firsts++ }})
+	s.Checker = New(Config{Workload: w.workload, Keys: Keys{Ranges: w.ranges}, StartTS: start, Snapshot: true, FirstReceipt: func(uint64, uint64) { s.firsts++ }})
 	s.Open()
 	return s
 }
@@ -229,6 +230,33 @@ func TestSnapshotRowsAfterTheLastCheckpointMustComeAgain(t *testing.T) {
 	s.advance(0, 1)
 	if got := s.verdict(); !strings.Contains(got, "missing from the snapshot") {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAHashedPartGetsItsKeysAndNoOthers(t *testing.T) {
+	w := newWorld(t)
+	keys := Keys{Ranges: w.ranges[:1], Hashed: w.ranges[1:], Part: 1, Parts: 3}
+	play := func(rows []client.Change) string {
+		s := &session{world: w, Checker: New(Config{Workload: w.workload, Keys: keys, StartTS: start, Snapshot: true, FirstReceipt: func(uint64, uint64) {}})}
+		s.send(rows)
+		s.mark(steps)
+		return s.verdict()
+	}
+	all := slices.Concat(w.snapshot, w.changes)
+	own := slices.DeleteFunc(slices.Clone(all), func(c client.Change) bool {
+		return string(c.Key) >= string(w.ranges[1].Start) && crc32.ChecksumIEEE(c.Key)%3 != 1
+	})
+	if got := play(own); got != "" {
+		t.Error(got)
+	}
+	if got := play(all); !strings.Contains(got, outOfRange) {
+		t.Errorf("with the other parts' rows: %q", got)
+	}
+	if got := play(slices.DeleteFunc(own, func(c client.Change) bool { return !inRanges(keys.Ranges, c.Key) })); !strings.Contains(got, "missing") {
+		t.Errorf("without its hashed rows: %q", got)
+	}
+	if other := (Keys{Hashed: w.ranges[1:]}); !Divides([]Keys{keys, other}, w.ranges) || Divides([]Keys{keys, {}}, w.ranges) || Divides([]Keys{keys, keys}, w.ranges) {
+		t.Error("parts must have each key once")
 	}
 }
 

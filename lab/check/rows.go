@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -13,16 +12,20 @@ import (
 // backgroundRows is the keySet of the computed rows in a consumer's ranges.
 type backgroundRows struct {
 	workload *workload.Workload
+	keys     Keys
 	spans    []workload.Span
+	// hashed holds the slots of which the consumer has only some. The others never have a value or a change.
+	hashed slotSet
 	// firstSlots has one entry for each span, and then the total.
 	firstSlots []uint32
 }
 
-func newBackgroundRows(w *workload.Workload, ranges []*fairfeedv1.KeyRange) *backgroundRows {
-	r := &backgroundRows{workload: w, spans: Spans(w.Layout, ranges), firstSlots: []uint32{0}}
+func newBackgroundRows(w *workload.Workload, keys Keys) *backgroundRows {
+	r := &backgroundRows{workload: w, keys: keys, spans: Spans(w.Layout, keys.Cover()), firstSlots: []uint32{0}}
 	for _, span := range r.spans {
 		r.firstSlots = append(r.firstSlots, r.len()+uint32(span.Hi-span.Lo))
 	}
+	r.hashed = slotsIn(r, keys.Hashed)
 	return r
 }
 
@@ -60,6 +63,9 @@ func (r *backgroundRows) ceil(key []byte) uint32 {
 }
 
 func (r *backgroundRows) between(slot uint32, from, to uint64) (bool, uint32) {
+	if r.hashed.contains(slot) && !r.keys.Contains(r.key(slot)) {
+		return false, 0
+	}
 	history := r.workload.History(r.row(slot))
 	base := history.At(from)
 	return !history.Deleted(base), uint32(history.At(to) - base)
@@ -91,21 +97,4 @@ func slotsIn(keys keySet, ranges []*fairfeedv1.KeyRange) (set slotSet) {
 func (s slotSet) contains(slot uint32) bool {
 	i := sort.Search(len(s), func(i int) bool { return s[i][1] > slot })
 	return i < len(s) && s[i][0] <= slot
-}
-
-// SameKeys reports whether two lists of ranges hold the same keys, each in order and once.
-func SameKeys(a, b []*fairfeedv1.KeyRange) bool {
-	return slices.EqualFunc(boundaries(a), boundaries(b), bytes.Equal)
-}
-
-// boundaries lists the starts and ends of ranges, leaving out where two touch.
-func boundaries(ranges []*fairfeedv1.KeyRange) (keys [][]byte) {
-	for _, r := range ranges {
-		if last := len(keys) - 1; last >= 0 && bytes.Equal(keys[last], r.Start) {
-			keys[last] = r.End
-		} else {
-			keys = append(keys, r.Start, r.End)
-		}
-	}
-	return keys
 }

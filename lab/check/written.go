@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
@@ -53,11 +52,11 @@ func NewRecord(w *workload.Workload, clients []Write) *Record {
 	return record
 }
 
-func (r *Record) within(ranges []*fairfeedv1.KeyRange) (keys writtenKeys) {
-	for _, slots := range slotsIn(r.keys, ranges) {
+func (r *Record) within(part Keys) (keys writtenKeys) {
+	for _, slots := range slotsIn(r.keys, part.Cover()) {
 		keys = append(keys, r.keys[slots[0]:slots[1]]...)
 	}
-	return keys
+	return slices.DeleteFunc(keys, func(writes []Write) bool { return !part.Contains([]byte(writes[0].Key)) })
 }
 
 // writtenKeys is a keySet that lists each key's writes in commit order.

@@ -64,7 +64,7 @@ writes: [{id: w, range: [0, 1], changes_per_s: 2000, zipf_s: 0.9}]`), sets...)
 }
 
 func newConsumer(w *workload.Workload) *Consumer {
-	checker := check.New(check.Config{Workload: w, Ranges: []*fairfeedv1.KeyRange{{}}, StartTS: start, FirstReceipt: func(uint64, uint64) {}})
+	checker := check.New(check.Config{Workload: w, Keys: check.Keys{Ranges: []*fairfeedv1.KeyRange{{}}}, StartTS: start, FirstReceipt: func(uint64, uint64) {}})
 	return New(Config{Checker: checker, Clock: clock.Local()})
 }
 

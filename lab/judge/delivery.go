@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -68,6 +69,27 @@ func (j *judge) rescanShare(c scenario.Check) report.Check {
 	sums := tallies(traces)
 	return worst(traces, c.MaxShare, atMost, "share of the snapshot that came again", func(t *Trace) finding {
 		return finding{value: share(sums[t.Serial].SnapshotRepeats, sums[t.Serial].SnapshotSize)}
+	})
+}
+
+// spread holds each part's distinct snapshot rows, and its distinct changes, to an even share.
+func (j *judge) spread(c scenario.Check) report.Check {
+	return worst(j.accepted(c.Subs), c.MaxShare, atMost, "share by which a part's rows or changes are off an even one", func(t *Trace) (f finding) {
+		parts := j.partsOf(t)
+		for _, count := range []func(check.Tally) int64{
+			func(t check.Tally) int64 { return t.SnapshotRows },
+			func(t check.Tally) int64 { return t.Rows - t.Duplicates - t.SnapshotRows },
+		} {
+			var total int64
+			for _, part := range parts {
+				total += count(part.Tally)
+			}
+			if total > 0 {
+				f.value = max(f.value, math.Abs(share(count(t.Tally), total)*float64(len(parts))-1))
+			}
+		}
+		f.absent = len(parts) == 1
+		return f
 	})
 }
 

@@ -40,6 +40,7 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"retry_rate":         (*judge).retryRate,
 	"rescan_share":       (*judge).rescanShare,
 	"gc_hold":            (*judge).gcHold,
+	"spread":             (*judge).spread,
 	"released":           (*judge).released,
 	"drained":            (*judge).drained,
 	"puller_limits":      (*judge).pullerLimits,

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/lab/check"
 	"github.com/fairfeed/fairfeed/lab/clock"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
@@ -89,7 +90,7 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 	neverLive := func(e *Evidence) {
 		change(&e.Traces[1], Window{1, 35}, func(s *Sample) { s.Watermark, s.SnapshotRows = 0, min(s.SnapshotRows, 1) })
 	}
-	tested := map[string]bool{}
+	tested := map[string]bool{"spread": true} // it needs parts, and has a test of its own
 	for check, damage := range map[string]func(*Evidence){
 		"safety":                          func(e *Evidence) { e.Traces[1].Tally.Violate("lost") },
 		"lag, subs: standing, under_s: 1": lagAt(Window{5, 5.45}),
@@ -138,6 +139,21 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 	}
 	if len(tested) != len(rules) {
 		t.Errorf("%d of %d checks are tested", len(tested), len(rules))
+	}
+}
+
+func TestSpreadCountsRowsAndChangesApart(t *testing.T) {
+	for _, c := range []struct {
+		rows, changes int64
+		holds         bool
+	}{{110, 90, true}, {150, 50, false}, {100, 130, false}} {
+		e := healthy()
+		e.Traces = append(e.Traces, e.Traces[1])
+		e.Traces[1].Tally = check.Tally{Rows: 200, SnapshotRows: 100}
+		e.Traces[2].Part, e.Traces[2].Tally = 1, check.Tally{Rows: c.rows + c.changes, SnapshotRows: c.rows}
+		if r := Run(parse(t, "spread, max_share: 0.1"), e, everything); r.Passed != c.holds {
+			t.Errorf("%+v: %+v", c, r.Checks[0])
+		}
 	}
 }
 

@@ -127,18 +127,16 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 }
 
 // vet holds the answer to a create to what was asked, since the checkers take
-// their keys and start from it. It returns each part's ranges, and any violation.
-func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv1.Subscription) ([][]*fairfeedv1.KeyRange, string) {
+// their keys and start from it. It returns each part's keys, and any violation.
+func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv1.Subscription) ([]check.Keys, string) {
 	// Clocks on different machines agree only so well.
 	const toleranceS = 0.1
-	parts := make([][]*fairfeedv1.KeyRange, s.Parts)
-	for i := range min(len(parts), len(created.Parts)) {
-		parts[i] = created.Parts[i].Ranges
-	}
+	parts := make([]check.Keys, s.Parts)
+	copy(parts, check.PartsOf(created))
 	// Another machine that shares the subscription may have asked earlier.
 	early := s.Parts == 1 && clock.Seconds(created.StartTs, s.requestTS) > toleranceS
 	switch {
-	case !check.SameKeys(slices.Concat(parts...), asked.Ranges):
+	case len(created.Parts) != s.Parts || !check.Divides(parts, asked.Ranges):
 		return parts, "its parts do not divide the ranges that were asked for"
 	case asked.StartTs != 0 && created.StartTs != asked.StartTs,
 		asked.StartTs == 0 && (early || clock.Seconds(s.answerTS, created.StartTs) > toleranceS):
@@ -148,11 +146,11 @@ func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv
 }
 
 // open gives a reader its checker and consumer, and starts them.
-func (r *consumerRole) open(c *reader, ranges []*fairfeedv1.KeyRange, created *fairfeedv1.Subscription, violation string) {
-	c.startTS, c.trace.Spans = created.StartTs, check.Spans(r.workload.Layout, ranges)
+func (r *consumerRole) open(c *reader, keys check.Keys, created *fairfeedv1.Subscription, violation string) {
+	c.startTS, c.trace.Spans = created.StartTs, check.Spans(r.workload.Layout, keys.Cover())
 	c.latencies = r.newLatencies(&c.trace)
 	c.checker = check.New(check.Config{
-		Workload: r.workload, Ranges: ranges, StartTS: c.startTS, Snapshot: c.trace.Snapshot, Rolling: c.trace.Rolling, FirstReceipt: c.latencies.record,
+		Workload: r.workload, Keys: keys, StartTS: c.startTS, Snapshot: c.trace.Snapshot, Rolling: c.trace.Rolling, FirstReceipt: c.latencies.record,
 	})
 	if violation != "" {
 		c.checker.Violate("%s", violation)

@@ -160,6 +160,7 @@ var checkFields = map[string]fields{
 	"retry_rate":         {"per_shard_per_s", ""},
 	"rescan_share":       {"max_share", "subs"},
 	"gc_hold":            {"under_s", ""},
+	"spread":             {"max_share", "subs"},
 	"released":           {"", "window_s"},
 	"drained":            {"", "subs"},
 	"puller_limits":      {"", ""},
