@@ -87,7 +87,6 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &run{Options: o, setting: setting, log: slog.New(slog.NewTextHandler(log, nil))}
 	r.report = Report{History: &r.history, Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s, extras %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags, o.Extras)}
 	r.history.HoldsLapse = setting.HoldsLapse()
-	r.history.Leases = o.Extras.Has(extras.Takeovers)
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}

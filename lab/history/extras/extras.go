@@ -32,7 +32,7 @@ func All() Set {
 }
 
 // Default returns the extras that a run has unless it names its own.
-func Default() Set { return Set{RKeys, Merges, Pipelined} }
+func Default() Set { return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined} }
 
 // Has reports whether the set holds an extra.
 func (s Set) Has(name Name) bool { return slices.Contains(s, name) }

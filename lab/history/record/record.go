@@ -22,8 +22,6 @@ type History struct {
 	Generations []*Generation
 	Refusals    []Refusal
 	Trials      []Trial
-	// Leases says that consumers are promised a lease.
-	Leases bool
 	// HoldsLapse says that the store honours a hold on its history only briefly.
 	HoldsLapse bool
 	// Outages are the times when some puller may have been unable to reach etcd.

@@ -48,7 +48,7 @@ func (p *play) handLate(asked, at record.Time) {
 func TestTakeovers(t *testing.T) {
 	shared := func() *play {
 		p := newPlay()
-		p.Leases, p.g.SharedReplica = true, true
+		p.g.SharedReplica = true
 		return p
 	}
 	// The successor's first row comes at 202, its delete again at 302, and its last watermark at 303 or later.

@@ -45,7 +45,7 @@ func firstRow(s *record.Stream) record.Time {
 // handOut checks that the Go client gave rows to no replaced consumer, and applies them to a shared replica.
 func (s *stream) handOut(e *record.Event) {
 	late := e.Asked > s.succeeded
-	if late && s.Via != record.GRPC && len(e.Rows) > 0 && s.g.history.Leases {
+	if late && s.Via != record.GRPC && len(e.Rows) > 0 {
 		s.fail(Takeover, "it was handed %q at %d, %s after its successor's first row", e.Rows[0].Key, e.Rows[0].TS, e.Asked-s.succeeded)
 	}
 	if !s.g.SharedReplica || s.Peek {
