@@ -189,16 +189,16 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 
 func (p *Puller) assemble(now uint64) {
 	config := &p.config
-	disk := scratch.Open(config.DataDir, config.DiskLimit)
+	disk := scratch.Open(config.DataDir, config.DiskLimit/16*15)
 	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Probe: p.store.Probe, Logger: config.Logger, Metrics: config.Metrics})
 	p.log = changelog.New(changelog.Config{
-		Disk: disk, DiskBytes: config.DiskLimit / 16 * 15, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger,
+		Disk: disk, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.feed = feed.New(feed.Config{
 		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Lost: p.catalog.FailLost,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
-	p.backfill = &backfill.Pool{Store: p.store, Slots: p.slots, Disk: disk, Memory: budget.New(p.memoryShare(backfillShare))}
+	p.backfill = &backfill.Pool{Store: p.store, Slots: p.slots, Disk: disk.Beside(config.DiskLimit / 16), Memory: budget.New(p.memoryShare(backfillShare))}
 	p.legs = leg.NewService(leg.Config{
 		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Metrics: config.Metrics,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },

@@ -31,6 +31,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Disk hands out files in one directory.
 type Disk struct {
 	dir   string
+	limit int64
 	space *budget.Bytes
 }
 
@@ -42,8 +43,19 @@ func Open(dir string, limitBytes int64) *Disk {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
-	return &Disk{dir: dir, space: budget.New(limitBytes)}
+	return (&Disk{dir: dir}).Beside(limitBytes)
 }
+
+// Beside returns a disk in the same directory with a limit of its own, so that neither can fill the other.
+func (d *Disk) Beside(limitBytes int64) *Disk {
+	return &Disk{dir: d.dir, limit: limitBytes, space: budget.New(limitBytes)}
+}
+
+// Fits reports whether the limit leaves room for a new file with so many bytes.
+func (d *Disk) Fits(bytes int) bool { return d.space.Free() >= int64(len(header)+bytes) }
+
+// Limit returns how many bytes its files may hold.
+func (d *Disk) Limit() int64 { return d.limit }
 
 // File has one writer and any number of readers.
 type File struct {

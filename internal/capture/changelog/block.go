@@ -19,6 +19,10 @@ type block struct {
 	stamp       keys.Timeline
 	stampLimit  uint64
 	hasPrevious bool
+	size        int
+
+	// lost says that it could be kept neither in memory nor on disk.
+	lost bool
 
 	rows   rows // empty once on disk
 	file   *scratch.File

@@ -2,9 +2,7 @@ package changelog
 
 import (
 	"bytes"
-	"errors"
 	"math"
-	"os"
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -112,14 +110,14 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 		}
 		b := &ahead[0]
 		ahead = ahead[1:]
+		if b.lost {
+			return batch, ErrTruncated
+		}
 		if b.file == nil {
 			c.takeFromDisk()
 			b.rows.pick(c.ranges, c.take)
 		} else if err := c.readChunks(b); err != nil {
-			if !errors.Is(err, os.ErrClosed) {
-				c.log.config.Logger.Warn("cannot read the change log from disk; reading from the store instead", "error", err)
-			}
-			c.log.dropBefore(c.next.Load() + 1)
+			c.log.lose(c.next.Load(), "disk_error", err) // unless its file has just been freed
 			return batch, ErrTruncated
 		}
 		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))

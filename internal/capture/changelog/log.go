@@ -12,6 +12,10 @@ import (
 	"log/slog"
 	"sort"
 	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -21,11 +25,16 @@ import (
 // ErrTruncated means that a cursor's next block is gone or unreadable.
 var ErrTruncated = errors.New("the change log no longer holds this position")
 
+var errSlowDisk = errors.New("it does not keep up with the changes")
+
 // Config sizes a log.
 type Config struct {
-	Disk                   *scratch.Disk
-	MemoryBytes, DiskBytes int64
-	Logger                 *slog.Logger
+	// Disk is the log's alone, up to its limit.
+	Disk *scratch.Disk
+	// MemoryBytes may be passed by a quarter, and by one block, while the disk catches up with a burst.
+	MemoryBytes int64
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Log has one appender and any number of cursors.
@@ -33,26 +42,33 @@ type Log struct {
 	config  Config
 	sorter  sorter // the appender's
 	crowded wait.Signal
+	dropped *prometheus.CounterVec
 
 	mu struct {
 		sync.RWMutex
 		blocks []*block
 		// first is the sequence number of blocks[0].
 		first uint64
-		// blocks[:spilled] are on disk and the rest in memory.
+		// blocks[:spilled] are on disk or lost, and the rest in memory.
 		spilled                int
 		memoryBytes, diskBytes int64
-		// floor is the highest commit timestamp that has fallen off.
+		// floor is the highest commit timestamp that has fallen off or been lost.
 		floor uint64
 		// keep is the timestamp above which changes are wanted even with no cursor on them.
 		keep    uint64
 		cursors map[*Cursor]struct{}
+		// diskErr is the disk's last failure.
+		diskErr    error
+		diskFailed time.Time
 	}
 }
 
 // New returns an empty log. Run must be called for it to use its disk.
 func New(config Config) *Log {
 	l := &Log{config: config, crowded: wait.NewSignal()}
+	l.dropped = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "fairfeed_log_dropped_bytes_total", Help: "Changes that left the log while a consumer might still have read them.",
+	}, []string{"reason"})
 	l.mu.cursors = make(map[*Cursor]struct{})
 	return l
 }
@@ -60,19 +76,19 @@ func New(config Config) *Log {
 // Append copies encoded changes into a new block, and returns a test for the ranges that they touch.
 func (l *Log) Append(encoded []byte) (touches func(keys.Range) bool) {
 	b := l.sorter.newBlock(encoded)
-	touches = b.rows.touches
+	touches, b.size = b.rows.touches, len(encoded)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := len(l.mu.blocks); n > 0 {
 		b.highTS = max(b.highTS, l.mu.blocks[n-1].highTS)
 	}
+	// A disk that cannot keep up must not slow the feeds.
+	for l.mu.memoryBytes > l.config.MemoryBytes/4*5 {
+		l.loseLocked(l.mu.first+uint64(l.mu.spilled), "disk_slow", errSlowDisk)
+	}
 	l.mu.blocks = append(l.mu.blocks, b)
 	l.mu.memoryBytes += b.rows.bytes()
-	// A disk that cannot keep up must not slow the feeds.
-	for l.mu.memoryBytes > l.config.MemoryBytes && len(l.mu.blocks) > 1 {
-		l.dropLocked(1)
-	}
 	if l.crowdedLocked() {
 		l.crowded.Raise()
 	}
@@ -120,6 +136,16 @@ func (l *Log) Size() (memoryBytes, diskBytes int64) {
 	return l.mu.memoryBytes, l.mu.diskBytes
 }
 
+// DiskError returns why the disk has lately failed, been full or been too slow, or nil. Reaching its limit is no failure.
+func (l *Log) DiskError() error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if time.Since(l.mu.diskFailed) > 3*diskCheckInterval {
+		return nil
+	}
+	return l.mu.diskErr
+}
+
 // searchLocked returns the index of the first block with a change above ts.
 func (l *Log) searchLocked(ts uint64) int {
 	return sort.Search(len(l.mu.blocks), func(i int) bool { return l.mu.blocks[i].highTS > ts })
@@ -137,11 +163,41 @@ func (l *Log) dropLocked(n int) {
 	l.mu.spilled = max(l.mu.spilled-n, 0)
 }
 
-// dropBefore lets the blocks before seq fall off.
-func (l *Log) dropBefore(seq uint64) {
+// loseLocked gives up one block. The cursors before it still read as far as that.
+func (l *Log) loseLocked(seq uint64, reason string, err error) {
+	if seq < l.mu.first {
+		return
+	}
+	l.noteFailureLocked(err)
+	at := int(seq - l.mu.first)
+	b := l.mu.blocks[at]
+	l.dropped.WithLabelValues(reason).Add(float64(b.size))
+	l.mu.floor, l.mu.spilled = max(l.mu.floor, b.highTS), max(l.mu.spilled, at+1)
+	l.mu.memoryBytes -= b.rows.bytes()
+	*b = block{highTS: b.highTS, lost: true}
+	if at == 0 {
+		l.dropLocked(1)
+	}
+}
+
+func (l *Log) lose(seq uint64, reason string, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if seq > l.mu.first {
-		l.dropLocked(int(seq - l.mu.first))
+	l.loseLocked(seq, reason, err)
+}
+
+func (l *Log) noteFailureLocked(err error) {
+	if err == nil || errors.Is(err, scratch.ErrFull) {
+		return
 	}
+	if time.Since(l.mu.diskFailed) > diskCheckInterval {
+		l.config.Logger.Warn("the change log's disk is failing; consumers that are behind will read from the store", "error", err)
+	}
+	l.mu.diskErr, l.mu.diskFailed = err, time.Now()
+}
+
+func (l *Log) noteFailure(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.noteFailureLocked(err)
 }

@@ -17,6 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -42,9 +44,9 @@ type fixture struct {
 	all    []change.Change
 }
 
-func newFixture(t *testing.T, dir string, logDiskBytes, scratchBytes int64) *fixture {
-	config := Config{Disk: scratch.Open(dir, scratchBytes), MemoryBytes: memoryBytes, DiskBytes: logDiskBytes, Logger: slog.New(slog.DiscardHandler)}
-	f := &fixture{Log: New(config), t: t, dir: dir, random: rand.New(rand.NewPCG(1, uint64(logDiskBytes)))}
+func newFixture(t *testing.T, dir string, diskBytes int64) *fixture {
+	config := Config{Disk: scratch.Open(dir, diskBytes), MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}
+	f := &fixture{Log: New(config), t: t, dir: dir, random: rand.New(rand.NewPCG(1, uint64(diskBytes)))}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { f.Run(ctx) })
@@ -145,22 +147,22 @@ func encodeByKey(changes []change.Change) (encoded []byte) {
 
 func TestCursorsMatchModel(t *testing.T) {
 	for name, c := range map[string]struct {
-		dir                        string
-		logDiskBytes, scratchBytes int64
-		loses                      bool
+		dir          string
+		diskBytes    int64
+		loses, fails bool
 	}{
-		"large disk":   {logDiskBytes: plenty, scratchBytes: plenty},
-		"small disk":   {logDiskBytes: 1 << 20, scratchBytes: plenty, loses: true},
-		"full disk":    {logDiskBytes: plenty, scratchBytes: 300 << 10, loses: true},
+		"large disk":   {diskBytes: plenty},
+		"small disk":   {diskBytes: 1 << 20, loses: true},
+		"full disk":    {diskBytes: 300 << 10, loses: true},
 		"no disk":      {loses: true},
-		"missing disk": {dir: filepath.Join(os.DevNull, "data"), logDiskBytes: plenty, scratchBytes: plenty, loses: true},
+		"missing disk": {dir: filepath.Join(os.DevNull, "data"), diskBytes: plenty, loses: true, fails: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, cmp.Or(c.dir, t.TempDir()), c.logDiskBytes, c.scratchBytes)
+				f := newFixture(t, cmp.Or(c.dir, t.TempDir()), c.diskBytes)
 				outcomes := f.churn()
-				if outcomes[nil] == 0 || c.loses != (outcomes[ErrTruncated] > 0) {
-					t.Errorf("the cursors ended with %v", outcomes)
+				if outcomes[nil] == 0 || c.loses != (outcomes[ErrTruncated] > 0) || c.fails != (f.DiskError() != nil) {
+					t.Errorf("the cursors ended with %v, and the disk's error is %v", outcomes, f.DiskError())
 				}
 			})
 		})
@@ -176,7 +178,7 @@ func (f *fixture) churn() map[error]int {
 		f.Keep(uint64(max(len(f.all)-3000, 0)))
 		time.Sleep(trimInterval / 2)
 		synctest.Wait()
-		if memory, disk := f.Size(); memory > memoryBytes || disk > f.config.DiskBytes {
+		if memory, disk := f.Size(); memory > memoryBytes || disk > f.config.Disk.Limit() {
 			f.t.Fatalf("the log holds %d bytes in memory and %d on disk", memory, disk)
 		}
 		switch r := &readers[f.random.IntN(len(readers))]; {
@@ -199,7 +201,7 @@ func TestDamagedDiskRaisesTheFloor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, t.TempDir(), plenty, plenty)
+				f := newFixture(t, t.TempDir(), plenty)
 				f.grow(40)
 				data, err := os.ReadFile(f.files()[0])
 				if err := cmp.Or(err, os.WriteFile(f.files()[0], damage(data), 0o600)); err != nil {
@@ -221,9 +223,94 @@ func TestDamagedDiskRaisesTheFloor(t *testing.T) {
 	}
 }
 
+func (f *fixture) droppedBytes(reason string) float64 {
+	return testutil.ToFloat64(f.dropped.WithLabelValues(reason))
+}
+
+func TestLogAtItsLimitLosesOnlyItsOldestFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 16 << 20
+		f := newFixture(t, t.TempDir(), limit)
+		f.grow(400)
+		spill, err := f.config.Disk.Beside(limit / 15).Create()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer spill.Remove()
+		for err == nil {
+			_, err = spill.Append(make([]byte, 4<<10))
+		}
+		for range 40 {
+			f.grow(1)
+			if _, disk := f.Size(); disk < limit/10*9 {
+				t.Fatalf("the log on disk fell to %d KiB", disk>>10)
+			}
+		}
+		if err := f.finish(f.seek(everything, f.Floor())); err != nil || f.DiskError() != nil || f.droppedBytes("disk_limit") == 0 {
+			t.Errorf("read with error %v; the disk's error is %v, and %v bytes were dropped", err, f.DiskError(), f.droppedBytes("disk_limit"))
+		}
+	})
+}
+
+func TestBurstLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, t.TempDir(), plenty)
+		f.grow(100)
+		for _, size := range []int{memoryBytes / 3, 3 * memoryBytes} {
+			f.Append(change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: 1 << 30, Value: make([]byte, size)}))
+			synctest.Wait()
+		}
+		if floor := f.Floor(); floor != 0 {
+			t.Errorf("the floor rose to %d", floor)
+		}
+	})
+}
+
+func TestReaderKeepsWhatIsOnDiskWhenTheDiskStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Disk: scratch.Open(t.TempDir(), plenty), MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}
+		f := &fixture{Log: New(config), t: t, random: rand.New(rand.NewPCG(1, 1))}
+		r, s := f.seek(everything, 0), spiller{Log: f.Log}
+		for range 100 {
+			for f.grow(1); s.spillOldest(); {
+			}
+		}
+		onDisk := uint64(f.mu.spilled)
+		f.grow(100)
+		if err := f.finish(r); !errors.Is(err, ErrTruncated) || r.Passed() != onDisk {
+			t.Errorf("read %d of the %d blocks on disk, with error %v", r.Passed(), onDisk, err)
+		}
+		if memory, _ := f.Size(); memory > 3*memoryBytes/2 || !errors.Is(f.DiskError(), errSlowDisk) || f.droppedBytes("disk_slow") == 0 {
+			t.Errorf("%d bytes are in memory, %v were dropped, and the disk's error is %v", memory, f.droppedBytes("disk_slow"), f.DiskError())
+		}
+		if err := f.finish(f.seek(everything, f.Floor())); err != nil {
+			t.Errorf("reading from the floor: %v", err)
+		}
+	})
+}
+
+func TestBrokenDiskIsReportedBeforeItIsNeededAndUntilItIsMended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		obstacle := filepath.Join(t.TempDir(), "data")
+		if err := os.WriteFile(obstacle, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f := newFixture(t, obstacle, plenty)
+		time.Sleep(10 * diskCheckInterval)
+		broken := f.DiskError()
+		if err := os.Remove(obstacle); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(4 * diskCheckInterval)
+		if mended := f.DiskError(); broken == nil || mended != nil {
+			t.Errorf("the disk's error was %v, and then %v", broken, mended)
+		}
+	})
+}
+
 func TestCursorPinsTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, t.TempDir(), plenty, plenty)
+		f := newFixture(t, t.TempDir(), plenty)
 		r := f.seek(everything, 0)
 		f.Keep(math.MaxUint64)
 		f.grow(40)

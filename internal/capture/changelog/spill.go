@@ -2,7 +2,9 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"sort"
+	"syscall"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -10,6 +12,8 @@ import (
 
 const (
 	trimInterval = 250 * time.Millisecond
+	// diskCheckInterval is how soon a broken disk is noticed while nothing needs it.
+	diskCheckInterval = 10 * time.Second
 	// chunkBytes is the least that a cursor reads of a block on disk.
 	chunkBytes = 32 << 10
 	// segments is how many files share the disk limit; space is freed a file at a time.
@@ -35,11 +39,12 @@ type spiller struct {
 }
 
 // Run drops the blocks that nobody wants, and moves old ones to disk, until ctx
-// ends. With every consumer up to date, it never writes.
+// ends. With every consumer up to date, it writes no changes.
 func (l *Log) Run(ctx context.Context) {
 	s := spiller{Log: l}
 	ticker := time.NewTicker(trimInterval)
 	defer ticker.Stop()
+	var checked time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -50,6 +55,10 @@ func (l *Log) Run(ctx context.Context) {
 		case <-ticker.C:
 		case <-l.crowded:
 		}
+		if time.Since(checked) >= diskCheckInterval {
+			checked = time.Now()
+			l.checkDisk()
+		}
 		l.dropUnwanted()
 		for ctx.Err() == nil && s.spillOldest() {
 			s.freeSegments()
@@ -58,7 +67,15 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
-// crowdedLocked leaves a quarter of the memory for what arrives during a write.
+func (l *Log) checkDisk() {
+	file, err := l.config.Disk.Create()
+	l.noteFailure(err)
+	if err == nil {
+		file.Remove()
+	}
+}
+
+// crowdedLocked leaves room for what arrives during a write.
 func (l *Log) crowdedLocked() bool { return l.mu.memoryBytes > l.config.MemoryBytes/4*3 }
 
 func (l *Log) dropUnwanted() {
@@ -84,26 +101,52 @@ func (s *spiller) spillOldest() bool {
 		return false
 	}
 	seq, b := s.mu.first+uint64(s.mu.spilled), s.mu.blocks[s.mu.spilled]
+	inMemory, anyOnDisk := b.rows, s.mu.spilled > 0 && len(s.segments) > 0
 	s.mu.RUnlock()
 
-	file, chunks, err := s.write(seq, b.rows)
-	if err != nil {
-		s.config.Logger.Warn("cannot write the change log to disk; consumers that are behind will read from the store", "error", err)
-		s.dropBefore(seq + 1)
+	switch size := len(inMemory.data); {
+	case s.config.Disk.Fits(size):
+	case len(s.segments) > 0 && int64(size) <= s.config.Disk.Limit()/2:
+		s.evictOldest("disk_limit")
+		return true
+	default:
+		s.lose(seq, "disk_limit", nil)
 		return true
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if seq >= s.mu.first {
-		s.mu.memoryBytes -= b.rows.bytes()
-		b.rows, b.file, b.chunks = rows{}, file, chunks
-		s.mu.spilled++
+	file, chunks, err := s.write(seq, inMemory)
+	switch {
+	case (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && anyOnDisk:
+		s.noteFailure(err)
+		s.evictOldest("disk_full")
+	case err != nil:
+		s.lose(seq, "disk_error", err)
+	default:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if seq >= s.mu.first && !b.lost {
+			s.mu.memoryBytes -= b.rows.bytes()
+			b.rows, b.file, b.chunks = rows{}, file, chunks
+			s.mu.spilled++
+		}
 	}
 	return true
 }
 
+// evictOldest makes room by dropping the blocks of the oldest file.
+func (s *spiller) evictOldest(reason string) {
+	s.mu.Lock()
+	// The file may hold part of the block that did not fit, which stays in memory.
+	n := min(int(max(s.segments[0].end, s.mu.first)-s.mu.first), s.mu.spilled)
+	for _, b := range s.mu.blocks[:n] {
+		s.dropped.WithLabelValues(reason).Add(float64(b.size))
+	}
+	s.dropLocked(n)
+	s.mu.Unlock()
+	s.segments[0].end = 0
+}
+
 func (s *spiller) write(seq uint64, r rows) (*scratch.File, []chunk, error) {
-	if n := len(s.segments); n == 0 || s.segments[n-1].file.Size() >= s.config.DiskBytes/segments {
+	if n := len(s.segments); n == 0 || s.segments[n-1].file.Size() >= s.config.Disk.Limit()/segments {
 		file, err := s.config.Disk.Create()
 		if err != nil {
 			return nil, nil, err
@@ -127,21 +170,18 @@ func (s *spiller) write(seq uint64, r rows) (*scratch.File, []chunk, error) {
 	return seg.file, chunks, nil
 }
 
-// freeSegments removes the oldest files while they are unused or over the limit.
+// freeSegments removes the files whose blocks have all fallen off.
 func (s *spiller) freeSegments() {
-	var used int64
-	for _, seg := range s.segments {
-		used += seg.file.Size()
-	}
 	s.mu.RLock()
 	first := s.mu.first
 	s.mu.RUnlock()
-	for len(s.segments) > 0 && (s.segments[0].end <= first || used > s.config.DiskBytes) {
-		oldest := s.segments[0]
-		s.dropBefore(oldest.end)
-		used -= oldest.file.Size()
-		oldest.file.Remove()
+	for len(s.segments) > 0 && s.segments[0].end <= first {
+		s.segments[0].file.Remove()
 		s.segments = s.segments[1:]
+	}
+	var used int64
+	for _, seg := range s.segments {
+		used += seg.file.Size()
 	}
 	s.mu.Lock()
 	s.mu.diskBytes = used
