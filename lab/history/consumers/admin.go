@@ -32,6 +32,7 @@ func (s *subscription) drawStart(kind int) start {
 	if s.extra == extras.Rolling || s.extra != "" && s.fleet.Extras.Has(extras.Rolling) && s.random.IntN(3) == 0 {
 		from.snapshot, from.rolling = true, true
 	}
+	from.snapshot = from.snapshot || s.extra == extras.Edits
 	return from
 }
 
@@ -54,6 +55,9 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 		}
 	case s.extra == extras.Flapping:
 		spec.Ranges, spec.Parts = []*fairfeedv1.KeyRange{{}}, 1
+	case s.extra == extras.Edits:
+		s.bands = drawBands(s.random, keys)
+		spec.Ranges = s.bands.followed()
 	case kind == 1:
 		add(2, len(keys)/2)
 	case kind == 3:
@@ -130,7 +134,7 @@ func (s *subscription) create(ctx, faults context.Context) error {
 func (s *subscription) seek(ctx context.Context, from start) error {
 	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "rolling", from.rolling, "ago", from.ago)
 	old := s.supersede()
-	g := &record.Generation{Subscription: s.name, Keys: old.Keys, PreviousValues: old.PreviousValues}
+	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
 	err := s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
 		return api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: s.name, Ts: ts, Snapshot: g.Snapshot && !g.Rolling, Rolling: g.Rolling})
 	})
@@ -177,10 +181,14 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 }
 
 func noteAnswer(g *record.Generation, answer *fairfeedv1.Subscription) {
-	g.Number, g.StartTS = answer.Generation, answer.StartTs
-	for _, part := range answer.Parts {
-		g.Parts = append(g.Parts, rangesOf(part.Ranges))
+	g.Number, g.StartTS, g.Parts = answer.Generation, answer.StartTs, sharesOf(answer.Parts)
+}
+
+func sharesOf(parts []*fairfeedv1.Part) (shares []record.Share) {
+	for i, part := range parts {
+		shares = append(shares, record.Share{Whole: rangesOf(part.Ranges), Hashed: rangesOf(part.HashedRanges), Part: uint32(i), Parts: uint32(len(parts))})
 	}
+	return shares
 }
 
 func (s *subscription) setPaused(ctx context.Context, paused bool) error {

@@ -12,6 +12,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
@@ -75,7 +76,7 @@ func (c *consumer) retire() {
 
 func (c *consumer) note(kind string) { c.fleet.Note(kind, "target", c.name, "consumer", c.id) }
 
-func (c *consumer) slow() bool { return c.generation.SharedReplica && c.habit != peeker }
+func (c *consumer) slow() bool { return c.extra == extras.Takeovers && c.habit != peeker }
 
 func (c *consumer) run(ctx context.Context) {
 	defer c.exited.Store(true)

@@ -120,6 +120,11 @@ func (f *plainFeed) next() (event, error) {
 	switch r := response.GetEvent().(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
 		e.Kind, e.TS, e.Snapshot, e.Generation, e.session = record.Opened, r.Opened.ResumeTs, r.Opened.Snapshot, r.Opened.Generation, r.Opened.Session
+		e.Edition = r.Opened.Edition
+	case *fairfeedv1.SubscribeResponse_Clear:
+		e.Kind, e.Keys = record.Clear, shareOf(r.Clear)
+	case *fairfeedv1.SubscribeResponse_Reassigned:
+		e.Kind, e.Keys = record.Reassigned, shareOf(r.Reassigned)
 	case *fairfeedv1.SubscribeResponse_Changes:
 		e.Kind = record.Rows
 		e.Rows = rowsOf(slices.Values(r.Changes.Changes), func(c *fairfeedv1.Change) record.Row {
@@ -153,6 +158,10 @@ func rowsOf[T any](changes iter.Seq[T], convert func(T) record.Row) (rows []reco
 
 func rowOf(key []byte, ts uint64, op fairfeedv1.Change_Op, value, previous []byte) record.Row {
 	return record.Row{Key: string(key), TS: ts, Op: record.Op(op.String()), Value: record.ValueOf(value), Previous: record.ValueOf(previous)}
+}
+
+func shareOf(keys *fairfeedv1.PartKeys) *record.Share {
+	return &record.Share{Whole: rangesOf(keys.Ranges), Hashed: rangesOf(keys.HashedRanges), Part: keys.Part, Parts: keys.Parts}
 }
 
 func rangesOf(ranges []*fairfeedv1.KeyRange) (out record.Ranges) {

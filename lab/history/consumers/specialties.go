@@ -16,6 +16,7 @@ var specialties = map[extras.Name]func(s *subscription, ctx, faults context.Cont
 	extras.Takeovers: (*subscription).deploy,
 	extras.Imports:   (*subscription).backUpAndRestore,
 	extras.Positions: (*subscription).tryBadPositions,
+	extras.Edits:     (*subscription).edit,
 	extras.Rolling:   (*subscription).crashWhileRolling,
 }
 

@@ -24,6 +24,8 @@ type subscription struct {
 	// extra is the workload that added it, if any.
 	extra  extras.Name
 	random *rand.Rand
+	// bands are the keys that the edits extra adds and removes.
+	bands bands
 	// lost is the last generation whose history a consumer found gone.
 	lost atomic.Pointer[record.Generation]
 	// calm is set while nothing more will be done to it.
@@ -98,15 +100,15 @@ func (s *subscription) takeOver(ctx context.Context, c *consumer) {
 	s.startConsumer(ctx, c.part, chance.Pick(s.random, s.vias()...), c.habit)
 }
 
-// vias leaves plain gRPC out where a replica is shared, since only the Go client withholds rows that it has received.
+// vias leaves plain gRPC out of slow takeovers, since only the Go client withholds rows that it has received.
 func (s *subscription) vias() []record.Via {
-	if s.current().SharedReplica {
+	if s.extra == extras.Takeovers {
 		return []record.Via{record.Direct, record.Gateway}
 	}
 	return []record.Via{record.Direct, record.Gateway, record.GRPC}
 }
 
-// supersede retires the consumers of the current generation, which is about to be sought or deleted.
+// supersede retires the consumers of the current generation, which is about to end.
 func (s *subscription) supersede() *record.Generation {
 	for _, c := range s.active() {
 		c.retire()
@@ -123,7 +125,6 @@ func (s *subscription) active() []*consumer {
 
 // begin starts a generation's consumers. Nine subscriptions cover every way of reading with every habit.
 func (s *subscription) begin(ctx context.Context, g *record.Generation) {
-	g.SharedReplica = s.extra == extras.Takeovers
 	s.mu.Lock()
 	s.generations = append(s.generations, g)
 	s.mu.Unlock()

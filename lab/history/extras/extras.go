@@ -21,6 +21,7 @@ const (
 	Pipelined Name = "pipelined"
 	Rolling   Name = "rolling"
 	Flapping  Name = "flapping"
+	Edits     Name = "edits"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -28,7 +29,7 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits}
 }
 
 // Default returns the extras that a run has unless it names its own.

@@ -5,6 +5,7 @@ package record
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -80,6 +81,30 @@ func (rs Ranges) Contain(key string) bool {
 	})
 }
 
+// Share is some keys of a part: all that are in Whole, and those in Hashed whose hash falls to it.
+type Share struct {
+	Whole, Hashed Ranges
+	Part, Parts   uint32
+}
+
+// Contains reports whether key is in the share.
+func (s Share) Contains(key string) bool {
+	return s.Whole.Contain(key) || s.Hashed.Contain(key) && crc32.ChecksumIEEE([]byte(key))%s.Parts == s.Part
+}
+
+// Edit is a change in place.
+type Edit struct {
+	Period
+	// Keys are all that are to be followed from now on.
+	Keys, Rescan Ranges
+	ChangesOnly  bool
+	// Retried says that a call got no answer, so it may have made an edition too.
+	Retried bool
+	// Edition and Parts are the answer.
+	Edition uint64
+	Parts   []Share
+}
+
 // Refusal is a create, seek or import that was told that its history is gone.
 type Refusal struct {
 	Subscription string
@@ -106,7 +131,7 @@ type Export struct {
 	Period
 }
 
-// Generation is a subscription from its creation, a seek or an import, until the next seek or its deletion.
+// Generation is a subscription from its creation, a seek, an import or a change of parts, until the next or its deletion.
 type Generation struct {
 	Subscription string
 	// Keys, Snapshot, Rolling and PreviousValues are what was asked for. A rolling snapshot has both of its flags.
@@ -114,19 +139,23 @@ type Generation struct {
 	Snapshot, Rolling, PreviousValues bool
 	// Restores is set if an import began it.
 	Restores *Export
-	// SharedReplica says that all consumers of a part apply each row, as they get it, to one replica.
-	SharedReplica bool
+	// Divides is set if a change of parts began it. To fairfeed it is then still the same generation.
+	Divides *Edit
+	// KeepsCopies says that its consumers go on with the copies of the one before.
+	KeepsCopies bool
+	// Edits are its changes of keys, in order.
+	Edits []Edit
 	// EarliestTS and LatestTS bound the start that was asked for.
 	EarliestTS, LatestTS uint64
 
 	// Number, StartTS and Parts are the answer.
 	Number, StartTS uint64
-	Parts           []Ranges
+	Parts           []Share
 	// Retried says that a seek got no answer, so it may take effect once more, later.
 	Retried bool
 	// LastNumber is the subscription's generation when the run ended, if this was the last and that is known.
 	LastNumber uint64
-	// Superseded is when the next seek or a delete was sent, and Replaced when that was confirmed. Each may be 0.
+	// Superseded is when the call that ended it was sent, and Replaced when that was confirmed. Each may be 0.
 	Superseded, Replaced Time
 	Deleted              bool
 
@@ -184,6 +213,8 @@ const (
 	SnapshotFinished Kind = "snapshot finished"
 	Rewind           Kind = "rewind"
 	Heartbeat        Kind = "heartbeat"
+	Clear            Kind = "clear"
+	Reassigned       Kind = "reassigned"
 )
 
 // Event is one step of a stream.
@@ -195,7 +226,9 @@ type Event struct {
 	Watermark uint64 `json:",omitempty"`
 	// Generation is 0 from the Go client, which does not tell.
 	Generation uint64 `json:",omitempty"`
+	Edition    uint64 `json:",omitempty"`
 	Snapshot   bool   `json:",omitempty"`
+	Keys       *Share `json:",omitempty"`
 	Rows       []Row  `json:",omitempty"`
 	Ranges     Ranges `json:",omitempty"`
 	WaitingFor string `json:",omitempty"`

@@ -46,17 +46,12 @@ func (p *play) handLate(asked, at record.Time) {
 }
 
 func TestTakeovers(t *testing.T) {
-	shared := func() *play {
-		p := newPlay()
-		p.g.SharedReplica = true
-		return p
-	}
 	// The successor's first row comes at 202, its delete again at 302, and its last watermark at 303 or later.
 	overwrite := func(p *play, asked record.Time) {
 		p.handLate(asked, 310)
 		p.third.Events[2].At = 320
 	}
-	checkVariations(t, shared, []variation{
+	checkVariations(t, newPlay, []variation{
 		{"a row before the successor's first", "", func(p *play) { p.handLate(200, 201) }},
 		{"a freeze with a row in hand", "", func(p *play) { overwrite(p, 201) }},
 		{"a row that plain gRPC had buffered", "", func(p *play) { p.first.Via = record.GRPC; p.handLate(210, 211) }},

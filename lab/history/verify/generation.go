@@ -3,7 +3,6 @@ package verify
 import (
 	"cmp"
 	"fmt"
-	"math/big"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -22,7 +21,11 @@ type generation struct {
 	// repeated says that its seek was retried, and may have taken effect once more.
 	repeated bool
 
-	parts       []*part
+	// editions begins with the keys and parts that it started with.
+	editions []*edition
+	// watermarks holds, for each part, each new highest that any of its consumers received.
+	watermarks  [][]receipt
+	copies      copies
 	streams     []*stream
 	checkpoints map[record.Place]*checkpoint
 }
@@ -31,26 +34,17 @@ type generation struct {
 type checkpoint struct {
 	ts      uint64
 	covered coverage
+	// edition is its stream's, and whole that of the last watermark that led up to it, if known.
+	edition, whole *edition
+	// applied is how much had been done to its part's forgetful copy.
+	applied int
 }
 
 func (g *generation) checkpoint(p record.Place) *checkpoint {
 	if g.checkpoints[p] == nil {
-		g.checkpoints[p] = &checkpoint{ts: g.event(p).TS}
+		g.checkpoints[p] = &checkpoint{ts: g.event(p).TS, edition: g.editions[0]}
 	}
 	return g.checkpoints[p]
-}
-
-// part is what one share of a subscription must deliver.
-type part struct {
-	keys     map[string]bool
-	accounts []string
-	changes  []change
-	// snapshot holds the numbers of the keys that must have a snapshot row.
-	snapshot big.Int
-	// watermarks holds each new highest that any of its consumers received.
-	watermarks []receipt
-	// replica holds the row that was applied last to each key of a shared replica.
-	replica map[string]record.Row
 }
 
 type receipt struct {
@@ -72,12 +66,12 @@ func newGeneration(h *record.History, recorded *record.Generation, earlier []*ge
 		}
 	}
 	g.repeated = g.Retried && g.lastNumber() != g.Number
-	for _, ranges := range g.Parts {
-		g.parts = append(g.parts, g.newPart(ranges))
-	}
+	g.watermarks = make([][]receipt, len(g.Parts))
+	g.makeEditions()
+	g.makeCopies()
 	takeovers := map[int]*stream{}
 	for i, recorded := range g.Streams {
-		s := &stream{Stream: recorded, g: g, index: i, part: g.parts[recorded.Part], failed: map[Promise]bool{}}
+		s := &stream{Stream: recorded, g: g, index: i, failed: map[Promise]bool{}}
 		if s.Inherited {
 			s.place = earlier[g.Restores.Generation].checkpoint(*s.From)
 		} else if s.From != nil {
@@ -98,32 +92,13 @@ func newGeneration(h *record.History, recorded *record.Generation, earlier []*ge
 
 // lastNumber returns an upper bound on the subscription's generation until g was superseded, or 0.
 func (g *generation) lastNumber() uint64 {
+	if len(g.later) > 0 && g.later[0].Divides != nil {
+		return g.later[0].Number
+	}
 	if len(g.later) > 0 && !g.Deleted {
 		return g.later[0].Number - 1
 	}
 	return g.LastNumber
-}
-
-func (g *generation) newPart(ranges record.Ranges) *part {
-	p := &part{keys: map[string]bool{}, replica: map[string]record.Row{}}
-	for number, key := range g.truth.keys {
-		if !ranges.Contain(key) || !g.Keys.Contain(key) {
-			continue
-		}
-		p.keys[key] = true
-		if g.truth.accounts[key] {
-			p.accounts = append(p.accounts, key)
-		}
-		if g.Snapshot && g.truth.at(key, g.StartTS).value != "" {
-			p.snapshot.SetBit(&p.snapshot, number, 1)
-		}
-	}
-	for _, c := range g.truth.changes {
-		if p.keys[c.key] {
-			p.changes = append(p.changes, c)
-		}
-	}
-	return p
 }
 
 func (g *generation) check() {
@@ -131,13 +106,15 @@ func (g *generation) check() {
 	if g.StartTS < g.EarliestTS || g.StartTS > g.LatestTS {
 		g.result.add(Start, g.name, "it starts at %d, outside [%d, %d]", g.StartTS, g.EarliestTS, g.LatestTS)
 	}
-	if n := len(g.earlier); n > 0 && !g.earlier[n-1].Deleted && g.Number <= g.earlier[n-1].Number {
+	if len(g.earlier) > 0 && !g.previous().Deleted && g.Divides == nil && g.Number <= g.previous().Number {
 		g.result.add(Start, g.name, "a seek did not start a new generation")
 	}
 	if g.Restores != nil {
 		g.result.Counts.Imports++
 	}
-	g.checkParts()
+	if g.Divides != nil && g.Number != g.previous().Number && !g.previous().Retried {
+		g.result.add(Start, g.name, "a change of parts started a new generation")
+	}
 	// In order of arrival, a checkpoint is known before any stream resumes from it.
 	var places []record.Place
 	for i, s := range g.Streams {
@@ -155,28 +132,17 @@ func (g *generation) check() {
 	g.checkAcks()
 }
 
-func (g *generation) event(p record.Place) *record.Event { return &g.Streams[p.Stream].Events[p.Event] }
+func (g *generation) previous() *generation { return g.earlier[len(g.earlier)-1] }
 
-func (g *generation) checkParts() {
-	for _, key := range g.truth.keys {
-		owners := 0
-		for _, p := range g.parts {
-			if p.keys[key] {
-				owners++
-			}
-		}
-		if owners != 1 && g.Keys.Contain(key) {
-			g.result.add(Parts, g.name, "%q is in %d parts", key, owners)
-			return
-		}
-	}
-}
+func (g *generation) lastEdition() *edition { return g.editions[len(g.editions)-1] }
+
+func (g *generation) event(p record.Place) *record.Event { return &g.Streams[p.Stream].Events[p.Event] }
 
 // checkDelivered applies to a subscription's last generation.
 func (g *generation) checkDelivered() {
-	reached := make([]uint64, len(g.parts))
+	reached := make([]uint64, len(g.Parts))
 	for _, s := range g.streams {
-		if !s.Peek {
+		if !s.Peek && s.edition == g.lastEdition() {
 			reached[s.Part] = max(reached[s.Part], s.watermark)
 		}
 	}
@@ -184,5 +150,8 @@ func (g *generation) checkDelivered() {
 		if watermark < g.history.EndTS {
 			g.result.add(Delivered, g.name, "part %d stopped at watermark %d, short of %d", i, watermark, g.history.EndTS)
 		}
+	}
+	if slices.Min(reached) >= g.history.EndTS {
+		g.checkSharedCopy()
 	}
 }

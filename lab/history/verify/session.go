@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,7 @@ func (s *stream) checkResume(e *record.Event) {
 		s.fail(Fenced, "a session reconnected after another had taken over, although etcd could be asked")
 	}
 	if s.place != nil {
+		s.whole = s.place.whole
 		s.scanned.add(&s.place.covered)
 		if want := s.place.ts; e.TS != want {
 			s.fail(Resume, "it opened at %d from a position at %d", e.TS, want)
@@ -40,6 +42,9 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 	if g.Restores != nil {
 		lowest, highest = g.earlier[g.Restores.Generation].acknowledged(part, g.Restores.Period, visit)
 	}
+	if g.Divides != nil {
+		lowest, highest = g.acknowledgedBeforeDivision(part)
+	}
 	for _, ack := range g.Acks {
 		if g.Streams[ack.Stream].Part != part || ack.Began > call.Ended {
 			continue
@@ -49,6 +54,19 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 		highest = max(highest, ts)
 		if ack.Confirmed && ack.Ended < call.Began && !g.repeated {
 			lowest = max(lowest, ts)
+		}
+	}
+	return lowest, highest
+}
+
+// acknowledgedBeforeDivision bounds where a new part starts: no later than any old part that had one of its keys.
+func (g *generation) acknowledgedBeforeDivision(part int) (lowest, highest uint64) {
+	lowest, highest = math.MaxUint64, math.MaxUint64
+	for i, old := range g.previous().lastEdition().parts {
+		low, high := g.previous().acknowledged(i, g.Divides.Period, func(*checkpoint) {})
+		lowest = min(lowest, low)
+		if old.overlaps(g.editions[0].parts[part]) {
+			highest = min(highest, high)
 		}
 	}
 	return lowest, highest

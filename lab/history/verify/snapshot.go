@@ -40,7 +40,9 @@ func (c *coverage) settle(ts uint64) {
 }
 
 // mayScanAt reports whether a snapshot row can have a timestamp.
-func (g *generation) mayScanAt(ts uint64) bool { return ts == g.StartTS || g.Rolling && ts > g.StartTS }
+func (s *stream) mayScanAt(ts uint64) bool {
+	return ts == s.g.StartTS || s.edition.rolling && ts > s.g.StartTS
+}
 
 func (s *stream) lacksSnapshotRow(key string) bool {
 	number := s.g.truth.numbers[key]
@@ -52,14 +54,17 @@ func (s *stream) replaced(key string) bool { return s.g.truth.at(key, s.settled)
 
 func (s *stream) snapshotRow(row record.Row) {
 	s.g.result.Counts.SnapshotRows++
-	if s.g.Rolling {
+	if s.edition.rolling {
 		s.g.result.Counts.RollingRows++
 	}
-	if !s.scanning || !s.g.Snapshot {
+	if !s.scanning || !s.edition.snapshot {
 		s.fail(Snapshot, "a snapshot row of %q came outside a snapshot", row.Key)
 	}
+	if s.whole != nil && s.edition.keys[row.Key].scanned <= s.whole.ts {
+		s.fail(Snapshot, "%q was scanned again, although the consumer's copy of it was whole", row.Key)
+	}
 	want := record.Row{Key: row.Key, TS: s.g.StartTS, Op: record.Snapshot}
-	if s.g.mayScanAt(row.TS) {
+	if s.mayScanAt(row.TS) {
 		want.TS = row.TS
 	}
 	want.Value = s.g.truth.at(row.Key, want.TS).value
@@ -76,7 +81,7 @@ func (s *stream) snapshotRow(row record.Row) {
 // endSnapshot takes no more rows. A rolling snapshot may still owe the changes that replaced some.
 func (s *stream) endSnapshot(by string) {
 	s.scanning = false
-	if s.g.Rolling {
+	if s.edition.rolling {
 		return
 	}
 	if missing := new(big.Int).AndNot(&s.part.snapshot, &s.scanned.rows); missing.Sign() != 0 {
@@ -87,10 +92,9 @@ func (s *stream) endSnapshot(by string) {
 // checkWhole checks that what has come at or below a watermark is the whole copy.
 func (s *stream) checkWhole() {
 	s.endSnapshot("a watermark")
-	if s.whole || !s.g.Rolling {
+	if s.compared || !s.edition.rolling {
 		return
 	}
-	s.whole = true
 	for number, key := range s.g.truth.keys {
 		if s.part.snapshot.Bit(number) == 0 || s.replaced(key) {
 			continue

@@ -13,12 +13,11 @@ type stream struct {
 	*record.Stream
 	g     *generation
 	index int
-	part  *part
 	// takeover is the stream that began this one's session; often itself.
 	takeover *stream
 	// stale says that its session had certainly been taken over when it reconnected.
 	stale bool
-	// succeeded is when a later consumer of its part got a first row.
+	// succeeded is when a later consumer of its part was first given a row or told to clear.
 	succeeded record.Time
 	failed    map[Promise]bool
 	// current is the index of the event being checked.
@@ -30,6 +29,8 @@ type stream struct {
 	scanned   coverage
 
 	// The rest starts afresh at each Opened.
+	edition  *edition
+	part     *part
 	scanning bool
 	// settled is the timestamp at or below which nothing more may come, and owed the changes above it.
 	settled uint64
@@ -38,8 +39,10 @@ type stream struct {
 	buffered map[change]record.Value
 	last     map[string]lastRow
 	balances map[string]int
-	// whole says that a watermark has shown the snapshot to be complete.
-	whole bool
+	// whole is the edition of the last watermark, which showed its snapshot to be complete.
+	whole *edition
+	// compared says that there has been a watermark since Opened.
+	compared bool
 }
 
 // lastRow is what a key's next row is ordered against.
@@ -77,10 +80,15 @@ func (s *stream) receive(index int) {
 			s.row(row)
 		}
 		s.handOut(e)
+	case record.Clear, record.Reassigned:
+		if s.edition.ts == 0 && len(s.g.earlier) == 0 {
+			s.fail(Edits, "%s came with no change or seek", e.Kind)
+		}
+		s.handOut(e)
 	case record.Checkpoint:
 		s.checkpoint(e)
 	case record.SnapshotFinished:
-		if !s.g.Snapshot || !s.g.mayScanAt(e.TS) {
+		if !s.edition.snapshot || !s.mayScanAt(e.TS) {
 			s.fail(Snapshot, "a snapshot at %d finished, which nobody asked for", e.TS)
 		}
 		s.endSnapshot("the snapshot's end")
@@ -90,12 +98,14 @@ func (s *stream) receive(index int) {
 }
 
 func (s *stream) open(e *record.Event) {
+	s.enterEdition(e)
 	s.checkResume(e)
-	s.scanning, s.whole, s.settled = true, false, e.TS
+	s.forget(e)
+	s.scanning, s.compared, s.settled = true, false, e.TS
 	s.owed = s.part.changes[sort.Search(len(s.part.changes), func(i int) bool { return s.part.changes[i].ts > e.TS }):]
 	s.buffered, s.last, s.balances = map[change]record.Value{}, map[string]lastRow{}, map[string]int{}
 	for _, key := range s.part.accounts {
-		if !s.lacksSnapshotRow(key) || s.g.Rolling && s.replaced(key) {
+		if !s.lacksSnapshotRow(key) || s.edition.rolling && s.replaced(key) {
 			s.balances[key] = balance(s.g.truth.at(key, e.TS).value)
 		}
 	}
@@ -141,7 +151,7 @@ func (s *stream) change(row record.Row) {
 	if row.Previous != previous {
 		s.fail(Previous, "got %v, want the previous value %q", row, previous)
 	}
-	if !s.g.Rolling && s.lacksSnapshotRow(row.Key) {
+	if !s.edition.rolling && s.lacksSnapshotRow(row.Key) {
 		s.fail(Ordered, "%q changed at %d before its snapshot row came", row.Key, row.TS)
 	}
 	if row.TS <= s.settled {
@@ -174,15 +184,17 @@ func (s *stream) checkpoint(e *record.Event) {
 		}
 	}
 	s.scanned.settle(s.settled)
-	s.place = s.g.checkpoint(record.Place{Stream: s.index, Event: s.current})
-	s.place.covered.add(&s.scanned)
 	if e.Watermark != 0 {
 		s.g.result.Counts.Watermarks++
 		s.checkWhole()
-		s.checkReplica(e)
+		s.checkCopies(e)
 		s.checkWatermark(e)
 		s.checkBank(e.Watermark)
+		s.whole, s.compared = s.edition, true
 	}
+	s.place = s.g.checkpoint(record.Place{Stream: s.index, Event: s.current})
+	s.place.covered.add(&s.scanned)
+	s.place.edition, s.place.whole, s.place.applied = s.edition, s.whole, len(s.g.copies.forgetful[s.Part].undo)
 }
 
 func (s *stream) book(key string, value record.Value) {
@@ -193,6 +205,9 @@ func (s *stream) book(key string, value record.Value) {
 
 // checkBank adds up the consumer's own copy. The whole bank always holds 0; a part of it holds what the writers say.
 func (s *stream) checkBank(watermark uint64) {
+	if s.edition.ts != 0 {
+		return // checkCopies compares every key instead
+	}
 	got, want, whole := 0, 0, len(s.part.accounts) == len(s.g.truth.accounts)
 	for _, key := range s.part.accounts {
 		got += s.balances[key]
@@ -210,8 +225,11 @@ func (s *stream) checkBank(watermark uint64) {
 
 func (s *stream) checkWatermark(e *record.Event) {
 	floor, highest := max(s.watermark, s.LastWatermark), uint64(0)
+	if s.g.Divides != nil {
+		floor = max(floor, s.g.Divides.Edition)
+	}
 	// A stream that says nothing of the past must pass whatever anyone had received.
-	for _, r := range s.part.watermarks {
+	for _, r := range s.g.watermarks[s.Part] {
 		if highest = r.watermark; s.LastWatermark == 0 && r.at < s.Began {
 			floor = max(floor, r.watermark)
 		}
@@ -223,7 +241,7 @@ func (s *stream) checkWatermark(e *record.Event) {
 		s.fail(Resume, "watermark %d came with a position at %d", e.Watermark, e.TS)
 	}
 	if e.Watermark > highest {
-		s.part.watermarks = append(s.part.watermarks, receipt{e.At, e.Watermark})
+		s.g.watermarks[s.Part] = append(s.g.watermarks[s.Part], receipt{e.At, e.Watermark})
 	}
 	s.watermark = max(s.watermark, e.Watermark)
 }

@@ -29,6 +29,7 @@ const (
 	Fenced    Promise = "fenced"
 	Takeover  Promise = "takeover"
 	Replica   Promise = "replica"
+	Edits     Promise = "edits"
 	Positions Promise = "positions"
 	Errors    Promise = "errors"
 	Delivered Promise = "delivered"
@@ -50,7 +51,7 @@ type Counts struct {
 	Committed, Aborted, Changes                       int
 	Generations, Streams, Rows, SnapshotRows, Rewinds int
 	Watermarks, BankTotals, Acks, HistoryGone         int
-	Imports, Trials, RollingRows                      int
+	Imports, Edits, Trials, RollingRows               int
 }
 
 // Result is the verdict on a record.

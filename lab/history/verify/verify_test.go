@@ -54,7 +54,7 @@ func newPlay() *play {
 	}
 	p.g = &record.Generation{
 		Subscription: "s", Keys: everything, Snapshot: true, PreviousValues: true, EarliestTS: 9, LatestTS: 11,
-		Number: 1, StartTS: 10, Parts: []record.Ranges{everything}, Streams: []*record.Stream{p.first, p.second, p.third},
+		Number: 1, StartTS: 10, Parts: []record.Share{{Whole: everything}}, Streams: []*record.Stream{p.first, p.second, p.third},
 		Acks: []record.Ack{{Place: record.Place{Stream: 0, Event: 4}, Began: 150, Ended: 160, Confirmed: true}},
 	}
 	p.History = &record.History{
@@ -150,7 +150,11 @@ var bugs = []variation{
 	{"an ignored position", verify.Resume, func(p *play) { p.third.Events[0].TS = 40 }},
 	{"a start by the puller's clock", verify.Start, func(p *play) { p.g.EarliestTS = 11 }},
 	{"overlapping parts", verify.Parts, func(p *play) { p.g.Parts = append(p.g.Parts, p.g.Parts[0]) }},
-	{"a key in no part", verify.Parts, func(p *play) { p.g.Parts[0] = record.Ranges{{Start: []byte("b")}} }},
+	{"a key of another hash", verify.Genuine, func(p *play) {
+		p.g.Parts = []record.Share{{Hashed: p.g.Keys, Parts: 2}, {Hashed: p.g.Keys, Part: 1, Parts: 2}}
+	}},
+	{"a hash that no part has", verify.Parts, func(p *play) { p.g.Parts = []record.Share{{Hashed: p.g.Keys, Parts: 2}} }},
+	{"a key in no part", verify.Parts, func(p *play) { p.g.Parts[0].Whole = record.Ranges{{Start: []byte("b")}} }},
 	{"a replaced consumer reads on", verify.Fenced, func(p *play) { p.first.Lingered = true }},
 	{"a replaced consumer reconnects", verify.Fenced, func(p *play) { p.third.Consumer = 0 }},
 	{"a replaced consumer opens", verify.Fenced, (*play).reopenFirst},

@@ -1,0 +1,141 @@
+package consumers
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+const (
+	bandCount = 8
+	mostParts = 5
+)
+
+// bands divide all keys. The first is always followed, so that a subscription is never left with none.
+type bands []band
+
+type band struct {
+	keys *fairfeedv1.KeyRange
+	on   bool
+}
+
+func drawBands(random *rand.Rand, keys []string) (b bands) {
+	cuts := slices.Sorted(slices.Values(random.Perm(len(keys))[:bandCount-1]))
+	var start []byte
+	for i := range bandCount {
+		var end []byte
+		if i < len(cuts) {
+			end = []byte(keys[cuts[i]])
+		}
+		b, start = append(b, band{&fairfeedv1.KeyRange{Start: start, End: end}, random.IntN(2) == 0}), end
+	}
+	random.Shuffle(len(b), func(i, j int) { b[i], b[j] = b[j], b[i] })
+	b[0].on = true
+	return b
+}
+
+func (b bands) followed() (ranges []*fairfeedv1.KeyRange) {
+	for _, band := range b {
+		if band.on {
+			ranges = append(ranges, band.keys)
+		}
+	}
+	return ranges
+}
+
+// keys returns what the subscription is to follow now.
+func (s *subscription) keys() record.Ranges {
+	if s.bands != nil {
+		return rangesOf(s.bands.followed())
+	}
+	return s.current().Keys
+}
+
+// edit changes the subscription a few times, often before its consumers have taken in the last change.
+func (s *subscription) edit(ctx, faults context.Context) error {
+	for range 1 + s.random.IntN(3) {
+		var err error
+		switch n := s.random.IntN(12); {
+		case s.current().Retried:
+			return nil // its seek may yet undo a change
+		case n < 7:
+			err = s.changeKeys(ctx)
+		case n < 10:
+			err = s.changeParts(ctx)
+		default:
+			err = s.seek(ctx, s.drawStart(s.random.IntN(4)))
+		}
+		if err != nil {
+			return err
+		}
+		chance.Sleep(faults, chance.Between(s.random, 0, 1500*time.Millisecond))
+		if s.random.IntN(3) == 0 {
+			s.crash(s.pickConsumer())
+		}
+	}
+	return nil
+}
+
+// changeKeys adds, removes or rescans one or two bands.
+func (s *subscription) changeKeys(ctx context.Context) error {
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.name}
+	for _, i := range s.random.Perm(len(s.bands))[:1+s.random.IntN(2)] {
+		b := &s.bands[i]
+		switch {
+		case !b.on:
+			b.on, request.Add, request.ChangesOnly = true, withRange(request.Add, b.keys), s.random.IntN(6) == 0
+		case i == 0 || s.random.IntN(3) == 0:
+			request.Rescan = withRange(request.Rescan, b.keys)
+		default:
+			b.on, request.Remove = false, withRange(request.Remove, b.keys)
+		}
+	}
+	s.fleet.Note("change keys", "target", s.name, "request", request)
+	edit, _, err := s.change(ctx, request)
+	if err == nil {
+		s.current().Edits = append(s.current().Edits, edit)
+	}
+	return err
+}
+
+func withRange(keys *fairfeedv1.Keys, r *fairfeedv1.KeyRange) *fairfeedv1.Keys {
+	return &fairfeedv1.Keys{Ranges: append(keys.GetRanges(), r)}
+}
+
+func (s *subscription) changeParts(ctx context.Context) error {
+	old := s.supersede()
+	parts := (len(old.Parts)+s.random.IntN(mostParts-1))%mostParts + 1 // any other number
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, Parts: uint32(parts), ChangesOnly: s.random.IntN(4) == 0}
+	s.fleet.Note("change parts", "target", s.name, "request", request)
+	edit, answer, err := s.change(ctx, request)
+	if err != nil {
+		return err
+	}
+	old.Replaced = edit.Ended
+	g := &record.Generation{
+		Subscription: s.name, Keys: edit.Keys, Snapshot: old.Snapshot, Rolling: old.Rolling, PreviousValues: old.PreviousValues,
+		EarliestTS: old.StartTS, LatestTS: old.StartTS, Divides: &edit, KeepsCopies: true,
+	}
+	noteAnswer(g, answer)
+	s.begin(ctx, g)
+	return nil
+}
+
+func (s *subscription) change(ctx context.Context, request *fairfeedv1.ChangeSubscriptionRequest) (edit record.Edit, answer *fairfeedv1.Subscription, err error) {
+	edit = record.Edit{Period: record.Period{Began: record.Now()}, Keys: s.keys(), Rescan: rangesOf(request.Rescan.GetRanges()), ChangesOnly: request.ChangesOnly}
+	edit.Retried, err = s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {
+		answer, err = api.ChangeSubscription(ctx, request)
+		return err
+	})
+	if err != nil {
+		return edit, nil, fmt.Errorf("change: %w", err)
+	}
+	edit.Ended, edit.Edition, edit.Parts = record.Now(), answer.Edition, sharesOf(answer.Parts)
+	return edit, answer, nil
+}

@@ -1,0 +1,157 @@
+package verify
+
+import (
+	"math/big"
+
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// edition is a generation's keys and parts between two changes in place.
+type edition struct {
+	// ts is 0 before any change, and edit then empty.
+	ts   uint64
+	edit record.Edit
+	// snapshot says that snapshot rows may come, and rolling that they may be as of any time.
+	snapshot, rolling bool
+	parts             []*part
+	keys              map[string]followed
+}
+
+// followed is what an edition promises for one key.
+type followed struct {
+	part int
+	// scanned is the last edition that called for its row.
+	scanned uint64
+	// whole says that a copy must have its row, and not just its changes.
+	whole bool
+	// strayed says that it has changed parts with no scan, which only a shared copy survives.
+	strayed bool
+}
+
+// part is what one share of a subscription must deliver.
+type part struct {
+	keys     map[string]bool
+	accounts []string
+	changes  []change
+	// snapshot holds the numbers of the keys that must have a snapshot row. It is empty after a change in place.
+	snapshot big.Int
+}
+
+func (p *part) overlaps(other *part) bool {
+	for key := range p.keys {
+		if other.keys[key] {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *generation) makeEditions() {
+	if g.Divides == nil {
+		g.addEdition(record.Edit{Keys: g.Keys, Parts: g.Parts}, nil)
+	} else {
+		g.addEdition(*g.Divides, g.previous().lastEdition())
+	}
+	for _, edit := range g.Edits {
+		g.addEdition(edit, g.lastEdition())
+	}
+}
+
+func (g *generation) addEdition(edit record.Edit, before *edition) {
+	edited := before != nil
+	e := &edition{ts: edit.Edition, edit: edit, snapshot: g.Snapshot || edited, rolling: g.Rolling || edited, keys: map[string]followed{}}
+	for _, share := range edit.Parts {
+		e.parts = append(e.parts, g.newPart(edit.Keys, share, g.Snapshot && !edited))
+	}
+	if edited {
+		g.result.Counts.Edits++
+	}
+	var wrong firstOnly
+	for _, key := range g.truth.keys {
+		if !edit.Keys.Contain(key) {
+			continue
+		}
+		now, owners := followed{whole: g.Snapshot && g.Restores == nil}, 0
+		for i, p := range e.parts {
+			if p.keys[key] {
+				now.part, owners = i, owners+1
+			}
+		}
+		if owners != 1 {
+			wrong.add(g, Parts, "%q is in %d parts", key, owners)
+		}
+		if edited {
+			old, was := before.keys[key]
+			if was && old.part != now.part && len(g.editions) > 0 {
+				wrong.add(g, Parts, "%q changed parts in edition %d, which divided nothing", key, e.ts)
+			}
+			now = old.after(edit, was, now.part, key)
+		}
+		e.keys[key] = now
+	}
+	g.editions = append(g.editions, e)
+}
+
+// after returns the promise for a key that an edit puts in a part. was says whether it was followed before.
+func (f followed) after(edit record.Edit, was bool, part int, key string) followed {
+	arrives := !was || f.part != part
+	if edit.Rescan.Contain(key) || arrives && !edit.ChangesOnly {
+		return followed{part: part, scanned: edit.Edition, whole: true}
+	}
+	return followed{part: part, scanned: f.scanned, whole: f.whole, strayed: f.strayed || was && arrives}
+}
+
+// firstOnly reports one violation, since the rest tend to follow from it.
+type firstOnly struct{ done bool }
+
+func (f *firstOnly) add(g *generation, p Promise, format string, args ...any) {
+	if !f.done {
+		f.done = true
+		g.result.add(p, g.name, format, args...)
+	}
+}
+
+func (g *generation) newPart(keys record.Ranges, share record.Share, snapshot bool) *part {
+	p := &part{keys: map[string]bool{}}
+	for number, key := range g.truth.keys {
+		if !share.Contains(key) || !keys.Contain(key) {
+			continue
+		}
+		p.keys[key] = true
+		if g.truth.accounts[key] {
+			p.accounts = append(p.accounts, key)
+		}
+		if snapshot && g.truth.at(key, g.StartTS).value != "" {
+			p.snapshot.SetBit(&p.snapshot, number, 1)
+		}
+	}
+	for _, c := range g.truth.changes {
+		if p.keys[c.key] {
+			p.changes = append(p.changes, c)
+		}
+	}
+	return p
+}
+
+// enterEdition finds the edition that a stream has opened in. None that was confirmed before it began may be later.
+func (s *stream) enterEdition(e *record.Event) {
+	s.edition = nil
+	for _, candidate := range s.g.editions {
+		switch {
+		case s.edition != nil:
+			if candidate.edit.Ended < s.Began && !metOutage(s.g.history, record.Period{Began: s.Began, Ended: e.At}) {
+				s.fail(Edits, "it opened in edition %d after %d was confirmed", e.Edition, candidate.ts)
+			}
+		case e.Edition == candidate.ts, e.Edition < candidate.ts && candidate.edit.Retried:
+			s.edition = candidate
+		}
+	}
+	if s.edition == nil {
+		s.fail(Edits, "it opened in edition %d, which nobody made", e.Edition)
+		s.edition = s.g.lastEdition()
+	}
+	if s.place != nil && s.place.edition.ts > s.edition.ts {
+		s.fail(Edits, "it opened in edition %d from a position in %d", s.edition.ts, s.place.edition.ts)
+	}
+	s.part = s.edition.parts[s.Part]
+}

@@ -1,0 +1,126 @@
+package verify_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/lab/history/record"
+	"github.com/fairfeed/fairfeed/lab/history/verify"
+)
+
+func between(start, end string) record.Ranges {
+	return record.Ranges{{Start: []byte(start), End: []byte(end)}}
+}
+
+func clearing(keys record.Ranges) record.Event {
+	return record.Event{Kind: record.Clear, Keys: &record.Share{Whole: keys}}
+}
+
+// drop turns an event into one that says nothing.
+func drop(s *record.Stream, event int) { s.Events[event] = record.Event{Kind: record.Heartbeat} }
+
+// newEditedPlay removes alice, rescans bob and adds zed, between the second stream and the third.
+func newEditedPlay() *play {
+	p := newPlay()
+	p.Initial["zed"], p.Final["zed"], p.Initial["still"], p.Final["still"] = "z", "z", "same", "same"
+	p.first.Events[1].Rows = append(p.first.Events[1].Rows, snapshotRow("still", 10, "same"))
+	p.g.Keys = between("", "y")
+	p.g.Edits = []record.Edit{{Period: record.Period{Began: 280, Ended: 290}, Keys: between("b", ""), Rescan: between("b", "c"), Edition: 37, Parts: p.g.Parts}}
+	p.third.Events = []record.Event{
+		{Kind: record.Opened, TS: 35, Edition: 37, Snapshot: true},
+		clearing(between("", "c")),
+		rows(snapshotRow("bob", 38, "5")),
+		rows(snapshotRow("zed", 39, "z")),
+		p.third.Events[1],
+		watermark(50),
+	}
+	return p
+}
+
+func TestChangesOfKeys(t *testing.T) {
+	checkVariations(t, newEditedPlay, []variation{
+		{"changes only", "", func(p *play) { p.g.Edits[0].ChangesOnly = true; drop(p.third, 3) }},
+		{"an edition of a call that got no answer", "", func(p *play) { p.g.Edits[0].Retried, p.third.Events[0].Edition = true, 36 }},
+		{"a removed key is not cleared", verify.Replica, func(p *play) { p.third.Events[1] = clearing(between("b", "c")) }},
+		{"a kept key is cleared", verify.Replica, func(p *play) { p.third.Events[1] = clearing(between("", "t")) }},
+		{"a rescanned key does not come", verify.Replica, func(p *play) { drop(p.third, 2) }},
+		{"a row comes before its clear", verify.Replica, func(p *play) { slices.Reverse(p.third.Events[1:3]) }},
+		{"an added key does not come", verify.Replica, func(p *play) { drop(p.third, 3) }},
+		{"an added key is later than the watermark", verify.Replica, func(p *play) { p.third.Events[3].Rows[0].TS = 51 }},
+		{"a row comes only above the position that a crash returns to", verify.Replica, func(p *play) {
+			again := *p.third
+			again.Began, again.Ended, again.Events = 400, 490, slices.Clone(p.third.Events)
+			p.third.Events, p.g.Streams = p.third.Events[:4], append(p.g.Streams, &again)
+			drop(&again, 1)
+			drop(&again, 3)
+		}},
+		{"a kept key is scanned too", verify.Snapshot, func(p *play) { insert(p.third, 2, rows(snapshotRow("still", 38, "same"))) }},
+		{"a removed key still comes", verify.Genuine, func(p *play) { insert(p.third, 2, rows(snapshotRow("alice", 38, "-5"))) }},
+		{"a kept key's change is lost", verify.Complete, func(p *play) { drop(p.third, 4) }},
+		{"the position is lost", verify.Resume, func(p *play) { p.third.Events[0].TS = 37 }},
+		{"a new stream has the old keys", verify.Edits, func(p *play) { p.third.Events[0].Edition = 0 }},
+		{"an old stream keeps the old keys", verify.Delivered, func(p *play) { p.third.Events, p.g.Edits[0].Ended = newPlay().third.Events, 350 }},
+		{"an edition that nobody made", verify.Edits, func(p *play) { p.third.Events[0].Edition = 36 }},
+		{"a clear with no change", verify.Edits, func(p *play) { insert(p.first, 1, clearing(between("y", ""))) }},
+		{"a key changes parts", verify.Parts, func(p *play) { p.g.Edits[0].Parts = []record.Share{{}, p.g.Parts[0]}; p.g.Streams = p.g.Streams[:2] }},
+	})
+}
+
+// newDividedPlay gives bob and all later keys to a second part.
+func newDividedPlay() *play {
+	p := newPlay()
+	p.g.Superseded, p.g.Replaced = 400, 410
+	parts := []record.Share{{Whole: between("", "b")}, {Whole: between("b", "")}}
+	p.Generations = append(p.Generations, &record.Generation{
+		Subscription: "s", Keys: p.g.Keys, Snapshot: true, PreviousValues: true, EarliestTS: 10, LatestTS: 10, Number: 1, StartTS: 10, Parts: parts,
+		Divides: &record.Edit{Period: record.Period{Began: 400, Ended: 410}, Keys: p.g.Keys, Edition: 55, Parts: parts}, KeepsCopies: true,
+		Streams: []*record.Stream{
+			{Consumer: 2, Via: record.Direct, Began: 500, Ended: 590, Events: []record.Event{
+				{Kind: record.Opened, TS: 25, Edition: 55}, {Kind: record.Reassigned, Keys: &parts[0]}, watermark(60),
+			}},
+			{Consumer: 3, Part: 1, Via: record.Direct, Began: 520, Ended: 590, Events: []record.Event{
+				{Kind: record.Opened, TS: 25, Edition: 55, Snapshot: true}, clearing(parts[1].Whole),
+				rows(snapshotRow("bob", 56, "5")), rows(slices.Clone(p.second.Events[1].Rows)...), watermark(60),
+			}},
+		},
+	})
+	return p
+}
+
+func TestChangesOfParts(t *testing.T) {
+	part := func(p *play, i int) *record.Stream { return p.Generations[1].Streams[i] }
+	unscanned := func(p *play) { p.Generations[1].Divides.ChangesOnly = true; drop(part(p, 1), 2) }
+	checkVariations(t, newDividedPlay, []variation{
+		{"changes only", "", func(p *play) { unscanned(p); drop(part(p, 1), 1) }},
+		{"a clear with changes only", verify.Replica, unscanned},
+		{"a part is not told what it lost", verify.Replica, func(p *play) { drop(part(p, 0), 1) }},
+		{"a part clears what another has gained", verify.Replica, func(p *play) {
+			part(p, 0).Events[1] = clearing(between("b", ""))
+			part(p, 0).Events[1].At, part(p, 0).Events[2].At, part(p, 1).Events[4].At = 550, 551, 560
+		}},
+		{"a moved key does not come", verify.Replica, func(p *play) { drop(part(p, 1), 2) }},
+		{"a new part skips what was not acknowledged", verify.Resume, func(p *play) { part(p, 1).Events[0].TS = 28 }},
+		{"a watermark below the old parts'", verify.Monotonic, func(p *play) { part(p, 0).Events[2] = watermark(49) }},
+		{"a new generation", verify.Start, func(p *play) { p.Generations[1].Number = 2 }},
+		{"an old part's consumer goes on", verify.Takeover, func(p *play) {
+			p.Generations[1].Streams[0].Events[1].At, p.Generations[1].Streams[0].Events[2].At = 580, 581
+			p.third.Via, p.third.Ended, p.third.Events[1].Asked, p.third.Events[1].At, p.third.Events[2].At = record.Direct, 600, 540, 541, 542
+		}},
+	})
+}
+
+func TestASeekClearsTheCopy(t *testing.T) {
+	// The consumer had the row, and missed its delete.
+	sought := func() *play {
+		p := newPlay()
+		p.g.Streams, p.g.Superseded, p.first.Code = p.g.Streams[:1], 200, 0
+		p.Generations = append(p.Generations, &record.Generation{
+			Subscription: "s", Keys: p.g.Keys, Snapshot: true, EarliestTS: 42, LatestTS: 42, Number: 2, StartTS: 42, Parts: p.g.Parts, KeepsCopies: true,
+			Streams: []*record.Stream{{Consumer: 1, Via: record.Direct, Began: 500, Ended: 590, Events: []record.Event{
+				{Kind: record.Opened, TS: 42, Snapshot: true}, clearing(p.g.Keys), rows(snapshotRow("alice", 42, "-5"), snapshotRow("bob", 42, "5")), watermark(50),
+			}}},
+		})
+		return p
+	}
+	checkVariations(t, sought, []variation{{"a deleted key stays", verify.Replica, func(p *play) { drop(p.Generations[1].Streams[0], 1) }}})
+}
