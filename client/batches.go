@@ -34,7 +34,9 @@ type Batches struct {
 	held held
 	// handed is the batch that Next returned last. Its changes are dropped at the next call.
 	handed *Batch
-	err    error
+	// preface gathers what the next batch must delete.
+	preface Batch
+	err     error
 }
 
 // Batch is what one position covers beyond the last. Store both in one transaction, and resume
@@ -46,6 +48,9 @@ type Batch struct {
 	// Watermark, unless 0, equals TS, and says that a copy is now exactly the store as of then.
 	// It is 0 during the snapshot, and while the stream withholds it.
 	Watermark uint64
+	// Clear and Reassigned are as in the events of those names, and come before the changes.
+	Clear      []Keys
+	Reassigned *Keys
 
 	// chunks is nil once the batch has expired.
 	chunks *[]*chunk
@@ -76,12 +81,18 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		switch event.Kind {
 		case Opened:
 			b.held.dropAll()
+			b.preface = Batch{}
+		case Clear:
+			b.preface.Clear = append(b.preface.Clear, *event.Keys)
+		case Reassigned:
+			b.preface.Reassigned = event.Keys
 		case Rows:
 			b.err = b.held.add(event)
 		case Rewind:
 			b.held.rewind(keys.SetFromProto(event.Ranges), event.TS)
 		case Checkpoint:
 			b.handed = &Batch{Position: event.Position, TS: event.TS, Watermark: event.Watermark, chunks: &b.held.chunks}
+			b.handed.Clear, b.handed.Reassigned, b.preface = b.preface.Clear, b.preface.Reassigned, Batch{}
 			return b.handed, nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Kind says which fields of an Event are set.
@@ -24,6 +25,12 @@ const (
 	Rewind
 	// Heartbeat follows a second with no other event.
 	Heartbeat
+	// Clear says to delete Keys from your copy: they are no longer followed, or their rows come again.
+	// It follows Opened, after a change in place or a seek with a snapshot.
+	Clear
+	// Reassigned says that the keys were divided anew, and that this part has no others than Keys.
+	// If the part has a copy of its own, delete the others. If the parts share one, do nothing.
+	Reassigned
 )
 
 // Event is one step of a stream.
@@ -38,10 +45,17 @@ type Event struct {
 	Snapshot   bool
 	Ranges     []*fairfeedv1.KeyRange
 	WaitingFor string
+	// Edition, on Opened, is the timestamp of the subscription's last change in place.
+	Edition uint64
+	Keys    *Keys
 
 	encoded []byte
 	handout *handout
 }
+
+// Keys is some keys of one part. Its method Contains tests a key. It has all that are
+// in its field Ranges, and some of those in HashedRanges. Both list ranges by Start and End.
+type Keys = keys.Share
 
 // Change is a committed write, or a row of the snapshot. It has the fields Key,
 // Value, PreviousValue, CommitTS and Op.
@@ -69,7 +83,7 @@ func (e Event) Changes() iter.Seq[Change] {
 func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	switch e := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
-		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot}
+		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition}
 	case *fairfeedv1.SubscribeResponse_Changes:
 		event := Event{Kind: Rows}
 		for _, c := range e.Changes.Changes {
@@ -82,6 +96,10 @@ func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 		return Event{Kind: SnapshotFinished, TS: e.SnapshotFinished.SnapshotTs}
 	case *fairfeedv1.SubscribeResponse_Rewind:
 		return Event{Kind: Rewind, TS: e.Rewind.Ts, Ranges: e.Rewind.Ranges}
+	case *fairfeedv1.SubscribeResponse_Clear:
+		return Event{Kind: Clear, Keys: new(keys.ShareFromProto(e.Clear))}
+	case *fairfeedv1.SubscribeResponse_Reassigned:
+		return Event{Kind: Reassigned, Keys: new(keys.ShareFromProto(e.Reassigned))}
 	default:
 		return Event{Kind: Heartbeat, WaitingFor: response.GetHeartbeat().GetWaitingFor()}
 	}

@@ -97,12 +97,14 @@ func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeReq
 		return nil, status.Error(codes.NotFound, "no such subscription")
 	}
 	_, at, _ := position.Decode(request.Position)
+	reader := &pullerv1.Reader{Name: request.Name, Session: session}
+	token, _ := position.Encode(reader, at)
 	layout, err := c.GetLayout(ctx, nil)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return &pullerv1.Plan{
 		Protocol: cmp.Or(c.protocol, version.Protocol), TurnWaitMs: math.MaxUint32,
-		Reader: &pullerv1.Reader{Name: request.Name, Session: session}, Ranges: keys.Set{keys.Everything}.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
+		Reader: reader, Position: token, Ranges: keys.Set{keys.Everything}.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
 	}, err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const (
@@ -59,6 +60,8 @@ type Stream struct {
 	life    context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
+	// request resumes the stream after the last event that was buffered. The reading worker owns it.
+	request *fairfeedv1.SubscribeRequest
 
 	// lease is nil for a peek.
 	lease  *lease
@@ -81,8 +84,10 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 	if err != nil {
 		return nil, err
 	}
+	// A position names its generation, so the stream cannot carry on across a seek.
+	request.Session, request.Position = plan.Reader.Session, plan.Position
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, life: life, cancel: cancel}
+	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, request: request, life: life, cancel: cancel}
 	if !options.Peek {
 		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, cancel), make(chan struct{})
 		s.workers.Go(func() {
@@ -100,7 +105,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 	s.workers.Go(func() {
 		defer close(s.events)
 		if options.Gateway {
-			s.err = c.readGateway(life, plan, request, s)
+			s.err = c.readGateway(life, s)
 		} else {
 			s.err = c.readDirect(life, plan, cmp.Or(options.MemoryBytes, defaultMemoryBytes), s)
 		}
@@ -132,13 +137,28 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 	}
 }
 
+// readDirect merges the pullers' legs itself, under a new plan after each change in place.
 func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
-	c.conn.learn(plan.Layout)
-	return merge.Run(ctx, merge.Config{
-		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
-		Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
-		Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
-	})
+	for {
+		c.conn.learn(plan.Layout)
+		err := merge.Run(ctx, merge.Config{
+			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
+			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
+			Event:   position.UnderPlan(plan, func(response *fairfeedv1.SubscribeResponse) error { return s.pushResponse(ctx, response) }),
+		})
+		for outdated := plan; position.IsChanged(err); {
+			plan, err = c.open(ctx, s.request)
+			if err == nil && plan.Reader.Edition == outdated.Reader.Edition && outdated.ReplanTs == 0 && wait.Sleep(ctx, retryDelay) {
+				// That puller has not heard of the change.
+				address, _ := c.conn.pick()
+				c.conn.failed(address)
+				err = position.Changed()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.
@@ -155,6 +175,13 @@ func (d directCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
 		d.client.conn.failed(address)
 	}
 	return layout, err
+}
+
+func (s *Stream) pushResponse(ctx context.Context, response *fairfeedv1.SubscribeResponse) error {
+	if checkpoint := response.GetCheckpoint(); checkpoint != nil {
+		s.request.Position, s.request.LastWatermark = checkpoint.Position, max(s.request.LastWatermark, checkpoint.Watermark)
+	}
+	return s.push(ctx, newEvent(response))
 }
 
 func (s *Stream) push(ctx context.Context, event Event) error {

@@ -1,6 +1,6 @@
 // Command replica keeps an exact copy of a subscription's keys in a bbolt file.
-// Once the snapshot is in, the file always holds the store's rows as of one
-// timestamp, however the program is killed.
+// While no snapshot is under way, the file holds the store's rows as of one timestamp,
+// however the program is killed. The subscription's keys may be changed meanwhile.
 //
 //	go run ./examples/replica -subscription orders -file orders.db
 package main
@@ -8,7 +8,6 @@ package main
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"flag"
 	"log"
 	"slices"
@@ -27,7 +26,7 @@ var (
 
 func main() {
 	server := flag.String("server", "127.0.0.1:7480", "any puller")
-	name := flag.String("subscription", "", "a subscription that only this replica reads")
+	name := flag.String("subscription", "", "a subscription of one part, which only this replica reads")
 	file := flag.String("file", "replica.db", "where to keep the rows")
 	flag.Parse()
 	log.Fatal(replicate(context.Background(), *server, *name, *file))
@@ -59,25 +58,18 @@ func replicate(ctx context.Context, server, name, file string) error {
 	}
 	defer stream.Close()
 
-	// Changes arrive as they commit, ahead of the checkpoint that covers them.
-	var pending []client.Change
+	batches := stream.Batches(client.BatchOptions{})
+	defer batches.Close()
 	for {
-		event, err := stream.Next(ctx)
+		batch, err := batches.Next(ctx)
 		if err != nil {
 			return err
 		}
-		switch event.Kind {
-		case client.Rows:
-			pending = slices.AppendSeq(pending, event.Changes())
-		case client.Checkpoint:
-			covered := func(c client.Change) bool { return c.CommitTS <= event.TS }
-			if err := save(db, pending, covered, event); err != nil {
-				return err
-			}
-			pending = slices.DeleteFunc(pending, covered)
-			// Only now, with the rows on disk, may the store forget them.
-			stream.Ack(event.Position)
+		if err := db.Update(func(tx *bbolt.Tx) error { return save(tx, batch) }); err != nil {
+			return err
 		}
+		// Only now, with the rows on disk, may the store forget them.
+		stream.Ack(batch.Position)
 	}
 }
 
@@ -98,23 +90,46 @@ func load(db *bbolt.DB) (saved client.Options, _ error) {
 	return saved, err
 }
 
-// save applies the covered changes and records the checkpoint, all or nothing.
-// Repeats need no care: a replay brings each key's changes again in order.
-func save(db *bbolt.DB, changes []client.Change, covered func(client.Change) bool, checkpoint client.Event) error {
-	return db.Update(func(tx *bbolt.Tx) (err error) {
-		rows, progress := tx.Bucket(rowsBucket), tx.Bucket(progressBucket)
-		for _, c := range changes {
-			switch {
-			case !covered(c):
-			case c.Op == client.Delete:
-				err = errors.Join(err, rows.Delete(c.Key))
-			default:
-				err = errors.Join(err, rows.Put(c.Key, c.Value))
+// save applies a batch and records its position, all or nothing.
+func save(tx *bbolt.Tx, batch *client.Batch) error {
+	rows, progress := tx.Bucket(rowsBucket), tx.Bucket(progressBucket)
+	for _, keys := range batch.Clear {
+		if err := clearRows(rows, keys); err != nil {
+			return err
+		}
+	}
+	for c, err := range batch.Changes() {
+		switch {
+		case err != nil:
+		case c.Op == client.Delete:
+			err = rows.Delete(c.Key)
+		default:
+			err = rows.Put(c.Key, c.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if batch.Watermark != 0 {
+		if err := progress.Put(watermarkKey, binary.AppendUvarint(nil, batch.Watermark)); err != nil {
+			return err
+		}
+	}
+	return progress.Put(positionKey, batch.Position)
+}
+
+func clearRows(rows *bbolt.Bucket, keys client.Keys) error {
+	for _, r := range keys.Bounds() {
+		cursor := rows.Cursor()
+		for key, _ := cursor.Seek([]byte(r.Start)); key != nil && string(key) < r.End; {
+			next := append(slices.Clone(key), 0)
+			if keys.Contains(key) {
+				if err := cursor.Delete(); err != nil {
+					return err
+				}
 			}
+			key, _ = cursor.Seek(next)
 		}
-		if checkpoint.Watermark != 0 {
-			err = errors.Join(err, progress.Put(watermarkKey, binary.AppendUvarint(nil, checkpoint.Watermark)))
-		}
-		return errors.Join(err, progress.Put(positionKey, checkpoint.Position))
-	})
+	}
+	return nil
 }

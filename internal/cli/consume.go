@@ -26,11 +26,12 @@ type consumer struct {
 	options                   client.Options
 	encoding                  *printer.Encoding
 
-	cmd     *cobra.Command
-	status  statusLine
-	stream  *client.Stream
-	printer *printer.Printer
-	opened  bool
+	cmd      *cobra.Command
+	status   statusLine
+	stream   *client.Stream
+	printer  *printer.Printer
+	opened   bool
+	openedTS uint64
 	// batch is set if only some rows are wanted and they are to be acknowledged.
 	batch *batch
 	// reached is whether the watermark has reached --until.
@@ -196,9 +197,13 @@ func (c *consumer) handle(event client.Event) {
 		if c.opened || c.watermarks {
 			c.printer.Marker("opened", event.TS)
 		}
-		c.opened = true
+		c.opened, c.openedTS = true, event.TS
 	case client.Rewind:
 		c.printer.Rewind(event.Ranges, event.TS)
+	case client.Clear:
+		c.printer.Keys("clear", event.Keys, c.openedTS)
+	case client.Reassigned:
+		c.printer.Keys("reassigned", event.Keys, c.openedTS)
 	case client.Checkpoint:
 		if c.watermarks && event.Watermark != 0 {
 			c.printer.Marker("watermark", event.Watermark)

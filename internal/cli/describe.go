@@ -141,7 +141,7 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 func (p page) parts(sub *fairfeedv1.Subscription) {
 	p.row("PART", "CONNECTED", "ACKED LAG", "KEYS")
 	for i, part := range sub.GetParts() {
-		p.row(i, part.GetConnected(), notation.Lag(sub.GetNowTs(), part.GetCheckpointTs()), listed(part.GetRanges(), notation.Range))
+		p.row(i, part.GetConnected(), notation.Lag(sub.GetNowTs(), part.GetCheckpointTs()), partKeys(part))
 	}
 }
 

@@ -17,7 +17,7 @@ func newSubscriptionCommand() *cobra.Command {
 		newCreateCommand(), newListCommand(), newDescribeCommand(), newShardsCommand(),
 		newPauseCommand(true, "pause", "Stop delivering, and keep the position"),
 		newPauseCommand(false, "resume", "Deliver again after a pause"),
-		newUpdateCommand(), newSeekCommand(), newDeleteCommand(), newExportCommand(), newImportCommand())
+		newUpdateCommand(), newChangeCommand(), newSeekCommand(), newDeleteCommand(), newExportCommand(), newImportCommand())
 	cmd.Aliases = []string{"sub", "subscriptions", "changefeed"}
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // gateway is the public service: administration, and Subscribe, which merges a consumer's legs for it.
@@ -41,7 +42,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	run := func(send lease.Send) error {
 		return merge.Run(ctx, merge.Config{
-			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Event: send,
+			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Event: position.UnderPlan(plan, send),
 			Changes: func(encoded []byte) error {
 				// Unknown fields are written out as they are, so nothing is decoded.
 				changes := new(fairfeedv1.Changes)
@@ -57,6 +58,9 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()
+	}
+	if position.IsChanged(err) {
+		return status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
 	return err
 }

@@ -14,6 +14,9 @@ http:
     - selector: fairfeed.v1.Fairfeed.UpdateSubscription
       patch: /v1/subscriptions/{name}
       body: "*"
+    - selector: fairfeed.v1.Fairfeed.ChangeSubscription
+      post: /v1/subscriptions/{name}/change
+      body: "*"
     - selector: fairfeed.v1.Fairfeed.SeekSubscription
       post: /v1/subscriptions/{name}/seek
       body: "*"

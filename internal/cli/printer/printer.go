@@ -3,7 +3,9 @@
 package printer
 
 import (
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -73,6 +75,23 @@ func (p *Printer) Rewind(ranges []*fairfeedv1.KeyRange, ts uint64) {
 		p.begin("rewind", ts)
 		p.field(`,"start":"`, r.GetStart())
 		p.field(`,"end":"`, r.GetEnd())
+		p.end()
+	}
+}
+
+// Keys prints a line for each range of keys. One of a hashed range ends with the part and the number of parts.
+func (p *Printer) Keys(kind string, keys *client.Keys, ts uint64) {
+	for i, r := range slices.Concat(keys.Ranges, keys.HashedRanges).Proto() {
+		p.begin(kind, ts)
+		p.field(`,"start":"`, r.GetStart())
+		p.field(`,"end":"`, r.GetEnd())
+		switch {
+		case i < len(keys.Ranges):
+		case p.format.JSON:
+			p.buffer = fmt.Appendf(p.buffer, `,"part":%d,"parts":%d`, keys.Part, keys.Parts)
+		default:
+			p.buffer = fmt.Appendf(p.buffer, "\t%d/%d", keys.Part, keys.Parts)
+		}
 		p.end()
 	}
 }

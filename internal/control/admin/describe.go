@@ -67,7 +67,8 @@ func (s *Service) describeAccepted(sub *catalog.Subscription) *fairfeedv1.Subscr
 func withRanges(out *fairfeedv1.Subscription, sub *catalog.Subscription) *fairfeedv1.Subscription {
 	out.Spec.Ranges = sub.Ranges.Proto()
 	for i, part := range sub.Parts {
-		out.Parts[i].Ranges = part.Ranges.Proto()
+		followed := part.Territory.Intersect(sub.Ranges)
+		out.Parts[i].Ranges, out.Parts[i].HashedRanges = followed.Ranges.Proto(), followed.HashedRanges.Proto()
 	}
 	return out
 }

@@ -83,7 +83,7 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint32) *fairfeedv1.Subscription {
 	o := observe(sub, s.cfg.Catalog.Progress(sub), in)
 	out := &fairfeedv1.Subscription{
-		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation,
+		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
 		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))],
 	}

@@ -41,7 +41,6 @@ func TestBadCreateNamesTheCauseAndChangesNothing(t *testing.T) {
 		{codes.InvalidArgument, "needs a start_ts", func(s *spec) { s.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP }},
 		{codes.InvalidArgument, "takes no start_ts", func(s *spec) { s.Start, s.StartTs = fairfeedv1.SubscriptionSpec_NOW, 1 }},
 		{codes.InvalidArgument, "in the future", func(s *spec) { s.StartTs = tso.Add(taken.StartTs, time.Hour) }},
-		{codes.InvalidArgument, "too few keys", func(s *spec) { s.Parts, s.Ranges[0].End = 2, []byte(keys.Next(key(0))) }},
 		{codes.OutOfRange, "before the GC safepoint", func(s *spec) { s.StartTs = tso.Add(taken.StartTs, -2*time.Hour) }},
 		{codes.AlreadyExists, "differs in ranges", func(s *spec) { s.Name, s.Ranges[0] = "taken", shards(0, 11) }},
 		{codes.AlreadyExists, "differs in previous_values", func(s *spec) { s.Name, s.PreviousValues = "taken", true }},

@@ -2,12 +2,9 @@ package admission
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -36,53 +33,6 @@ func TestCensusIsSmallAndClose(t *testing.T) {
 		if miss := max(got-(to-from), to-from-got); miss > shards/500 {
 			t.Errorf("%d of %d shards count as %d", to-from, shards, got)
 		}
-	}
-}
-
-func TestCutIsEven(t *testing.T) {
-	const shards, parts = 450_000, 12
-	cuts, err := count(shards, 60, 5).Cut(keys.Set{keys.Everything}, parts)
-	if err != nil || len(cuts) != parts-1 {
-		t.Fatalf("got %q, %v", cuts, err)
-	}
-	for i, cut := range cuts {
-		if ideal := shards * (i + 1) / parts; cut < key(ideal) || cut > key(ideal+shards/500) {
-			t.Errorf("cut %d is at %s, want about %s", i, cut, key(ideal))
-		}
-	}
-}
-
-func TestCutLeavesNoPartEmpty(t *testing.T) {
-	anyKey := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 0, 3)
-	rapid.Check(t, func(t *rapid.T) {
-		set := keys.Set{keys.Prefix(anyKey.Draw(t, "prefix"))}
-		for range rapid.IntRange(0, 4).Draw(t, "ranges") {
-			set = set.Union(keys.NewSet(keys.NewRange(anyKey.Draw(t, "start"), anyKey.Draw(t, "end"))))
-		}
-		var tally Tally
-		for i, r := range set[:rapid.IntRange(0, len(set)).Draw(t, "shards")] {
-			tally.Add(r.Start, uint64(i+1), 1)
-		}
-		want := rapid.IntRange(1, 100).Draw(t, "parts")
-		cuts, err := Sum([]Tally{tally}).Cut(set, want)
-		if err != nil {
-			t.Fatal(err)
-		}
-		parts := Parts(set, cuts)
-		if len(parts) != want || slices.ContainsFunc(parts, func(part keys.Set) bool { return len(part) == 0 }) ||
-			!slices.Equal(keys.NewSet(slices.Concat(parts...)...), set) {
-			t.Fatalf("%v is cut into %v", set, parts)
-		}
-	})
-}
-
-func TestCutRefusesMorePartsThanKeys(t *testing.T) {
-	twoKeys := keys.Set{{Start: "a", End: "a\x00\x00"}}
-	if _, err := (Census{}).Cut(twoKeys, 2); err != nil {
-		t.Error(err)
-	}
-	if _, err := (Census{}).Cut(twoKeys, 3); err == nil {
-		t.Error("two keys were cut into three parts")
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -20,7 +19,7 @@ const provisionalTTL = 10 * time.Minute
 
 var errTooSlow = status.Errorf(codes.Unavailable, "storing the subscription took more than %s; try again", provisionalTTL)
 
-// acceptance is a generation on its way into the catalog, by create, seek or
+// acceptance is a generation on its way into the catalog, by create, seek, change or
 // import. The steps are stage, then publish or abandon.
 //
 // Each has a provisional GC hold of its own, until the cluster's covers it. So
@@ -29,8 +28,10 @@ type acceptance struct {
 	name  string
 	head  *catalogv1.Head
 	shape *shape
-	// positions is set by an import only, for every part.
-	positions []position.Position
+	// positions is set by an import or a change, for every part. replaces is what a change made them from.
+	positions, replaces Progress
+	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.
+	prepare func(now uint64) error
 	// upload is the revision of the marker on the chunks, if there are any.
 	upload int64
 }
@@ -58,13 +59,13 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
 	if head.StartTs == 0 {
 		head.StartTs = now
 	}
+	if a.prepare != nil {
+		if err := a.prepare(now); err != nil {
+			return err
+		}
+	}
 	needed := []uint64{head.StartTs}
 	if a.positions != nil {
-		// The export does not know what was numbered after it.
-		head.ImportTs = now
-		for part, session := range head.Sessions {
-			head.Sessions[part] = max(session+1, now)
-		}
 		needed = nil
 		for _, p := range a.positions {
 			needed = append(needed, p.TS)
@@ -118,18 +119,20 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	var revision int64
 	if previous != nil {
 		revision = previous.revision
-		ops = append(ops, retireOps(previous, acceptTS)...)
+		ops = append(ops, retireOps(previous, len(a.positions), acceptTS)...)
+	}
+	when := conditions(revisionIs(headKey(a.name), revision), revisionIs(uploadKey(acceptTS), a.upload))
+	for part, replaced := range a.replaces {
+		when = append(when, revisionIs(partKey(a.name, part), replaced.revision))
 	}
 	updates := []update{{name: a.name}}
 	sub := newSubscription(a.name, a.head, a.shape, 0)
-	start := startOf(sub)
-	for part, p := range a.positions {
-		progress, _ := start[part].merge(p, sub.Parts[part].Ranges, sub.Census)
+	for part, progress := range a.positions {
+		progress.advanceTS = acceptTS
 		stored := progress.encode(acceptTS)
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}
-	when := conditions(revisionIs(headKey(a.name), revision), revisionIs(uploadKey(acceptTS), a.upload))
 	resp, err := c.commit(ctx, when, ops...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
@@ -166,13 +169,13 @@ func (c *Catalog) dropUpload(ctx context.Context, acceptTS uint64) error {
 	return err
 }
 
-// retireOps deletes sub's positions and chunks, and records that its hold must go.
-func retireOps(sub *Subscription, now uint64) []clientv3.Op {
-	return []clientv3.Op{
-		clientv3.OpDelete(partsPrefix(sub.Name), clientv3.WithPrefix()),
-		clientv3.OpDelete(chunksPrefix(sub.head.AcceptTs), clientv3.WithPrefix()),
-		retireHoldOp(sub.head.AcceptTs, now),
+// retireOps deletes sub's chunks and all but its first positions, and records that its hold must go.
+func retireOps(sub *Subscription, positionsKept int, now uint64) []clientv3.Op {
+	ops := []clientv3.Op{clientv3.OpDelete(chunksPrefix(sub.head.AcceptTs), clientv3.WithPrefix()), retireHoldOp(sub.head.AcceptTs, now)}
+	for part := positionsKept; part < len(sub.Parts); part++ {
+		ops = append(ops, clientv3.OpDelete(partKey(sub.Name, part)))
 	}
+	return ops
 }
 
 func retireHoldOp(id, now uint64) clientv3.Op {

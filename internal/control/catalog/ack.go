@@ -37,7 +37,8 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 			}
 			continue
 		}
-		next, moved := e.progress[reader.Part].merge(acked, e.sub.Parts[reader.Part].Ranges, e.sub.Census)
+		at := e.sub.shape.editions.since(reader.Edition).advance(acked)
+		next, moved := e.progress[reader.Part].merge(at, reader.Edition, e.sub.Parts[reader.Part], e.sub.Census)
 		done := fresh
 		if moved {
 			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), next, next.TS > e.progress[reader.Part].TS); err != nil {
@@ -81,11 +82,17 @@ func checkReader(sub *Subscription, reader *pullerv1.Reader) error {
 	if err := checkGeneration(sub, reader.Name, reader.SubscriptionId, reader.Generation); err != nil {
 		return err
 	}
+	if reader.Edition < sub.shape.editions.divided() {
+		return position.Displaced(reader)
+	}
 	if err := sub.checkPart(reader.Part); err != nil {
 		return err
 	}
 	if sub.Parts[reader.Part].Session != reader.Session {
 		return position.Displaced(reader)
+	}
+	if !sub.shape.editions.knows(reader.Edition) {
+		return invalid("the position is of edition %d, which subscription %q does not know", reader.Edition, sub.Name)
 	}
 	return nil
 }

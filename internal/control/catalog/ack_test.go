@@ -149,6 +149,7 @@ func TestRaggedScanStaysWithinBudget(t *testing.T) {
 	shard := func(i int) keys.Range { return span(fmt.Sprintf("k%08d", i), fmt.Sprintf("k%08d", i+1)) }
 	const shards = 5000
 	part := keys.Set{span(shard(0).Start, shard(shards).Start)}
+	whole := newShape(part, admission.Contiguous(nil), admission.Census{}).parts[0]
 	for seed := range uint64(3) {
 		stored, truth := PartProgress{Owed: part}, part
 		for order := range slices.Chunk(rand.New(rand.NewPCG(seed, 0)).Perm(shards), 250) {
@@ -157,7 +158,7 @@ func TestRaggedScanStaysWithinBudget(t *testing.T) {
 				done = append(done, shard(i))
 			}
 			truth = truth.Subtract(keys.NewSet(done...))
-			next, _ := stored.merge(position.Position{Unscanned: truth}, part, admission.Census{})
+			next, _ := stored.merge(position.Position{Unscanned: truth}, 0, whole, admission.Census{})
 			if lost, again := truth.Subtract(next.Owed), next.Owed.Subtract(stored.Owed); len(lost)+len(again) > 0 {
 				t.Fatalf("seed %d: %v is lost and %v is owed again", seed, lost, again)
 			}

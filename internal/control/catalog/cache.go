@@ -93,7 +93,7 @@ func (c *cache) placedHold() (*catalogv1.Hold, int64) {
 	return c.hold, c.holdRevision
 }
 
-// Changed is closed when a subscription is next created or deleted, or the scan
+// Changed is closed when a subscription is next created, changed in place or deleted, or the scan
 // cap changes. Take it before reading what it guards.
 func (c *cache) Changed() <-chan struct{} {
 	c.mu.RLock()
@@ -241,7 +241,7 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 		close(sub.outdated)
 		return false
 	}
-	if e == nil || e.sub.ID != sub.ID {
+	if e == nil || e.sub.ID != sub.ID || e.sub.Edition != sub.Edition {
 		c.notifyLocked()
 	}
 	next := &entry{sub: sub, progress: startOf(sub)}

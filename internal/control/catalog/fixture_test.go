@@ -66,6 +66,15 @@ func (w *world) create(name string, parts uint32, ranges ...keys.Range) *Subscri
 	return must(w.Create(w.ctx, spec(name, parts, ranges...), admission.Census{}))
 }
 
+// createContiguous gives each part as many of the ranges, in order, as format 1 did.
+func (w *world) createContiguous(request Spec, census admission.Census) {
+	var cuts []string
+	for part := 1; part < int(request.Options.Parts); part++ {
+		cuts = append(cuts, request.Ranges[part*len(request.Ranges)/int(request.Options.Parts)].Start)
+	}
+	must(w.createDivided(w.ctx, request, admission.Contiguous(cuts), census))
+}
+
 // consume creates a one-part subscription and takes it over.
 func (w *world) consume(name string) *Subscription {
 	w.create(name, 1, span("a", "z"))
@@ -102,7 +111,7 @@ func scattered(n int) keys.Set {
 }
 
 func reader(sub *Subscription, part uint32) *pullerv1.Reader {
-	return &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: part, Session: sub.Parts[part].Session}
+	return &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: part, Session: sub.Parts[part].Session, Edition: sub.Edition}
 }
 
 func token(sub *Subscription, part uint32, ts uint64, unscanned ...keys.Range) []byte {

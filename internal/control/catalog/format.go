@@ -97,7 +97,8 @@ func putHeadOps(name string, head *catalogv1.Head) []clientv3.Op {
 }
 
 func needsFormat2(head *catalogv1.Head) bool {
-	return head.Rolling || head.Spec.GetStart() == fairfeedv1.SubscriptionSpec_ROLLING || head.Lost || head.Spec.GetSink() != ""
+	return head.Rolling || head.Spec.GetStart() == fairfeedv1.SubscriptionSpec_ROLLING ||
+		head.Hashed || head.Edited || head.Lost || head.Spec.GetSink() != ""
 }
 
 func (s *shape) encode() []byte {
@@ -105,8 +106,15 @@ func (s *shape) encode() []byte {
 		Ranges: s.ranges.Proto(),
 		Census: &catalogv1.Census{Shards: s.census.Shards, ShardsByNode: s.census.ByNode},
 	}
-	for _, cut := range s.cuts {
-		stored.Cuts = append(stored.Cuts, []byte(cut))
+	stored.BaseEdition, stored.Edits = s.editions.base, s.editions.proto()
+	if cuts, contiguous := s.division.Cuts(); contiguous {
+		for _, cut := range cuts {
+			stored.Cuts = append(stored.Cuts, []byte(cut))
+		}
+	} else {
+		for _, spans := range s.division {
+			stored.Territories = append(stored.Territories, &catalogv1.Shape_Territory{Spans: spans.Proto()})
+		}
 	}
 	for _, mark := range s.census.Marks {
 		stored.Census.Marks = append(stored.Census.Marks, &catalogv1.Census_Mark{Key: []byte(mark.Key), ShardsBefore: mark.Before})
@@ -130,6 +138,13 @@ func decodeShape(compressed []byte) (*shape, error) {
 	for _, cut := range stored.Cuts {
 		cuts = append(cuts, string(cut))
 	}
+	division := admission.Contiguous(cuts)
+	if len(stored.Territories) > 0 {
+		division = nil
+		for _, territory := range stored.Territories {
+			division = append(division, keys.SetFromProto(territory.Spans))
+		}
+	}
 	census := admission.Census{Shards: stored.Census.GetShards(), ByNode: stored.Census.GetShardsByNode()}
 	for _, mark := range stored.Census.GetMarks() {
 		census.Marks = append(census.Marks, admission.Mark{Key: string(mark.Key), Before: mark.ShardsBefore})
@@ -137,7 +152,9 @@ func decodeShape(compressed []byte) (*shape, error) {
 	for _, section := range stored.Census.GetSections() {
 		census.Sections = append(census.Sections, admission.Section{Shards: section.Shards, Rows: section.Rows, Bytes: section.Bytes})
 	}
-	return newShape(keys.SetFromProto(stored.Ranges), cuts, census), nil
+	shape := newShape(keys.SetFromProto(stored.Ranges), division, census)
+	shape.editions = editionsFromProto(stored.BaseEdition, stored.Edits)
+	return shape, nil
 }
 
 // decode reads one record under live/. It ignores keys that it does not know.

@@ -25,7 +25,7 @@ func TestStoredFormat(t *testing.T) {
 	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 1, 2: 1}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
 	request := spec("orders", 2, span("a", "c"), span("m", keys.Infinity))
 	request.Options.PreviousValues = true
-	must(w.Create(w.ctx, request, census))
+	w.createContiguous(request, census)
 	sub := must(w.TakeOver(w.ctx, "orders", 1, nil))
 	check(t, w.Ack(w.ctx, "orders", token(sub, 1, sub.StartTS, span("x", keys.Infinity))))
 	paused, rate := true, uint64(50)

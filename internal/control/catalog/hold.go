@@ -100,12 +100,9 @@ func (c *Catalog) tryRelease(ctx context.Context, id uint64) {
 // review sets or clears name's failure, by whether its slowest position is usable now.
 func (c *Catalog) review(ctx context.Context, name string) error {
 	for {
-		if _, err := c.Refresh(ctx, name); err != nil {
+		e, err := c.refreshEntry(ctx, name)
+		if err != nil {
 			return err
-		}
-		e := c.entry(name)
-		if e.sub == nil {
-			return notFound(name)
 		}
 		safepoint, err := c.safepoint(ctx)
 		if err != nil || !e.misjudged(safepoint) {

@@ -255,7 +255,7 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	w := newWorld(t)
 	request := spec("orders", 1, scattered(500)...)
 	a := &acceptance{
-		name: "orders", shape: newShape(request.Ranges, nil, admission.Census{}),
+		name: "orders", shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
 		head: &catalogv1.Head{Spec: request.Options, Sessions: []uint64{0}},
 	}
 	check(t, w.stage(w.ctx, a))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,17 +34,17 @@ func (c *Catalog) Find(ctx context.Context, spec Spec) (*Subscription, error) {
 	return sub, nil
 }
 
-// Create adds a subscription whose parts are cut by census, under a verified GC
+// Create adds a subscription whose parts are divided by census, under a verified GC
 // hold. If an identical one exists, it returns that.
 func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census) (*Subscription, error) {
-	cuts, err := census.Cut(spec.Ranges, int(spec.Options.Parts))
-	if err != nil {
-		return nil, invalid("%v", err)
-	}
+	return c.createDivided(ctx, spec, census.Divide(spec.Ranges, int(spec.Options.Parts)), census)
+}
+
+func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admission.Division, census admission.Census) (*Subscription, error) {
 	if !spec.Snapshot() {
 		census = admission.Census{}
 	}
-	a := &acceptance{name: spec.Name, shape: newShape(spec.Ranges, cuts, census), head: &catalogv1.Head{
+	a := &acceptance{name: spec.Name, shape: newShape(spec.Ranges, division, census), head: &catalogv1.Head{
 		Generation:        1,
 		Spec:              spec.Options,
 		StartTs:           spec.Options.StartTs,
@@ -52,6 +53,7 @@ func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
+	a.shape.flag(a.head)
 	if err := c.checkRoom(1, a.shape.keyBytes); err != nil {
 		return nil, err
 	}
@@ -86,15 +88,28 @@ func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64,
 }
 
 func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	shape := *sub.shape
-	shape.census = census
+	e := c.entry(sub.Name)
+	if e.sub == nil || !e.sub.sameAcceptance(sub) {
+		e = entry{sub: sub, progress: startOf(sub)}
+	}
+	division, outgrown := sub.shape.division, census.Outgrown(sub.shape.division)
+	if outgrown {
+		division = census.Divide(sub.Ranges, len(division))
+	}
+	shape := newShape(sub.Ranges, division, census)
+	shape.editions = e.afterSeek()
 	staged := &catalogv1.Head{Id: sub.ID, StartTs: ts, Rolling: rolling}
-	a := &acceptance{name: sub.Name, shape: &shape, head: staged}
+	a := &acceptance{name: sub.Name, shape: shape, head: staged, prepare: func(now uint64) error {
+		if outgrown {
+			shape.editions.edits = append(shape.editions.edits, edit{edition: now, divided: true})
+		}
+		return nil
+	}}
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err
 	}
 	for {
-		head := proto.CloneOf(sub.head)
+		head := sub.reaccept(staged, shape)
 		head.Generation = max(head.Generation+1, head.ImportTs)
 		// A consumer that reconnects without a position has only its session to be known by.
 		for part, session := range head.Sessions {
@@ -102,8 +117,7 @@ func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 				head.Sessions[part]++
 			}
 		}
-		head.AcceptTs, head.StartTs, head.Snapshot, head.Failure = staged.AcceptTs, staged.StartTs, snapshot, ""
-		head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.Shape, staged.ShapeChunks, 0
+		head.StartTs, head.Snapshot, head.Failure = staged.StartTs, snapshot, ""
 		head.Rolling, head.Lost = rolling, false
 		a.head = head
 		if sought, err := c.publish(ctx, a, sub); sought != nil || err != nil {
@@ -114,6 +128,9 @@ func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 		case err != nil:
 		case current.ID != sub.ID:
 			err = status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", sub.Name)
+		case !current.sameAcceptance(sub) && (current.head.Edited || !slices.Equal(current.Ranges, sub.Ranges) ||
+			!slices.EqualFunc(current.shape.division, sub.shape.division, slices.Equal)):
+			err = status.Errorf(codes.Aborted, "subscription %q was changed during the seek; try again", sub.Name)
 		case current.revision == sub.revision:
 			err = errTooSlow
 		}
@@ -136,7 +153,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		ops := append(retireOps(sub, now), clientv3.OpDelete(headKey(name)))
+		ops := append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)))
 		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), ops...)
 		if err != nil {
 			return err

@@ -32,6 +32,8 @@ type PartProgress struct {
 	// Rows and Bytes count the snapshot acknowledged so far.
 	Rows, Bytes uint64
 
+	// edition is the last that is acknowledged. The scans of later ones are in Owed already.
+	edition uint64
 	// advanceTS is when TS last rose, or the consumer came back.
 	advanceTS uint64
 	// revision is 0 until the position is first stored.
@@ -43,7 +45,7 @@ func startOf(sub *Subscription) Progress {
 	for i, part := range sub.Parts {
 		progress[i] = PartProgress{TS: sub.StartTS, advanceTS: sub.head.AcceptTs}
 		if sub.Snapshot {
-			progress[i].Owed = keys.Set{part.Ranges.Span()}
+			progress[i].Owed = part.Territory.Bounds().Clip(part.Ranges.Span())
 		}
 	}
 	return progress
@@ -57,16 +59,20 @@ func (p Progress) Slowest() PartProgress {
 	})
 }
 
+func (p Progress) oldestEdition() uint64 {
+	return slices.MinFunc(p, func(a, b PartProgress) int { return cmp.Compare(a.edition, b.edition) }).edition
+}
+
 func decodeProgress(stored *catalogv1.Progress, revision int64) PartProgress {
 	return PartProgress{
 		TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed), Rows: stored.SnapshotRows, Bytes: stored.SnapshotBytes,
-		advanceTS: stored.AdvanceTs, revision: revision,
+		edition: stored.Edition, advanceTS: stored.AdvanceTs, revision: revision,
 	}
 }
 
 func (p PartProgress) encode(acceptTS uint64) *catalogv1.Progress {
 	return &catalogv1.Progress{
-		AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes,
+		AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Edition: p.edition,
 	}
 }
 
@@ -74,15 +80,26 @@ func (p PartProgress) position(part keys.Set) position.Position {
 	return position.Position{TS: p.TS, Unscanned: part.Intersect(p.Owed), Rows: p.Rows, Bytes: p.Bytes}
 }
 
-// merge returns p moved forward to include acked, and whether it moved.
-func (p PartProgress) merge(acked position.Position, part keys.Set, census admission.Census) (PartProgress, bool) {
+// merge returns p moved forward to include acked, which knew of edition, and whether it moved.
+func (p PartProgress) merge(acked position.Position, edition uint64, part Part, census admission.Census) (PartProgress, bool) {
+	// Keys that a position has scanned are complete only up to its own timestamp, and one of
+	// an earlier edition has not followed every key.
+	if acked.TS < p.TS || edition < p.edition {
+		return p, false
+	}
 	next := p
-	next.TS, next.Rows, next.Bytes = max(p.TS, acked.TS), max(p.Rows, acked.Rows), max(p.Bytes, acked.Bytes)
-	next.Owed = summarize(part.Outline(acked.Unscanned.Intersect(p.Owed)), p.Owed, part, census)
-	if keyBytes(next.Owed) > maxOwedBytes {
+	next.TS, next.edition, next.Rows, next.Bytes = acked.TS, edition, max(p.Rows, acked.Rows), max(p.Bytes, acked.Bytes)
+	next.Owed = part.owe(acked.Unscanned.Intersect(p.Owed), p.Owed, census)
+	if keyBytes(next.Owed) > max(maxOwedBytes, keyBytes(p.Owed)) {
 		next.Owed = p.Owed
 	}
-	return next, next.TS != p.TS || !slices.Equal(next.Owed, p.Owed)
+	return next, next.TS != p.TS || next.edition != p.edition || !slices.Equal(next.Owed, p.Owed)
+}
+
+// owe returns short spans that cover p's unscanned keys. They stay out of other parts'
+// own spans, so that the parts' positions can be summed.
+func (p Part) owe(unscanned, before keys.Set, census admission.Census) keys.Set {
+	return summarize(p.Ranges.Outline(unscanned), before, p.Ranges, census).Intersect(p.Territory.Bounds())
 }
 
 // summarize returns spans that cover unscanned, within the budget if it can.
@@ -107,7 +124,7 @@ func summarize(unscanned, before, part keys.Set, census admission.Census) keys.S
 		between := keys.Range{Start: unscanned[i-1].End, End: unscanned[i].Start}
 		switch {
 		case !part.Overlaps(between):
-		case before.From(unscanned[i-1].Start)[0].End <= between.End:
+		case len(part.Clip(between).Subtract(before)) > 0:
 			keep(between)
 		default:
 			optional = append(optional, gap{between, census.Count(keys.Set{between})})

@@ -56,6 +56,18 @@ func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, erro
 	}
 }
 
+// refreshEntry is Refresh, with the positions that belong to the result.
+func (c *Catalog) refreshEntry(ctx context.Context, name string) (entry, error) {
+	if _, err := c.Refresh(ctx, name); err != nil {
+		return entry{}, err
+	}
+	e := c.entry(name)
+	if e.sub == nil {
+		return e, notFound(name)
+	}
+	return e, nil
+}
+
 func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.GetResponse) error {
 	var updates []update
 	for _, kv := range resp.Kvs {

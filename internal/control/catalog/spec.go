@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"regexp"
 	"slices"
 
@@ -23,7 +25,9 @@ const (
 	MaxRangeBytes = 54 << 20
 	// MaxCatalogBytes bounds those of all subscriptions: every puller holds them in memory.
 	MaxCatalogBytes = 256 << 20
-	MaxScanCap      = 1024
+	// MaxEdits bounds the changes in place that a subscription remembers.
+	MaxEdits   = 100
+	MaxScanCap = 1024
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
@@ -128,22 +132,29 @@ func keyBytes(set keys.Set) int {
 	return size
 }
 
+// digest stands for a subscription's keys and number of parts.
+func digest(ranges keys.Set, parts int) []byte {
+	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Parts: uint32(parts)}))
+	return sum[:16]
+}
+
 // conflict returns an error unless sub is what s asks for.
 func (s Spec) conflict(sub *Subscription) error {
 	ours, theirs := s.Options, sub.head.Spec
+	// A program that repeats its create at every start must survive an operator's changes.
+	asCreated := len(sub.head.CreatedDigest) > 0 && bytes.Equal(digest(s.Ranges, int(ours.Parts)), sub.head.CreatedDigest)
 	var setting string
 	switch {
-	case !slices.Equal(s.Ranges, sub.Ranges):
+	case !asCreated && !slices.Equal(s.Ranges, sub.Ranges):
 		setting = "ranges"
 	case ours.Start != theirs.Start || ours.StartTs != theirs.StartTs:
 		setting = "start"
 	case ours.PreviousValues != theirs.PreviousValues:
 		setting = "previous_values"
-	case ours.Parts != theirs.Parts:
+	case !asCreated && ours.Parts != theirs.Parts:
 		setting = "parts"
 	case ours.Sink != theirs.Sink:
 		setting = "sink"
-	// A program that repeats its create at every start must survive an operator's change of rate.
 	case ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond:
 		setting = "scan_rows_per_second"
 	default:

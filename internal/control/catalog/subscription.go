@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,9 +17,11 @@ import (
 type Subscription struct {
 	// ID is never given to another subscription. Generation rises with each seek.
 	ID, Generation uint64
-	Name           string
-	Ranges         keys.Set
-	Parts          []Part
+	// Edition is the timestamp of the last change in place that consumers may need to know of, or 0.
+	Edition uint64
+	Name    string
+	Ranges  keys.Set
+	Parts   []Part
 	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
 	StartTS                          uint64
 	Snapshot, PreviousValues, Paused bool
@@ -30,7 +33,7 @@ type Subscription struct {
 	// Lost says that the store lost some of its data, so that no position is usable.
 	Lost       bool
 	CreateTime time.Time
-	// StartTime is when this generation was accepted.
+	// StartTime is when this generation was accepted, or last changed in place.
 	StartTime time.Time
 	// Census is empty unless this generation has a snapshot.
 	Census admission.Census
@@ -46,31 +49,22 @@ type Subscription struct {
 
 // Part is one consumer's share of a subscription.
 type Part struct {
+	// Ranges is where the part has keys. Keep, unless nil, says which of them are its own.
 	Ranges keys.Set
+	Keep   func(key []byte) bool
+	// Territory is the keys that are the part's if the subscription follows them.
+	Territory keys.Share
 	// Session names the consumer that took over last; 0 if none has.
 	Session uint64
 }
 
-// shape is what the revisions of one generation share.
-type shape struct {
-	ranges   keys.Set
-	cuts     []string
-	parts    []keys.Set
-	census   admission.Census
-	keyBytes int
-}
-
-func newShape(ranges keys.Set, cuts []string, census admission.Census) *shape {
-	return &shape{ranges, cuts, admission.Parts(ranges, cuts), census, keyBytes(ranges)}
-}
-
 func newSubscription(name string, head *catalogv1.Head, shape *shape, revision int64) *Subscription {
-	parts := make([]Part, len(shape.parts))
-	for i, ranges := range shape.parts {
-		parts[i] = Part{ranges, head.Sessions[i]}
+	parts := slices.Clone(shape.parts)
+	for i := range parts {
+		parts[i].Session = head.Sessions[i]
 	}
 	return &Subscription{
-		ID: head.Id, Generation: head.Generation, Name: name, Ranges: shape.ranges, Parts: parts,
+		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Name: name, Ranges: shape.ranges, Parts: parts,
 		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
 		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
@@ -78,7 +72,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 	}
 }
 
-// Outdated is closed when s is replaced (by a pause, rate, seek, takeover or
+// Outdated is closed when s is replaced (by a pause, rate, seek, change, takeover or
 // failure) or deleted. Acknowledgements do not close it.
 func (s *Subscription) Outdated() <-chan struct{} { return s.outdated }
 

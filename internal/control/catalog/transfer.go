@@ -13,7 +13,6 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -51,14 +50,19 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot, Rolling: sub.Rolling,
 	}
 	out.Spec.Ranges = sub.Ranges.Proto()
+	out.Hashed, out.CreatedDigest = sub.head.Hashed || sub.head.Edited, sub.head.CreatedDigest
+	out.BaseEdition, out.Edits = sub.shape.editions.base, sub.shape.editions.proto()
 	if sub.Lost {
 		out.Loss = sub.Failure
 	}
 	for i, part := range sub.Parts {
-		acked := e.progress[i]
+		acked, spans := e.progress[i], keys.Set{part.Ranges.Span()}
+		if out.Hashed {
+			spans = part.Territory.Ranges
+		}
 		out.Parts = append(out.Parts, &fairfeedv1.ExportedPart{
-			Ranges: keys.Set{part.Ranges.Span()}.Proto(), CheckpointTs: acked.TS, Unscanned: acked.Owed.Proto(), Session: part.Session,
-			SnapshotRows: acked.Rows, SnapshotBytes: acked.Bytes,
+			Ranges: spans.Proto(), CheckpointTs: acked.TS, Unscanned: acked.Owed.Proto(), Session: part.Session,
+			SnapshotRows: acked.Rows, SnapshotBytes: acked.Bytes, Edition: acked.edition,
 		})
 	}
 	return out
@@ -120,7 +124,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 		return err
 	}
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
-		if slices.ContainsFunc(in.positions, func(p position.Position) bool { return len(p.Unscanned) > 0 }) {
+		if slices.ContainsFunc(in.positions, func(p PartProgress) bool { return len(p.Owed) > 0 }) {
 			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {
 				return err
 			}
@@ -143,7 +147,7 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 	switch {
 	case status.Code(err) == codes.NotFound:
 		return nil, nil
-	case err == nil && (sub.ID != in.head.Id || !slices.Equal(sub.Ranges, in.shape.ranges)):
+	case err == nil && sub.ID != in.head.Id:
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
 	}
@@ -197,45 +201,93 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Rolling: exported.Rolling, Paused: exported.Paused,
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Lost: exported.Loss != "", Failure: exported.Loss,
 	}}}
-	var (
-		parts []keys.Set
-		cuts  []string
-	)
+	in.head.CreatedDigest = exported.CreatedDigest
+	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
+		return nil, err
+	}
+	in.shape.flag(in.head)
 	for i, part := range exported.Parts {
-		ranges, acked, err := parsePart(part, exported, spec.Ranges)
+		acked, err := parsePosition(part, exported, in.shape, i)
 		if err != nil {
 			return nil, invalid("part %d: %s", i, status.Convert(err).Message())
 		}
-		if i > 0 {
-			cuts = append(cuts, ranges[0].Start)
-		}
-		parts, in.positions = append(parts, ranges), append(in.positions, acked)
-		in.head.Sessions = append(in.head.Sessions, part.Session)
+		in.positions, in.head.Sessions = append(in.positions, acked), append(in.head.Sessions, part.Session)
 	}
-	in.shape = newShape(spec.Ranges, cuts, admission.Census{})
-	if !slices.EqualFunc(parts, in.shape.parts, slices.Equal) || !slices.IsSorted(cuts) {
-		return nil, invalid("its parts do not divide its ranges in key order")
+	in.prepare = func(now uint64) error {
+		// The export does not know what was numbered after it.
+		in.head.ImportTs = now
+		for part, session := range in.head.Sessions {
+			in.head.Sessions[part] = max(session+1, now)
+		}
+		if edition := in.shape.editions.current(); edition > now {
+			return inFuture(edition, now)
+		}
+		return in.shape.checkEdits()
 	}
 	return in, nil
 }
 
-func parsePart(part *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription, all keys.Set) (keys.Set, position.Position, error) {
-	acked := position.Position{TS: part.GetCheckpointTs(), Rows: part.GetSnapshotRows(), Bytes: part.GetSnapshotBytes()}
-	spans, err := parseKeys(part.GetRanges(), nil)
-	if err == nil {
-		acked.Unscanned, err = parseKeys(part.GetUnscanned(), nil)
+func parseShape(exported *fairfeedv1.ExportedSubscription, ranges keys.Set) (*shape, error) {
+	var (
+		listed admission.Division
+		taken  keys.Set
+		cuts   []string
+	)
+	for i, part := range exported.Parts {
+		spans, err := parseKeys(part.GetRanges(), nil)
+		if err == nil && (part == nil || !exported.Hashed && len(ranges.Intersect(spans)) == 0) {
+			err = invalid("it has no ranges")
+		}
+		if err == nil && len(taken.Intersect(spans)) > 0 {
+			err = invalid("its ranges overlap another's")
+		}
+		if err != nil {
+			return nil, invalid("part %d: %s", i, status.Convert(err).Message())
+		}
+		listed, taken = append(listed, spans), taken.Union(spans)
+		if i > 0 && !exported.Hashed {
+			cuts = append(cuts, ranges.Intersect(spans)[0].Start)
+		}
 	}
-	ranges := all.Intersect(spans)
+	shape := newShape(ranges, listed, admission.Census{})
+	if !exported.Hashed {
+		shape = newShape(ranges, admission.Contiguous(cuts), admission.Census{})
+		asListed := func(part Part, spans keys.Set) bool { return slices.Equal(part.Ranges, ranges.Intersect(spans)) }
+		if !slices.IsSorted(cuts) || !slices.EqualFunc(shape.parts, listed, asListed) {
+			return nil, invalid("its parts do not divide its ranges in key order")
+		}
+	}
+	if part := shape.emptyPart(); part >= 0 {
+		return nil, invalid("part %d: it has no ranges", part)
+	}
+	shape.editions = editionsFromProto(exported.BaseEdition, exported.Edits)
+	last := exported.BaseEdition
+	for _, edit := range shape.editions.edits {
+		if edit.edition <= last {
+			return nil, invalid("its edits are out of order")
+		}
+		last = edit.edition
+	}
+	return shape, nil
+}
+
+func parsePosition(wire *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription, shape *shape, number int) (PartProgress, error) {
+	part := shape.parts[number]
+	unscanned, err := parseKeys(wire.Unscanned, nil)
 	switch {
 	case err != nil:
-	case len(ranges) == 0:
-		err = invalid("it has no ranges")
-	case acked.TS < of.StartTs:
+	case wire.CheckpointTs < of.StartTs:
 		err = invalid("its checkpoint_ts is before start_ts")
-	case len(acked.Unscanned) > 0 && !of.Snapshot:
+	case len(unscanned) > 0 && !of.Snapshot:
 		err = invalid("it has unscanned ranges, but there is no snapshot")
-	case len(acked.Unscanned.Subtract(spans)) > 0:
+	case len(unscanned.Subtract(part.Territory.Bounds())) > 0:
 		err = invalid("it has unscanned keys outside its ranges")
+	case !shape.editions.knows(wire.Edition):
+		err = invalid("its edition is not among the edits")
 	}
-	return ranges, acked, err
+	unscanned = unscanned.Union(shape.editions.since(wire.Edition).scan)
+	return PartProgress{
+		TS: wire.CheckpointTs, Rows: wire.SnapshotRows, Bytes: wire.SnapshotBytes, edition: wire.Edition,
+		Owed: part.owe(unscanned, keys.Set{keys.Everything}, admission.Census{}),
+	}, err
 }

@@ -8,12 +8,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // exportAndEmpty exports two subscriptions in mid-flight, and deletes them.
 func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
-	w.create("scanning", MaxParts, scattered(500)...)
+	w.createContiguous(spec("scanning", MaxParts, scattered(500)...), admission.Census{})
 	scanning := must(w.TakeOver(w.ctx, "scanning", 1, nil))
 	check(w.t, w.Ack(w.ctx, "scanning", token(scanning, 1, scanning.StartTS, scanning.Parts[1].Ranges[1:]...)))
 	running := w.consume("running")

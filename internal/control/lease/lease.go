@@ -186,7 +186,8 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease) {
 	s.mu.hear(request.Fence)
 	for l := range s.mu.leases[request.Fence.GetName()] {
 		switch {
-		case l.reader.GetSubscriptionId() != request.Fence.GetSubscriptionId() || l.reader.GetPart() != request.Part:
+		case l.reader.GetSubscriptionId() != request.Fence.GetSubscriptionId():
+		case l.reader.GetPart() != request.Part && l.reader.GetEdition() >= request.Fence.GetDivided():
 		case displaces(request.Fence, l.reader):
 			if l.lapses.IsZero() {
 				l.lapses = time.Now().Add(s.config.term)

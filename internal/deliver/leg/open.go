@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -17,6 +18,9 @@ import (
 // scanWindow is how long after acceptance a subscription's last shard falls due.
 // It leaves two of the promised ten minutes for the wait that follows.
 const scanWindow = 8 * time.Minute
+
+// clearEventBytes keeps an event within every gRPC client's default limit.
+const clearEventBytes = 1 << 20
 
 // Open admits a consumer. It checks everything before it takes over, so a bad request fences nobody.
 func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
@@ -30,17 +34,21 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		return nil, err
 	}
 	reader := &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: request.Part, Session: request.Session}
-	var at position.Position
+	var from *position.Position
 	if len(request.Position) > 0 {
-		if at, err = s.resume(ctx, request, reader); err != nil {
+		if from, err = s.readPosition(ctx, request, reader); err != nil {
 			return nil, err
 		}
 	}
-	if sub, err = s.admit(ctx, reader); err != nil {
+	if sub, err = s.identify(ctx, reader); err != nil {
 		return nil, err
 	}
-	if len(request.Position) == 0 && sub.Failure != "" {
+	if from == nil && sub.Failure != "" {
 		return nil, status.Error(codes.OutOfRange, sub.Failure)
+	}
+	start, err := s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition)
+	if err != nil {
+		return nil, err
 	}
 	if takeOver {
 		sub, err = s.config.Catalog.TakeOver(ctx, sub.Name, reader.Part, request.ReplacesSession)
@@ -50,30 +58,36 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 			return nil, err
 		}
 		reader.Session = sub.Parts[reader.Part].Session
+		// The predecessor's last acknowledgement may have come meanwhile, and cover rows that a clear would delete.
+		if len(start.Clear.Bounds()) > 0 {
+			if _, err := s.config.Catalog.Refresh(ctx, sub.Name); err != nil {
+				return nil, err
+			}
+		}
+		if start, err = s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition); err != nil {
+			return nil, err
+		}
 	}
-	if len(request.Position) == 0 {
-		at = s.config.Catalog.Acked(sub, reader.Part)
-	}
-	return s.plan(ctx, sub, reader, at, request.LastWatermark)
+	return s.plan(ctx, sub, reader, start, request.LastWatermark)
 }
 
-// resume reads the request's position, and makes reader of its generation.
-func (s *Service) resume(ctx context.Context, request *fairfeedv1.SubscribeRequest, reader *pullerv1.Reader) (position.Position, error) {
+// readPosition decodes the request's position, and makes reader of its generation and edition.
+func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.SubscribeRequest, reader *pullerv1.Reader) (*position.Position, error) {
 	issued, at, err := position.Decode(request.Position)
 	switch {
 	case err != nil:
-		return at, status.Error(codes.InvalidArgument, err.Error())
+		return nil, status.Error(codes.InvalidArgument, err.Error())
 	case issued.Name != reader.Name || issued.Part != reader.Part:
-		return at, status.Errorf(codes.InvalidArgument, "the position is for part %d of subscription %q", issued.Part, issued.Name)
+		return nil, status.Errorf(codes.InvalidArgument, "the position is for part %d of subscription %q", issued.Part, issued.Name)
 	case issued.Session == 0 && !request.Peek:
-		return at, status.Error(codes.InvalidArgument, "the position comes from a peek, and can only resume a peek")
+		return nil, status.Error(codes.InvalidArgument, "the position comes from a peek, and can only resume a peek")
 	}
-	reader.SubscriptionId, reader.Generation = issued.SubscriptionId, issued.Generation
+	reader.SubscriptionId, reader.Generation, reader.Edition = issued.SubscriptionId, issued.Generation, issued.Edition
 	// The feed's clock spares most streams the placement server, which may be away.
 	if at.TS > s.config.Feed.Now() {
 		err = s.config.Catalog.CheckPast(ctx, at.TS)
 	}
-	return at, err
+	return &at, err
 }
 
 // recheck asks etcd, since the cache may have missed a takeover or a seek. If etcd
@@ -87,7 +101,7 @@ func (s *Service) recheck(ctx context.Context, name string) (*catalog.Subscripti
 	return s.config.Catalog.Get(ctx, name)
 }
 
-func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, at position.Position, floor uint64) (*pullerv1.Plan, error) {
+func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, start catalog.Resumption, floor uint64) (*pullerv1.Plan, error) {
 	if floor == 0 {
 		// No watermark ever sent is above a timestamp issued now.
 		var err error
@@ -95,6 +109,17 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 	}
+	if start.Reassigned {
+		floor = max(floor, sub.Edition) // Its new keys may be further on than its own last watermark.
+	}
+	reader.Edition = start.Edition
+	token, err := position.Encode(reader, position.Position{
+		TS: start.From.TS, Unscanned: sub.Ranges.Outline(start.From.Unscanned), Rows: start.From.Rows, Bytes: start.From.Bytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	reader.Edition = sub.Edition
 	if reader.Session != 0 {
 		s.config.Catalog.NoteReturn(sub, reader.Part, s.config.Feed.Now())
 	}
@@ -102,23 +127,49 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	if window <= 0 || window > scanWindow {
 		window = scanWindow // it is paced, or has waited for its consumer
 	}
-	ranges := sub.Parts[reader.Part].Ranges
+	at, ranges := start.At, sub.Parts[reader.Part].Ranges
 	return &pullerv1.Plan{
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: at.Unscanned.Intersect(ranges).Proto(),
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
+		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		WatermarkFloor: floor, ScanWindowMs: uint64(window.Milliseconds()), Layout: s.config.Layout(),
 	}, nil
 }
 
-// admit returns reader's subscription, or why it may not read. It asks etcd
-// only where the cache may be the one that is behind.
+// preface returns the events that tell a consumer what to delete from its copy.
+func preface(start catalog.Resumption, part catalog.Part) (events []*fairfeedv1.SubscribeResponse) {
+	if start.Reassigned {
+		events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Reassigned{Reassigned: part.Territory.Proto()}})
+	}
+	for rest := start.Clear.Bounds(); len(rest) > 0; {
+		count := 0
+		for size := 0; count < len(rest) && size < clearEventBytes; count++ {
+			size += proto.Size(rest[count].Proto())
+		}
+		events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Clear{Clear: start.Clear.Intersect(rest[:count]).Proto()}})
+		rest = rest[count:]
+	}
+	return events
+}
+
+// admit returns reader's subscription, or why it may not read.
 func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error) {
+	sub, err := s.identify(ctx, reader)
+	if err == nil && sub.Edition != reader.Edition {
+		return nil, position.Changed()
+	}
+	return sub, err
+}
+
+// identify is admit for a reader of any edition. It asks etcd only where the cache may be the one that is behind.
+func (s *Service) identify(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error) {
 	sub, err := s.config.Catalog.Get(ctx, reader.GetName())
 	if err != nil {
 		return nil, err
 	}
 	part := int(reader.Part)
-	if sub.ID != reader.SubscriptionId || sub.Generation < reader.Generation || part < len(sub.Parts) && sub.Parts[part].Session < reader.Session {
+	if sub.ID != reader.SubscriptionId || sub.Generation < reader.Generation || sub.Generation == reader.Generation && sub.Edition < reader.Edition ||
+		part < len(sub.Parts) && sub.Parts[part].Session < reader.Session {
 		if sub, err = s.config.Catalog.Refresh(ctx, reader.Name); err != nil {
 			return nil, err
 		}
@@ -126,6 +177,8 @@ func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.
 	switch {
 	case sub.ID != reader.SubscriptionId:
 		return nil, status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", sub.Name)
+	case part >= len(sub.Parts) && reader.Session != 0 && sub.Edition != 0:
+		return nil, position.Displaced(reader)
 	case part >= len(sub.Parts):
 		return nil, status.Errorf(codes.InvalidArgument, "subscription %q has parts 0 to %d, and no part %d", sub.Name, len(sub.Parts)-1, part)
 	case sub.Generation != reader.Generation:

@@ -92,6 +92,9 @@ func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
 }
 
 func (l *leg) transmit(message *pullerv1.ReadResponse) error {
+	if keep := l.sub.Parts[l.request.Leg.Reader.Part].Keep; keep != nil {
+		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool { return keep(c.Key) })
+	}
 	message.LayoutVersion = l.service.config.Layout().Version
 	l.service.sentBytes.Add(float64(len(message.Changes)))
 	resolved := message.ResolvedTs

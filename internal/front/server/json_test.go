@@ -41,6 +41,7 @@ func TestJSONCalls(t *testing.T) {
 		{"GET /v1/subscriptions/a", "", 501, "DescribeSubscription", nil},
 		{"DELETE /v1/subscriptions/a", "", 501, "DeleteSubscription", nil},
 		{"POST /v1/subscriptions/a/seek", "{}", 501, "SeekSubscription", nil},
+		{"POST /v1/subscriptions/a/change", "{}", 501, "ChangeSubscription", nil},
 		{"GET /v1/export", "", 501, "ExportSubscriptions", nil},
 		{"POST /v1/import", "{}", 501, "ImportSubscriptions", nil},
 		{"GET /v1/cluster", "", 501, "GetClusterStatus", nil},

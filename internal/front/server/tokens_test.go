@@ -52,6 +52,7 @@ func TestWhoMayCallWhat(t *testing.T) {
 	}{
 		{public + "CreateSubscription", &fairfeedv1.CreateSubscriptionRequest{}, "admin"},
 		{public + "UpdateSubscription", &fairfeedv1.UpdateSubscriptionRequest{Name: "orders"}, "admin"},
+		{public + "ChangeSubscription", &fairfeedv1.ChangeSubscriptionRequest{Name: "orders"}, "admin"},
 		{public + "SeekSubscription", &fairfeedv1.SeekSubscriptionRequest{Name: "orders"}, "admin"},
 		{public + "DeleteSubscription", &fairfeedv1.DeleteSubscriptionRequest{Name: "orders"}, "admin"},
 		{public + "ExportSubscriptions", &emptypb.Empty{}, "admin"},

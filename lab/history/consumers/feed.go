@@ -54,6 +54,7 @@ func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRe
 var clientKinds = map[client.Kind]record.Kind{
 	client.Opened: record.Opened, client.Rows: record.Rows, client.Checkpoint: record.Checkpoint,
 	client.SnapshotFinished: record.SnapshotFinished, client.Rewind: record.Rewind, client.Heartbeat: record.Heartbeat,
+	client.Clear: record.Clear, client.Reassigned: record.Reassigned,
 }
 
 func (f *clientFeed) next() (event, error) {
@@ -71,7 +72,10 @@ func (f *clientFeed) next() (event, error) {
 		return f.next()
 	}
 	got := record.Event{Kind: clientKinds[e.Kind], TS: e.TS, Watermark: e.Watermark, Snapshot: e.Snapshot, Ranges: rangesOf(e.Ranges), WaitingFor: e.WaitingFor}
-	got.Rows = rowsOf(e.Changes(), clientRow)
+	got.Rows, got.Edition = rowsOf(e.Changes(), clientRow), e.Edition
+	if e.Keys != nil {
+		got.Keys = shareOf(e.Keys.Proto())
+	}
 	return event{Event: got, position: e.Position}, err
 }
 

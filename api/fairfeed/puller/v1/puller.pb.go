@@ -134,7 +134,9 @@ type Plan struct {
 	// The events that follow Opened.
 	Preface []*v1.SubscribeResponse `protobuf:"bytes,16,rep,name=preface,proto3" json:"preface,omitempty"`
 	// A position that opens the same stream again, preface included.
-	Position      []byte `protobuf:"bytes,17,opt,name=position,proto3" json:"position,omitempty"`
+	Position []byte `protobuf:"bytes,17,opt,name=position,proto3" json:"position,omitempty"`
+	// If not 0, the stream reads no page, and needs a new plan once it has reached this.
+	ReplanTs      uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *Plan) GetPosition() []byte {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *Plan) GetReplanTs() uint64 {
+	if x != nil {
+		return x.ReplanTs
+	}
+	return 0
 }
 
 type GetLayoutRequest struct {
@@ -766,7 +775,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
-	"\aedition\x18\x06 \x01(\x04R\aedition\"\xe0\x04\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\"\xfd\x04\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -782,7 +791,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\fturn_wait_ms\x18\x0f \x01(\rR\n" +
 	"turnWaitMs\x128\n" +
 	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
-	"\bposition\x18\x11 \x01(\fR\bpositionB\x12\n" +
+	"\bposition\x18\x11 \x01(\fR\bposition\x12\x1b\n" +
+	"\treplan_ts\x18\x12 \x01(\x04R\breplanTsB\x12\n" +
 	"\x10_current_session\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +

@@ -1,0 +1,269 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// Change is a valid request to change a subscription in place.
+type Change struct {
+	Name                string
+	Add, Remove, Rescan keys.Set
+	// Parts is 0 unless the keys are to be divided anew.
+	Parts       int
+	ChangesOnly bool
+}
+
+// ParseChange checks everything that can be checked without the subscription.
+func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) {
+	change := Change{Name: request.GetName(), Parts: int(request.GetParts()), ChangesOnly: request.GetChangesOnly()}
+	var err error
+	parse := func(wire *fairfeedv1.Keys) keys.Set {
+		set, invalid := parseKeys(wire.GetRanges(), wire.GetPrefixes())
+		err = cmp.Or(err, invalid)
+		return set
+	}
+	change.Add, change.Remove, change.Rescan = parse(request.GetAdd()), parse(request.GetRemove()), parse(request.GetRescan())
+	switch both := change.Add.Intersect(change.Remove); {
+	case err != nil:
+		return Change{}, err
+	case change.Parts > MaxParts:
+		return Change{}, overLimit("parts", change.Parts, MaxParts)
+	case len(both) > 0:
+		return Change{}, invalid("the keys from %.80q are both added and removed", both[0].Start)
+	case len(change.Add)+len(change.Remove)+len(change.Rescan)+change.Parts == 0:
+		return Change{}, invalid("a change needs keys to add, remove or scan again, or a number of parts")
+	}
+	return change, nil
+}
+
+// Change changes a subscription in place. Keys that it already has, or already lacks, are no error.
+func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) (*Subscription, error) {
+	e, err := c.refreshEntry(ctx, change.Name)
+	if err != nil {
+		return nil, err
+	}
+	shape, edit, err := change.reshape(ctx, e, count)
+	if err != nil || shape == nil {
+		return e.sub, err
+	}
+	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
+		return nil, err
+	}
+	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
+	a := &acceptance{name: change.Name, shape: shape, head: staged, positions: e.carry(shape, edit), replaces: e.progress}
+	a.prepare = func(now uint64) error {
+		edit.edition = now
+		shape.editions = c.forgetOldEdits(e, now)
+		shape.editions.edits = append(shape.editions.edits, edit)
+		return shape.checkEdits()
+	}
+	if err := c.stage(ctx, a); err != nil {
+		return nil, err
+	}
+	for {
+		a.head = change.head(e, staged, shape, edit)
+		if changed, err := c.publish(ctx, a, e.sub); changed != nil || err != nil {
+			return changed, err
+		}
+		// Acknowledgements and takeovers go on meanwhile, and none may be undone.
+		current, err := c.refreshEntry(ctx, change.Name)
+		switch {
+		case err != nil:
+		case !current.sub.sameAcceptance(e.sub) || current.sub.Failure != "":
+			err = status.Errorf(codes.Aborted, "subscription %q was changed, sought or failed meanwhile; look at it and try again", change.Name)
+		case current.sub.revision == e.sub.revision && slices.EqualFunc(current.progress, e.progress, sameRevision):
+			err = errTooSlow
+		}
+		if err != nil {
+			c.abandon(ctx, a)
+			return nil, err
+		}
+		e = current
+		a.positions, a.replaces = e.carry(shape, edit), e.progress
+	}
+}
+
+func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
+
+// reshape returns the next shape, less its editions, and what consumers must do about it. The shape is nil if nothing changes.
+func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*shape, edit, error) {
+	sub, old := e.sub, e.sub.shape
+	added, removed := change.Add.Subtract(old.ranges), change.Remove.Intersect(old.ranges)
+	ranges := old.ranges.Subtract(removed).Union(added)
+	rescan := change.Rescan.Intersect(ranges)
+	switch {
+	case sub.Failure != "":
+		return nil, edit{}, status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", sub.Name, sub.Failure)
+	case len(ranges) == 0:
+		return nil, edit{}, invalid("that would leave subscription %q no keys; delete it instead", sub.Name)
+	case len(change.Rescan) > 0 && len(rescan) == 0:
+		return nil, edit{}, invalid("subscription %q follows none of the keys to scan again", sub.Name)
+	case len(ranges) > MaxRanges:
+		return nil, edit{}, overLimit("ranges", len(ranges), MaxRanges)
+	case len(added)+len(removed)+len(rescan)+change.Parts == 0:
+		return nil, edit{}, nil
+	}
+	division, err := change.divide(ctx, old, ranges, added, count)
+	if err != nil {
+		return nil, edit{}, err
+	}
+	next := newShape(ranges, division, admission.Census{})
+	if part := next.emptyPart(); part >= 0 {
+		return nil, edit{}, invalid("that would leave part %d no keys; give a number of parts too, to divide them anew", part)
+	}
+
+	edit := edit{scan: rescan, rescan: rescan, clear: removed, divided: change.Parts > 0}
+	if !change.ChangesOnly {
+		moved := old.division.Moved(division, ranges.Subtract(added))
+		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved)
+	}
+	// The clearing that a seek still owes must not depend on what the parts look like afterwards.
+	for part, progress := range e.progress {
+		unseen := sub.due(part, progress.position(sub.Parts[part].Ranges), sub.Edition).clear
+		edit.scan, edit.clear = edit.scan.Union(unseen.Intersect(ranges)), edit.clear.Union(unseen)
+	}
+	var owed keys.Set
+	for _, progress := range e.carry(next, edit) {
+		owed = owed.Union(progress.Owed)
+	}
+	if len(owed) > 0 {
+		next.census, err = count(ctx, owed.Intersect(ranges))
+	}
+	return next, edit, err
+}
+
+func (change Change) divide(ctx context.Context, old *shape, ranges, added keys.Set, count CountShards) (admission.Division, error) {
+	divide := func(set keys.Set, parts int) (_ admission.Division, err error) {
+		var census admission.Census
+		if parts > 1 {
+			census, err = count(ctx, set)
+		}
+		return census.Divide(set, parts), err
+	}
+	if change.Parts > 0 {
+		return divide(ranges, change.Parts)
+	}
+	// A key that some part may have yet to clear stays with that part, or the clearing could undo another's rows.
+	cleared := old.editions.since(0).clear
+	fresh := added.Subtract(cleared)
+	if len(fresh) == 0 {
+		return old.division, nil
+	}
+	division, err := divide(fresh, len(old.division))
+	return old.division.Overlay(division, old.ranges.Union(cleared).Union(fresh).Outline(fresh)), err
+}
+
+// carry returns the positions of next's parts. Each starts from the lowest of those that had its keys.
+func (e entry) carry(next *shape, edit edit) Progress {
+	carried := make(Progress, len(next.parts))
+	for part, share := range next.parts {
+		edition, sources := e.progress[min(part, len(e.progress)-1)].edition, []int{part}
+		if edit.divided {
+			edition, sources = e.progress.oldestEdition(), e.sub.partsMeeting(share.Ranges)
+		}
+		p := PartProgress{TS: e.progress[sources[0]].TS, edition: edition}
+		scan := e.sub.shape.editions.since(edition).scan.Union(edit.scan)
+		unscanned := scan
+		for _, source := range sources {
+			at := e.progress[source].position(e.sub.Parts[source].Ranges)
+			p.TS, unscanned = min(p.TS, at.TS), unscanned.Union(at.Unscanned)
+		}
+		if len(scan) == 0 && !edit.divided {
+			p.Rows, p.Bytes = e.progress[part].Rows, e.progress[part].Bytes
+		}
+		p.Owed = share.owe(unscanned, keys.Set{keys.Everything}, next.census)
+		carried[part] = p
+	}
+	return carried
+}
+
+// partsMeeting returns the parts that may have keys of set, or all if none has.
+func (s *Subscription) partsMeeting(set keys.Set) []int {
+	var all, meeting []int
+	for i, part := range s.Parts {
+		all = append(all, i)
+		if len(part.Ranges.Intersect(set)) > 0 {
+			meeting = append(meeting, i)
+		}
+	}
+	if len(meeting) == 0 {
+		return all
+	}
+	return meeting
+}
+
+// head returns e's head after the change.
+func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
+	head := e.sub.reaccept(staged, shape)
+	if len(head.CreatedDigest) == 0 {
+		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))
+	}
+	if edit.divided {
+		head.Spec.Parts = uint32(len(shape.parts))
+		head.Sessions = slices.Repeat([]uint64{slices.Max(head.Sessions) + 1}, len(shape.parts))
+	}
+	if len(edit.scan) > 0 {
+		// An exact snapshot that is under way takes more keys in its stride, but cannot see what was imported after it.
+		scanning := slices.ContainsFunc(e.progress, func(p PartProgress) bool { return len(p.Owed) > 0 })
+		head.Snapshot, head.Rolling = true, head.Rolling || !scanning || len(change.Rescan) > 0
+	}
+	return head
+}
+
+// reaccept returns a copy of s's head, for the acceptance that staged describes.
+func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1.Head {
+	head := proto.CloneOf(s.head)
+	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
+	shape.flag(head)
+	return head
+}
+
+// forgetOldEdits returns e's editions, less those that every part has acknowledged and that no usable position needs.
+func (c *Catalog) forgetOldEdits(e entry, now uint64) editions {
+	kept := e.sub.shape.editions
+	for len(kept.edits) > 0 && e.progress.isPast(kept.edits[0]) {
+		if len(kept.edits) < MaxEdits && kept.keyBytes() < MaxRangeBytes/2 && tso.Sub(now, kept.edits[0].edition) < maxAgeMultiple*c.holdTTL {
+			break
+		}
+		kept = editions{kept.edits[0].edition, kept.edits[1:]}
+	}
+	kept.edits = slices.Clone(kept.edits)
+	return kept
+}
+
+func (p Progress) isPast(edit edit) bool {
+	return !slices.ContainsFunc(p, func(part PartProgress) bool {
+		return part.edition < edit.edition || len(part.Owed.Intersect(edit.rescan)) > 0
+	})
+}
+
+func (s *shape) checkEdits() error {
+	if len(s.editions.edits) > MaxEdits {
+		return overLimit("changes that are not acknowledged", len(s.editions.edits), MaxEdits)
+	}
+	if size := s.keyBytes + s.editions.keyBytes(); size > MaxRangeBytes {
+		return overLimit("bytes of range keys, with those of recent changes,", size, MaxRangeBytes)
+	}
+	return nil
+}
+
+// afterSeek returns what a new generation must still tell its consumers: the removals and divisions that some have missed.
+func (e entry) afterSeek() (next editions) {
+	missed := e.sub.shape.editions.since(e.progress.oldestEdition())
+	if removed := missed.clear.Subtract(e.sub.Ranges); len(removed) > 0 || missed.divided {
+		next.edits = []edit{{edition: e.sub.Edition, clear: removed, divided: missed.divided}}
+	}
+	return next
+}

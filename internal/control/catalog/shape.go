@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"slices"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// shape is what the revisions of one acceptance share. It may be large.
+type shape struct {
+	ranges   keys.Set
+	division admission.Division
+	editions editions
+	census   admission.Census
+
+	// These follow from ranges and division. The parts have no sessions.
+	parts    []Part
+	keyBytes int
+}
+
+func newShape(ranges keys.Set, division admission.Division, census admission.Census) *shape {
+	s := &shape{ranges: ranges, division: division, census: census, keyBytes: keyBytes(ranges)}
+	hashed := division.Hashed()
+	for i, spans := range division {
+		part := Part{Ranges: ranges, Territory: keys.Share{Ranges: spans, HashedRanges: hashed, Part: uint32(i), Parts: uint32(len(division))}}
+		// Parts that have keys in every range share them in memory.
+		if bounds := part.Territory.Bounds(); !slices.Equal(bounds, keys.Set{keys.Everything}) {
+			part.Ranges = ranges.Intersect(bounds)
+		}
+		if len(hashed) > 0 {
+			part.Keep = part.Territory.Contains
+		}
+		s.parts = append(s.parts, part)
+	}
+	return s
+}
+
+// emptyPart returns the first part that has no ranges, or -1.
+func (s *shape) emptyPart() int {
+	return slices.IndexFunc(s.parts, func(part Part) bool { return len(part.Ranges) == 0 })
+}
+
+// flag notes in head what of s needs format 2.
+func (s *shape) flag(head *catalogv1.Head) {
+	_, contiguous := s.division.Cuts()
+	head.Hashed, head.Edited = !contiguous, s.editions.current() != 0
+}
