@@ -1,6 +1,7 @@
 package consumers
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	amnesiac habit = "amnesiac"
 	// A flapper is a keeper of every position. It leaves at its first watermark, comes back far behind, and then keeps crashing.
 	flapper habit = "flapper"
+	// A hoarder stores every position and acknowledges none, so it always knows where a stream starts.
+	hoarder habit = "hoarder"
 	// A peeker stores positions, beside the real consumer.
 	peeker habit = "peeker"
 )
@@ -38,6 +41,7 @@ const rowTime = 3 * time.Millisecond
 type position struct {
 	place *record.Place
 	token []byte
+	ts    uint64
 	// inherited says that it is from before an import.
 	inherited bool
 }
@@ -123,14 +127,9 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	ctx, crash := context.WithCancel(run)
 	defer crash()
 	stream, index, request := c.begin()
-	var f feed
-	var err error
-	if c.via == record.GRPC {
-		f, err = openPlain(ctx, c.fleet.plain, c.random, request)
-	} else {
-		f, err = openClient(ctx, c.fleet.client, request, c.via == record.Gateway, c.slow())
-	}
-	if err == nil {
+	f, err := c.open(ctx, request)
+	isOpen := err == nil
+	if isOpen {
 		defer f.close()
 		err = c.consume(ctx, f, stream, index, func() { c.crash.Store(&crash); opened() })
 	}
@@ -141,11 +140,26 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	if stream.Code == codes.OutOfRange {
 		stream.SafePoint, _ = c.fleet.awaitSafePoint(run)
 	}
-	if stream.Code == codes.Aborted && f != nil && c.latest.place != nil && !c.latest.inherited && c.habit != amnesiac {
+	if stream.Code == codes.Aborted && isOpen && c.latest.place != nil && !c.latest.inherited && c.acknowledges() {
 		c.acknowledge(ctx, f, true) // this must be refused
 	}
 	return stream.Code, true
 }
+
+func (c *consumer) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (feed, error) {
+	switch c.via {
+	case record.GRPC:
+		return openPlain(ctx, c.fleet.plain, c.random, request)
+	case record.Batched:
+		opened := record.Event{Kind: record.Opened, TS: max(c.latest.ts, c.generation.StartTS), Snapshot: c.generation.Snapshot}
+		return openBatches(ctx, c.fleet.client, c.random, request, opened)
+	default:
+		return openClient(ctx, c.fleet.client, request, c.via == record.Gateway, c.slow())
+	}
+}
+
+// acknowledges is false for the habits that never try to.
+func (c *consumer) acknowledges() bool { return c.habit != amnesiac && c.habit != hoarder }
 
 func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.SubscribeRequest) {
 	stream := &record.Stream{Consumer: c.id, Part: c.part, Via: c.via, Peek: c.habit == peeker, Reconnect: c.session != 0, From: c.latest.place, Inherited: c.latest.inherited}
@@ -168,7 +182,7 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 		if err != nil {
 			return err
 		}
-		e.Asked, e.At = asked, record.Now()
+		e.Asked, e.At = cmp.Or(e.Asked, asked), record.Now()
 		stream.Events = append(stream.Events, e.Event)
 		opened()
 		switch e.Kind {
@@ -181,13 +195,13 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 				chance.Sleep(ctx, rowTime)
 			}
 		case record.Checkpoint:
-			c.latest = position{place: &record.Place{Stream: index, Event: len(stream.Events) - 1}, token: e.position}
+			c.latest = position{place: &record.Place{Stream: index, Event: len(stream.Events) - 1}, token: e.position, ts: e.TS}
 			c.credentials.Store(&credentials{c.part, c.latest.place, e.position, e.TS, c.session})
 			c.watermark.Store(max(c.watermark.Load(), e.Watermark))
-			if c.habit == flapper {
+			if c.habit == flapper || c.habit == hoarder {
 				c.stored = c.latest
 			}
-			if e.At > nextAck && c.habit != amnesiac {
+			if e.At > nextAck && c.acknowledges() {
 				// A peeker's position is tried too, through the API whose refusal does not end the stream.
 				if c.habit != truster {
 					c.stored = c.latest

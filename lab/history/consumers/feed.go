@@ -42,7 +42,7 @@ type clientFeed struct {
 	stopRows func()
 }
 
-func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway, singly bool) (feed, error) {
+func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway, singly bool) (*clientFeed, error) {
 	stream, err := c.Subscribe(ctx, r.Name, client.Options{Part: r.Part, Position: r.Position, LastWatermark: r.LastWatermark, Peek: r.Peek, Gateway: gateway})
 	if err != nil {
 		return nil, err

@@ -76,7 +76,7 @@ func (s *subscription) inheritance(part int) position {
 				continue
 			}
 			if last := c.credentials.Load(); last != nil {
-				return position{last.place, last.position, true}
+				return position{last.place, last.position, last.ts, true}
 			}
 			break // an earlier consumer's may be below the exported position
 		}

@@ -17,6 +17,7 @@ var specialties = map[extras.Name]func(s *subscription, ctx, faults context.Cont
 	extras.Imports:   (*subscription).backUpAndRestore,
 	extras.Positions: (*subscription).tryBadPositions,
 	extras.Edits:     (*subscription).edit,
+	extras.Batches:   (*subscription).crashAny,
 	extras.Rolling:   (*subscription).crashWhileRolling,
 }
 
@@ -25,6 +26,11 @@ func (*subscription) leaveAlone(_, _ context.Context) error { return nil }
 // pickConsumer returns the present consumer of some part.
 func (s *subscription) pickConsumer() *consumer {
 	return chance.Pick(s.random, slices.DeleteFunc(s.active(), func(c *consumer) bool { return c.habit == peeker })...)
+}
+
+func (s *subscription) crashAny(_, _ context.Context) error {
+	s.crash(s.pickConsumer())
+	return nil
 }
 
 // deploy starts a second copy beside a consumer, and sometimes a third before the second can have begun.

@@ -102,8 +102,11 @@ func (s *subscription) takeOver(ctx context.Context, c *consumer) {
 
 // vias leaves plain gRPC out of slow takeovers, since only the Go client withholds rows that it has received.
 func (s *subscription) vias() []record.Via {
-	if s.extra == extras.Takeovers {
+	switch s.extra {
+	case extras.Takeovers:
 		return []record.Via{record.Direct, record.Gateway}
+	case extras.Batches:
+		return []record.Via{record.Batched}
 	}
 	return []record.Via{record.Direct, record.Gateway, record.GRPC}
 }
@@ -137,6 +140,8 @@ func (s *subscription) begin(ctx context.Context, g *record.Generation) {
 		habits = []habit{keeper, truster} // both need acknowledged positions to start from
 	case extras.Flapping:
 		habits = []habit{flapper}
+	case extras.Batches:
+		habits = []habit{hoarder}
 	}
 	for part := range g.Parts {
 		s.startConsumer(ctx, part, vias[(turn+part)%len(vias)], habits[turn/3%len(habits)])

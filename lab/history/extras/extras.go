@@ -22,6 +22,7 @@ const (
 	Rolling   Name = "rolling"
 	Flapping  Name = "flapping"
 	Edits     Name = "edits"
+	Batches   Name = "batches"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -29,11 +30,11 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches}
 }
 
 // Default returns the extras that a run has unless it names its own.
-func Default() Set { return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined} }
+func Default() Set { return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Batches} }
 
 // Has reports whether the set holds an extra.
 func (s Set) Has(name Name) bool { return slices.Contains(s, name) }

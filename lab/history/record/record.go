@@ -171,6 +171,8 @@ const (
 	Direct  Via = "direct"
 	Gateway Via = "gateway"
 	GRPC    Via = "grpc"
+	// Batched reads the Go client's batches, by either of its ways.
+	Batched Via = "batched"
 )
 
 // Place names a checkpoint, and so its position, by its indexes in Streams and Events.

@@ -116,6 +116,13 @@ func TestFlapping(t *testing.T) {
 	})
 }
 
+func TestBatches(t *testing.T) {
+	checkVariations(t, newPlay, []variation{
+		{"changes up to the batch's timestamp", "", func(p *play) { p.first.Via = record.Batched }},
+		{"a later change", verify.Batches, func(p *play) { p.second.Via = record.Batched }},
+	})
+}
+
 func TestInvalidCalls(t *testing.T) {
 	tried := func() *play {
 		p := newPlay()

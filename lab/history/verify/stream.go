@@ -184,6 +184,9 @@ func (s *stream) checkpoint(e *record.Event) {
 		}
 	}
 	s.scanned.settle(s.settled)
+	if s.Via == record.Batched && (len(s.buffered) > 0 || e.Watermark != 0 && len(s.scanned.ahead) > 0) {
+		s.fail(Batches, "the batches up to %d held %d changes and %d snapshot rows from later", s.settled, len(s.buffered), len(s.scanned.ahead))
+	}
 	if e.Watermark != 0 {
 		s.g.result.Counts.Watermarks++
 		s.checkWhole()

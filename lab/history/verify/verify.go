@@ -30,6 +30,7 @@ const (
 	Takeover  Promise = "takeover"
 	Replica   Promise = "replica"
 	Edits     Promise = "edits"
+	Batches   Promise = "batches"
 	Positions Promise = "positions"
 	Errors    Promise = "errors"
 	Delivered Promise = "delivered"

@@ -1,0 +1,67 @@
+package consumers
+
+import (
+	"context"
+	"math/rand/v2"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+// batchFeed reads the Go client's batches, and records each as its rows and a checkpoint.
+type batchFeed struct {
+	*clientFeed
+	batches *client.Batches
+	// opened is the event that batches hide, as the consumer expects it. It is recorded with the first batch.
+	opened []event
+	queue  []event
+}
+
+func openBatches(ctx context.Context, c *client.Client, random *rand.Rand, r *fairfeedv1.SubscribeRequest, opened record.Event) (feed, error) {
+	f, err := openClient(ctx, c, r, random.IntN(2) == 0, false)
+	if err != nil {
+		return nil, err
+	}
+	// The lower limit sends most changes through the disk.
+	batches := f.stream.Batches(client.BatchOptions{MemoryBytes: chance.Pick[int64](random, 0, 16<<10)})
+	return &batchFeed{clientFeed: f, batches: batches, opened: []event{{Event: opened}}}, nil
+}
+
+func (f *batchFeed) next() (event, error) {
+	if len(f.queue) == 0 {
+		if err := f.fill(); err != nil {
+			return event{}, err
+		}
+	}
+	e := f.queue[0]
+	f.queue = f.queue[1:]
+	return e, nil
+}
+
+func (f *batchFeed) fill() error {
+	asked := record.Now()
+	if err := f.ctx.Err(); err != nil {
+		return err
+	}
+	batch, err := f.batches.Next(f.ctx)
+	if err != nil {
+		return err
+	}
+	rows := record.Event{Kind: record.Rows, Asked: asked}
+	for c, err := range batch.Changes() {
+		if err != nil {
+			return err
+		}
+		rows.Rows = append(rows.Rows, clientRow(c))
+	}
+	f.queue, f.opened = f.opened, nil
+	if len(rows.Rows) > 0 {
+		f.queue = append(f.queue, event{Event: rows})
+	}
+	f.queue = append(f.queue, event{Event: record.Event{Kind: record.Checkpoint, TS: batch.TS, Watermark: batch.Watermark}, position: batch.Position})
+	return nil
+}
+
+func (f *batchFeed) close() { f.batches.Close() }
