@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,19 +21,11 @@ const (
 	stallAfter      = 500 * time.Millisecond
 	compareInterval = 2 * time.Second
 	probeTimeout    = 400 * time.Millisecond
-	// A puller is fresh within freshMargin of the best. The one in use is given stayMargin, so that streams do not flap.
-	freshMargin = 150 * time.Millisecond
-	stayMargin  = 500 * time.Millisecond
-	// storePatience is how long a leg may stall before it moves to a puller whose log does not
-	// reach back. That is a read of every shard, for every stream: slower than the owner's cold start.
-	storePatience = time.Minute
-	// deadAfter is several missed heartbeats.
-	deadAfter = 4 * time.Second
-	// abandonAfter is how long a slice's own pullers may all be silent before any other is asked to serve it.
-	abandonAfter = 3 * time.Second
-	// ownerPatience is how long a silent owner is preferred to a puller that has nothing yet either.
-	// After a restart of all, legs on standbys would make both copies' registrations urgent.
-	ownerPatience = 1500 * time.Millisecond
+	// deadAfter is several missed heartbeats. After so long with no answer from a slice's own pullers, any other is asked too.
+	deadAfter = 3 * time.Second
+
+	// A move must save a third of the time, and minGain more, so that streams do not flap.
+	minGain = 100 * time.Millisecond
 )
 
 var errSilent = errors.New("the leg has gone silent")
@@ -46,121 +39,94 @@ func (b *betterPuller) Error() string { return "moving to " + b.address }
 func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
 	compared := time.Now()
 	for pause := monitorInterval; wait.Sleep(ctx, pause); {
-		at, silent, stalled, delivering := pulse.read()
-		patience := pulse.patience()
-		pause = max(monitorInterval, patience-stalled) // it cannot stall sooner
+		at := pulse.read()
+		pause = max(monitorInterval, at.patience-at.stalled) // it cannot stall sooner
 		switch {
-		case delivering && silent > monitorInterval:
-		case silent > deadAfter+at.inertia:
+		case at.blocked:
+		case at.silent > deadAfter+at.replay:
 			return errSilent
-		case stalled > patience && time.Since(compared) > stalled/8 || time.Since(compared) > compareInterval:
+		case at.stalled > at.patience && time.Since(compared) > at.stalled/8 || time.Since(compared) > compareInterval:
 			compared = time.Now()
-			if best := p.choose(ctx, at); best.puller != p.puller && worthMoving(best, pulse) {
-				return &betterPuller{best.puller}
+			if best := p.choose(ctx, p.puller, pulse); best != p.puller {
+				return &betterPuller{best}
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-// choice is the puller to read from.
-type choice struct {
-	puller string
-	// costly says that it would read from the store, and the current one, which is still the slice's, might not.
-	costly bool
-	// compared says that the current one answered too.
-	compared bool
-}
-
-func worthMoving(to choice, pulse *pulse) bool {
-	at, silent, stalled, delivering := pulse.read()
-	if to.costly && stalled < storePatience {
-		return false
+// choose asks the pullers that could serve the piece, and returns the one to read from. Current is "" between legs.
+func (p *piece) choose(ctx context.Context, current string, pulse *pulse) string {
+	candidates := slices.Clip(*p.pullers.Load())
+	preferred := max(slices.Index(candidates, p.merger.Near), 0)
+	if p.puller != "" && !slices.Contains(candidates, p.puller) { // the slice's new pullers may not be ready
+		candidates = append(candidates, p.puller)
 	}
-	// A puller that is busy sending may be too busy to answer a probe.
-	return to.compared || silent > stallAfter+at.inertia && !delivering
-}
-
-// choose compares the pullers that could serve the piece.
-func (p *piece) choose(ctx context.Context, at place) choice {
-	listed := *p.pullers.Load()
-	candidates, stillListed := listed, slices.Contains(listed, p.puller)
-	if p.puller != "" && !stillListed {
-		candidates = append(slices.Clip(candidates), p.puller)
-	}
-	layout := p.merger.layouts.current.Load()
-	if !p.unansweredSince.IsZero() && time.Since(p.unansweredSince) > abandonAfter {
-		candidates = append(slices.Clip(candidates), layout.Slices[rand.N(len(layout.Slices))].Pullers[0])
+	if !p.unansweredSince.IsZero() && time.Since(p.unansweredSince) > deadAfter {
+		all := p.merger.layouts.current.Load().Slices
+		candidates = append(candidates, all[rand.N(len(all))].Pullers[0])
 	}
 	if len(candidates) == 1 {
-		return choice{puller: candidates[0]}
+		return candidates[0]
 	}
+	answers := p.probe(ctx, candidates, pulse.read())
+	best := pick(answers, slices.Index(candidates, current), preferred, pulse.read())
+	if !slices.ContainsFunc(answers, func(a *pullerv1.ProbeResponse) bool { return a != nil }) {
+		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
+		p.merger.layouts.refresh()
+	} else {
+		p.unansweredSince = time.Time{}
+	}
+	return candidates[best]
+}
 
+// probe returns each candidate's answer, or nil.
+func (p *piece) probe(ctx context.Context, candidates []string, at place) []*pullerv1.ProbeResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	leg := p.leg()
+	leg.ProgressTs, leg.Scanning = at.ts, at.scanning
 	answers := make([]*pullerv1.ProbeResponse, len(candidates))
 	var probes sync.WaitGroup
 	for i, candidate := range candidates {
 		probes.Go(func() {
-			answers[i], _ = p.merger.Cluster.Probe(ctx, candidate, p.leg(at.ts))
+			answers[i], _ = p.merger.Cluster.Probe(ctx, candidate, leg)
 			p.merger.layouts.heardOf(answers[i].GetLayoutVersion())
 		})
 	}
 	probes.Wait()
-
-	current := slices.Index(candidates, p.puller)
-	near := slices.Index(listed, p.merger.Near)
-	best := pick(answers, current, near, at)
-	if best < 0 {
-		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
-		p.merger.layouts.refresh()
-		return choice{puller: candidates[max(current, 0)]}
-	}
-	p.unansweredSince = time.Time{}
-	compared := current >= 0 && answers[current] != nil
-	if best == 0 || answers[best].ResolvedTs != 0 || compared {
-		p.coldSince = time.Time{}
-	} else if p.coldSince = cmp.Or(p.coldSince, time.Now()); time.Since(p.coldSince) < ownerPatience {
-		best = 0
-	}
-	if compared && stillListed && !at.scanning {
-		best = relieve(answers, best, current, at.ts)
-	}
-	// If both must read from the store, the owner's doing so spreads that work over the pullers.
-	costly := stillListed && answers[best].GetLogStartTs() > at.ts && (!compared || answers[current].LogStartTs <= at.ts)
-	return choice{puller: candidates[best], costly: costly, compared: compared}
+	return answers
 }
 
-// pick returns the fresh answer that is cheapest to read, or -1. It prefers a log
-// that reaches back far enough, then the near puller, and then the order given.
-func pick(answers []*pullerv1.ProbeResponse, current, near int, at place) int {
+// pick is the whole rule for choosing a puller: the one through which the piece would be fresh soonest.
+// Current is -1 between legs.
+func pick(answers []*pullerv1.ProbeResponse, current, preferred int, at place) int {
 	var furthest uint64
 	for _, answer := range answers {
 		furthest = max(furthest, answer.GetResolvedTs())
 	}
-	picked, pickedMerit := -1, -1
-	for i, answer := range answers {
-		margin := freshMargin
-		if i == current {
-			margin = stayMargin + at.inertia
+	timeToFresh := func(i int) time.Duration {
+		answer := answers[i]
+		cost := tso.Sub(furthest, answer.GetResolvedTs()) + time.Duration(answer.GetDelayMs())*time.Millisecond
+		switch {
+		case answer == nil && i != current:
+			return math.MaxInt64
+		case answer == nil: // it may be too busy sending to answer, so only its leg's silence counts
+			return at.silent
+		case i != current:
+			cost += at.replay
+			cost += cost/2 + minGain
 		}
-		if answer == nil || tso.Sub(furthest, answer.ResolvedTs) > margin {
-			continue
+		if i != preferred {
+			cost += time.Duration(answer.DetourMs) * time.Millisecond
 		}
-		if i == current && at.inertia > stayMargin {
-			return i
-		}
-		merit := 0
-		if answer.LogStartTs <= at.ts {
-			merit += 2
-		}
-		// While none has anything yet, a move would only throw away what the current one has sent.
-		if furthest == 0 && i == current || furthest != 0 && i == near {
-			merit++
-		}
-		if merit > pickedMerit {
-			picked, pickedMerit = i, merit
+		return cost
+	}
+	best := max(current, 0)
+	for i := range answers {
+		if timeToFresh(i) < timeToFresh(best) {
+			best = i
 		}
 	}
-	return picked
+	return best
 }

@@ -42,8 +42,6 @@ type condition struct {
 	down, hung bool
 	lag        time.Duration
 	refusal    error
-	// scanStuck keeps every snapshot from ending, and rateLimited is what its legs say.
-	scanStuck, rateLimited bool
 }
 
 // fakeCluster serves legs, as package leg promises to, from a store whose
@@ -53,6 +51,7 @@ type fakeCluster struct {
 	startTS uint64
 	// commits lists each subscribed key's timestamps above startTS. Every key has a snapshot row.
 	commits map[string][]uint64
+	rolling bool
 	// A leg breaks at one message in breakEvery, and skips one commit in invertEvery; 0 is never.
 	breakEvery, invertEvery int
 
@@ -159,7 +158,7 @@ func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Le
 	if err != nil {
 		return nil, err
 	}
-	return &pullerv1.ProbeResponse{ResolvedTs: v.resolved, LogStartTs: c.startTS, LayoutVersion: v.layoutVersion}, nil
+	return &pullerv1.ProbeResponse{ResolvedTs: v.resolved, DetourMs: 300, LayoutVersion: v.layoutVersion}, nil
 }
 
 func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
@@ -170,7 +169,10 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 	for _, ahead := range request.Ahead {
 		l.sent.Raise(keys.FromProto(ahead.Range), ahead.Ts)
 	}
-	l.snapshot(keys.SetFromProto(request.Unscanned), request.ResumeTs)
+	l.owed, l.minPageTS = l.pages(keys.SetFromProto(request.Unscanned)), request.MinPageTs
+	for !request.Rolling && len(l.owed) > 0 {
+		l.snapshot(request.ResumeTs)
+	}
 	l.send(&pullerv1.ReadResponse{ResolvedTs: l.sent.Min(c.ranges.Clip(l.span))})
 	if c.oneIn(2) {
 		l.history()
@@ -189,6 +191,9 @@ type fakeLeg struct {
 	sent    keys.Timeline
 	view    view
 	err     error
+	// owed is the pages of its snapshot, of which none may be read below minPageTS.
+	owed      []keys.Range
+	minPageTS uint64
 }
 
 func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
@@ -213,27 +218,24 @@ func (l *fakeLeg) pages(set keys.Set) (pages []keys.Range) {
 	return pages
 }
 
-func (l *fakeLeg) snapshot(unscanned keys.Set, ts uint64) {
-	for pages := range slices.Chunk(l.pages(unscanned), 1+l.roll(3)) {
-		message := &pullerv1.ReadResponse{Snapshot: true}
-		for _, page := range pages {
+// snapshot sends a few pages as of ts, less the rows that it has sent a later change of.
+func (l *fakeLeg) snapshot(ts uint64) {
+	n := min(1+l.roll(3), len(l.owed))
+	message := &pullerv1.ReadResponse{Snapshot: true}
+	for _, page := range l.owed[:n] {
+		done := &pullerv1.Progress{Range: page.Proto(), Ts: ts}
+		commits := l.commits[page.Start]
+		if sent, _ := slices.BinarySearch(commits, l.sent.At([]byte(page.Start))+1); sent > 0 && commits[sent-1] > ts {
+			done.Ts = commits[sent-1]
+		} else {
 			message.Changes = change.Append(message.Changes, &change.Change{Key: []byte(page.Start), CommitTS: ts, Op: fairfeedv1.Change_SNAPSHOT})
-			message.Pages = append(message.Pages, &pullerv1.Progress{Range: page.Proto(), Ts: ts})
 		}
-		message.RateLimited = l.condition().rateLimited
-		if l.send(message); l.oneIn(4) {
-			l.send(&pullerv1.ReadResponse{SlotsIdle: true})
-		}
+		message.Pages = append(message.Pages, done)
 	}
-	for len(unscanned) > 0 && l.err == nil && l.condition().scanStuck {
-		l.send(&pullerv1.ReadResponse{SlotsIdle: true})
-		l.send(&pullerv1.ReadResponse{Snapshot: true, RateLimited: l.condition().rateLimited})
+	l.send(message)
+	if l.owed = l.owed[n:]; len(l.owed) == 0 {
+		l.send(&pullerv1.ReadResponse{Snapshot: true, Pages: []*pullerv1.Progress{{Range: l.span.Proto(), Ts: ts}}})
 	}
-}
-
-func (l *fakeLeg) condition() (state condition) {
-	l.locked(func() { state = l.pullers[l.puller] })
-	return state
 }
 
 // history reads half of the keys from the store. Some pages bring their progress in a second message.
@@ -266,6 +268,9 @@ func (l *fakeLeg) tail() {
 		if l.send(message); l.err == nil && l.view.resolved > skipped {
 			l.err = errUnavailable
 		}
+		if len(l.owed) > 0 && message.ResolvedTs >= l.minPageTS {
+			l.snapshot(message.ResolvedTs)
+		}
 	}
 }
 
@@ -289,7 +294,7 @@ func encode(dst []byte, k string, commits []uint64) []byte {
 
 // misbehave recuts, holds shards and breaks pullers for as long as the store takes writes, and then heals all.
 func (c *fakeCluster) misbehave(ctx context.Context) {
-	conditions := []condition{{}, {}, {}, {down: true}, {hung: true}, {lag: 200 * time.Millisecond}, {lag: 2 * time.Second}, {rateLimited: true}}
+	conditions := []condition{{}, {}, {}, {down: true}, {hung: true}, {lag: 200 * time.Millisecond}, {lag: 2 * time.Second}, {}}
 	for now() < tso.Add(c.startTS, writeFor) && wait.Sleep(ctx, time.Duration(1+c.roll(600))*time.Millisecond) {
 		switch c.roll(6) {
 		case 0:

@@ -1,9 +1,11 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +28,9 @@ type consumer struct {
 	stallEvery int
 
 	// got lists each key's timestamps, beginning with its snapshot row's.
-	got              map[string][]uint64
+	got map[string][]uint64
+	// rowTS is the timestamp of each key's row in a rolling snapshot, which got then leaves out.
+	rowTS            map[string]uint64
 	at               position.Position
 	floor, watermark uint64
 	scanning         bool
@@ -36,20 +40,23 @@ type consumer struct {
 }
 
 func newConsumer(c *fakeCluster, memoryBytes int64) *consumer {
-	return &consumer{cluster: c, memory: budget.New(memoryBytes), got: make(map[string][]uint64), at: position.Position{TS: c.startTS, Unscanned: c.ranges}}
+	return &consumer{cluster: c, memory: budget.New(memoryBytes), got: make(map[string][]uint64), rowTS: make(map[string]uint64), at: position.Position{TS: c.startTS, Unscanned: c.ranges}}
 }
 
 // read opens a stream at the last checkpoint, with no last watermark, and reads until the watermark reaches until.
 func (c *consumer) read(ctx context.Context, until time.Duration) error {
 	c.replay(c.cluster.ranges, c.at.TS)
-	c.replay(c.at.Unscanned, 0)
+	maps.DeleteFunc(c.rowTS, func(_ string, ts uint64) bool { return ts > c.at.TS })
+	if !c.cluster.rolling {
+		c.replay(c.at.Unscanned, 0)
+	}
 	c.floor, c.scanning = now(), len(c.at.Unscanned) > 0
 	layout, _ := c.cluster.Layout(ctx)
 	err := Run(ctx, Config{
 		Cluster: c.cluster, Memory: c.memory, Changes: c.changes,
 		Plan: &pullerv1.Plan{
 			Reader: &pullerv1.Reader{Name: "orders"}, Ranges: c.cluster.ranges.Proto(), Layout: layout,
-			ResumeTs: c.at.TS, Unscanned: c.at.Unscanned.Proto(), WatermarkFloor: c.floor,
+			ResumeTs: c.at.TS, Unscanned: c.at.Unscanned.Proto(), WatermarkFloor: c.floor, Rolling: c.cluster.rolling,
 		},
 		Event: func(event *fairfeedv1.SubscribeResponse) error {
 			if err := c.event(event); err != nil || c.watermark < tso.Add(c.cluster.startTS, until) {
@@ -89,6 +96,13 @@ func (c *consumer) changes(encoded []byte) error {
 		k := string(row.Key)
 		got, isSnapshot := c.got[k], row.Op == fairfeedv1.Change_SNAPSHOT
 		switch {
+		case c.cluster.rolling && isSnapshot:
+			if !c.scanning || len(got) > 0 && row.CommitTS < got[len(got)-1] {
+				return fmt.Errorf("%s: a row at %d follows %v", k, row.CommitTS, got)
+			}
+			c.rowTS[k] = cmp.Or(c.rowTS[k], row.CommitTS)
+			continue
+		case c.cluster.rolling && len(got) == 0:
 		case isSnapshot != (len(got) == 0), isSnapshot && (!c.scanning || row.CommitTS != c.cluster.startTS):
 			return fmt.Errorf("%s: %v at %d follows %d rows", k, row.Op, row.CommitTS, len(got))
 		case !isSnapshot && row.CommitTS <= got[len(got)-1]:
@@ -104,11 +118,11 @@ func (c *consumer) event(event *fairfeedv1.SubscribeResponse) error {
 	case *fairfeedv1.SubscribeResponse_Checkpoint:
 		return c.checkpoint(e.Checkpoint)
 	case *fairfeedv1.SubscribeResponse_SnapshotFinished:
-		if !c.scanning || e.SnapshotFinished.SnapshotTs != c.cluster.startTS {
+		if !c.scanning || !c.cluster.rolling && e.SnapshotFinished.SnapshotTs != c.cluster.startTS {
 			return fmt.Errorf("unexpected %v", event)
 		}
 		c.scanning = false
-		return c.has(position.Position{TS: c.cluster.startTS})
+		return c.has(position.Position{TS: e.SnapshotFinished.SnapshotTs})
 	case *fairfeedv1.SubscribeResponse_Rewind:
 		if e.Rewind.Ts < c.at.TS {
 			return fmt.Errorf("a rewind to %d follows a checkpoint at %d", e.Rewind.Ts, c.at.TS)
@@ -136,7 +150,7 @@ func (c *consumer) checkpoint(checkpoint *fairfeedv1.Checkpoint) error {
 		return err
 	case at.TS < c.at.TS || len(at.Unscanned.Subtract(c.at.Unscanned)) > 0:
 		return fmt.Errorf("the position went back from %v to %v", c.at, at)
-	case c.scanning != (len(at.Unscanned) > 0) || c.scanning && at.TS != c.cluster.startTS:
+	case c.scanning != (len(at.Unscanned) > 0) || c.scanning && !c.cluster.rolling && at.TS != c.cluster.startTS:
 		return fmt.Errorf("the position is %v while scanning is %t", at, c.scanning)
 	case checkpoint.ResumeTs != at.TS || checkpoint.Watermark != watermark || watermark != 0 && watermark < c.watermark:
 		return fmt.Errorf("at %v, after watermark %d and with floor %d: %v", at, c.watermark, c.floor, checkpoint)
@@ -153,7 +167,12 @@ func (c *consumer) has(at position.Position) error {
 	}
 	for k, commits := range c.cluster.commits {
 		got := upTo(c.got[k])
-		if !at.Unscanned.Contains(k) && (len(got) == 0 || !slices.Equal(got[1:], upTo(commits))) {
+		if c.cluster.rolling {
+			known := len(got) > 0 || c.rowTS[k] != 0 && c.rowTS[k] <= at.TS
+			if !slices.Equal(got, upTo(commits)) || !known && !at.Unscanned.Contains(k) {
+				return fmt.Errorf("%s: at %v, it has a row at %d and %d of %d changes", k, at, c.rowTS[k], len(got), len(upTo(commits)))
+			}
+		} else if !at.Unscanned.Contains(k) && (len(got) == 0 || !slices.Equal(got[1:], upTo(commits))) {
 			return fmt.Errorf("%s: at %v, %d of %d rows were delivered", k, at, len(got), 1+len(upTo(commits)))
 		}
 	}

@@ -58,6 +58,7 @@ func (d *delivered) add(encoded []byte, progress *progress) {
 		if c.CommitTS > progress.ts && (len(progress.ahead) == 0 || c.CommitTS > progress.ahead.At(c.Key)) {
 			d.current.Add(seen.Hash(c.Key), c.CommitTS)
 		}
+		progress.highTS = max(progress.highTS, c.CommitTS)
 		encoded = encoded[n:]
 	}
 	if progress.ts >= d.earlier.MaxTS() {

@@ -9,6 +9,7 @@ package merge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -40,6 +41,8 @@ type Config struct {
 	Near string
 	// Memory bounds the record of delivered changes. When it runs out, the next change of leg is a rewind.
 	Memory *budget.Bytes
+	// Spare, if set, returns once there is room to pass on so many bytes of a newcomer's from that puller.
+	Spare func(ctx context.Context, puller string, bytes int) error
 	// Changes takes encoded changes, which it may keep but not write to. Event takes
 	// everything else. They are called in order, and may block to slow the stream.
 	Changes func(encoded []byte) error
@@ -50,27 +53,26 @@ type Config struct {
 type report struct {
 	piece   *piece
 	message *pullerv1.ReadResponse
-	rewind  *fairfeedv1.Rewind
-	err     error
+	// scanning says that the piece still owes snapshot rows after message.
+	scanning bool
+	rewind   *fairfeedv1.Rewind
+	err      error
 }
 
 // merger belongs to the goroutine that calls Run.
 type merger struct {
 	Config
 	ranges keys.Set
-	// These are unbuffered, so what a piece has handed over is ahead of anything that it does later.
-	// History goes first: the watermark waits for it, and it costs more the later it is read.
-	reports, history chan report
-	layouts          layoutWatcher
-	pieces           []*piece
-	// scanDeadline is when the last snapshot page falls due.
-	scanDeadline time.Time
-	rateLimited  bool
+	// reports is unbuffered, so what a piece has handed over is ahead of anything that it does later.
+	reports chan report
+	layouts layoutWatcher
+	pieces  []*piece
 
 	at position.Position
-	// scanned is the snapshot pages delivered since the last checkpoint.
-	scanned   []keys.Range
-	lastEvent time.Time
+	// scanned is the snapshot's pages that at does not count yet, and snapshotTS the latest timestamp of any page.
+	scanned    []scannedPages
+	snapshotTS uint64
+	lastEvent  time.Time
 
 	// After a split, each piece also remembers its siblings' changes, up to inheritedTS. A
 	// rewind makes that wrong up to voidTS: if they merged, it would strip the replay.
@@ -81,10 +83,10 @@ type merger struct {
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
-		Config: config, ranges: keys.SetFromProto(plan.Ranges), reports: make(chan report), history: make(chan report),
-		scanDeadline: time.Now().Add(time.Duration(plan.ScanWindowMs) * time.Millisecond),
-		at:           position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned)},
+		Config: config, ranges: keys.SetFromProto(plan.Ranges), reports: make(chan report),
+		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
+	m.at.Unscanned = m.ranges.Outline(m.at.Unscanned)
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.layouts.start(ctx, config.Cluster, plan.Layout)()
 	defer func() {
@@ -112,12 +114,8 @@ func (m *merger) loop(ctx context.Context) (err error) {
 			err = ctx.Err()
 		case layout := <-m.layouts.changed:
 			m.recut(ctx, layout)
-		case r := <-m.history:
-			err = m.handle(ctx, r)
 		case r := <-m.reports:
-			if err = m.handle(ctx, r); err == nil {
-				err = m.handleHistory(ctx)
-			}
+			err = m.handle(r)
 		case <-ticker.C:
 			err = m.tick()
 		}
@@ -125,20 +123,7 @@ func (m *merger) loop(ctx context.Context) (err error) {
 	return err
 }
 
-// handleHistory takes the history that is waiting, up to one message for each piece.
-func (m *merger) handleHistory(ctx context.Context) (err error) {
-	for i := 0; i < len(m.pieces) && err == nil; i++ {
-		select {
-		case r := <-m.history:
-			err = m.handle(ctx, r)
-		default:
-			return nil
-		}
-	}
-	return err
-}
-
-func (m *merger) handle(ctx context.Context, r report) error {
+func (m *merger) handle(r report) error {
 	switch {
 	case r.err != nil:
 		return r.err
@@ -155,28 +140,12 @@ func (m *merger) handle(ctx context.Context, r report) error {
 		}
 	}
 	if message.Snapshot {
-		for _, page := range message.Pages {
-			m.scanned = append(m.scanned, keys.FromProto(page.Range))
-		}
-		if m.rateLimited != message.RateLimited {
-			m.rateLimited = message.RateLimited
-			m.startPieces(ctx)
-		}
-	}
-	if message.SlotsIdle {
-		merged.slotsIdle = true
-		m.startPieces(ctx)
-	}
-	if message.ResolvedTs == 0 {
-		return nil
+		m.noteScanned(message)
 	}
 	merged.ts = max(merged.ts, message.ResolvedTs)
-	if merged.scanning {
-		merged.scanning, m.scanned = false, append(m.scanned, r.piece.span)
-		m.startPieces(ctx)
-		return m.checkpoint()
-	}
-	if m.slowest().merged.ts > m.at.TS {
+	// A position is large during a snapshot, so until its last piece ends it waits for a tick.
+	merged.scanning = r.scanning
+	if (message.ResolvedTs != 0 || message.Snapshot) && !slices.ContainsFunc(m.pieces, func(p *piece) bool { return p.merged.scanning }) && m.moved() {
 		return m.checkpoint()
 	}
 	return nil
@@ -194,7 +163,7 @@ func (m *merger) slowest() *piece {
 
 func (m *merger) tick() error {
 	switch {
-	case len(m.scanned) > 0:
+	case m.moved():
 		return m.checkpoint()
 	case time.Since(m.lastEvent) < heartbeatAfter:
 		return nil
@@ -204,32 +173,6 @@ func (m *merger) tick() error {
 		heartbeat.WaitingFor = "a puller to answer"
 	}
 	return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: heartbeat}})
-}
-
-// checkpoint reports the position. It is the same for every piece, however far
-// ahead some are, so that it promises a consumer no more than its watermark does.
-func (m *merger) checkpoint() error {
-	if len(m.at.Unscanned) > 0 {
-		// An outline keeps the position small, however many ranges the subscription has.
-		if m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(keys.NewSet(m.scanned...))); len(m.at.Unscanned) == 0 {
-			finished := &fairfeedv1.SnapshotFinished{SnapshotTs: m.at.TS}
-			if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: finished}}); err != nil {
-				return err
-			}
-		}
-	}
-	m.scanned = nil
-	m.at.TS = m.slowest().merged.ts
-
-	token, err := position.Encode(m.Plan.Reader, m.at)
-	if err != nil {
-		return err
-	}
-	checkpoint := &fairfeedv1.Checkpoint{Position: token, ResumeTs: m.at.TS}
-	if len(m.at.Unscanned) == 0 && m.at.TS >= m.Plan.WatermarkFloor {
-		checkpoint.Watermark = m.at.TS
-	}
-	return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: checkpoint}})
 }
 
 func (m *merger) emit(event *fairfeedv1.SubscribeResponse) error {

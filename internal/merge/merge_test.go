@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -51,15 +52,17 @@ func TestPromisesHoldInHostileHistories(t *testing.T) {
 		memoryBytes                         int64
 		breakEvery, invertEvery, stallEvery int
 		reconnects                          int
-		rewinds                             bool
+		rewinds, rolling                    bool
 	}{
-		"recuts and failures": {memoryBytes: plenty},
-		"brittle legs":        {memoryBytes: plenty, breakEvery: 8},
-		"slow consumer":       {memoryBytes: plenty, breakEvery: 50, stallEvery: 30},
-		"reconnections":       {memoryBytes: plenty, breakEvery: 50, reconnects: 12},
-		"little memory":       {memoryBytes: 40 << 10, breakEvery: 50, rewinds: true},
-		"no memory":           {breakEvery: 50, rewinds: true},
-		"inversions":          {memoryBytes: plenty, breakEvery: 50, invertEvery: 100, rewinds: true},
+		"recuts and failures":  {memoryBytes: plenty},
+		"brittle legs":         {memoryBytes: plenty, breakEvery: 8},
+		"slow consumer":        {memoryBytes: plenty, breakEvery: 50, stallEvery: 30},
+		"reconnections":        {memoryBytes: plenty, breakEvery: 50, reconnects: 12},
+		"rolling":              {memoryBytes: plenty, breakEvery: 12, stallEvery: 60, rolling: true},
+		"rolling, reconnected": {memoryBytes: plenty, breakEvery: 50, reconnects: 12, rolling: true},
+		"little memory":        {memoryBytes: 40 << 10, breakEvery: 50, rewinds: true},
+		"no memory":            {breakEvery: 50, rewinds: true},
+		"inversions":           {memoryBytes: plenty, breakEvery: 50, invertEvery: 100, rewinds: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -68,7 +71,7 @@ func TestPromisesHoldInHostileHistories(t *testing.T) {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						cluster := newFakeCluster(seed)
-						cluster.breakEvery, cluster.invertEvery = kind.breakEvery, kind.invertEvery
+						cluster.breakEvery, cluster.invertEvery, cluster.rolling = kind.breakEvery, kind.invertEvery, kind.rolling
 						consumer := newConsumer(cluster, kind.memoryBytes)
 						consumer.stallEvery = kind.stallEvery
 						var faults sync.WaitGroup
@@ -105,7 +108,7 @@ func script(t *testing.T, memoryBytes int64, until time.Duration, steps func(*te
 
 func (c *fakeCluster) wantLegsSoon(t *testing.T, want map[string]int) {
 	t.Helper()
-	time.Sleep(deadAfter + abandonAfter)
+	time.Sleep(2*deadAfter + time.Second)
 	c.locked(func() {
 		if maps.DeleteFunc(c.open, func(_ string, legs int) bool { return legs == 0 }); !maps.Equal(c.open, want) {
 			t.Errorf("the open legs are %v, want %v", c.open, want)
@@ -135,23 +138,6 @@ func TestLegLeavesAnUnlistedPullerOnlyForAFreshOne(t *testing.T) {
 		c.wantLegsSoon(t, map[string]int{"a": 1, "d": 1})
 		c.set("c", condition{})
 		c.wantLegsSoon(t, map[string]int{"c": 1, "d": 1})
-	})
-}
-
-func TestStuckScanHoldsUpOthersOnlyUnderARateLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newFakeCluster(1)
-		c.cut([]int{9, 20}, []string{"a"}, []string{"a"}, []string{"a"})
-		c.set("a", condition{scanStuck: true})
-		var stepping sync.WaitGroup
-		defer stepping.Wait()
-		stepping.Go(func() {
-			c.wantLegsSoon(t, map[string]int{"a": 3})
-			c.set("a", condition{scanStuck: true, rateLimited: true})
-			c.wantLegsSoon(t, map[string]int{"a": 1})
-			c.set("a", condition{})
-		})
-		newConsumer(c, plenty).catchUp(t, writeFor)
 	})
 }
 
@@ -185,7 +171,7 @@ func TestSilenceIsExplained(t *testing.T) {
 		cluster.set("a", condition{down: true})
 		cluster.set("b", condition{down: true})
 		c := newConsumer(cluster, plenty)
-		if c.readFor(t, time.Minute, 0); c.waitingFor != "a puller to answer" {
+		if c.readFor(t, time.Minute, 0); !strings.HasPrefix(c.waitingFor, "puller a (") {
 			t.Errorf("the stream is waiting for %q", c.waitingFor)
 		}
 	})
@@ -203,42 +189,36 @@ func TestRefusalEndsTheStream(t *testing.T) {
 }
 
 func TestPick(t *testing.T) {
-	const position = 100
 	type answers = []*pullerv1.ProbeResponse
-	behind := func(lag time.Duration, logStart uint64) *pullerv1.ProbeResponse {
-		return &pullerv1.ProbeResponse{ResolvedTs: tso.Add(1<<50, -lag), LogStartTs: logStart}
+	answer := func(lag, delay time.Duration) *pullerv1.ProbeResponse {
+		return &pullerv1.ProbeResponse{ResolvedTs: tso.Add(1<<50, -lag), DelayMs: uint64(delay.Milliseconds()), DetourMs: 300}
 	}
-	best, slight, far, shortLog := behind(0, 1), behind(stayMargin, 1), behind(2*stayMargin, 1), behind(0, position+1)
+	const ms, none = time.Millisecond, -1
+	fresh, slight, far, fromStore := answer(0, 0), answer(250*ms, 0), answer(time.Second, 0), answer(0, 30*time.Second)
 	for name, c := range map[string]struct {
-		answers             answers
-		current, near, want int
+		answers                  answers
+		current, preferred, want int
+		at                       place
 	}{
-		"nobody answers":                    {answers{nil, nil}, 0, -1, -1},
-		"the owner comes first":             {answers{best, best}, 1, -1, 0},
-		"a slight lag is no cause to go":    {answers{slight, best}, 0, -1, 0},
-		"nor to come back":                  {answers{slight, best}, 1, -1, 1},
-		"a long lag is":                     {answers{far, best}, 0, -1, 1},
-		"the log beats the store":           {answers{shortLog, best}, 0, -1, 1},
-		"but not if it is stale":            {answers{far, shortLog}, 0, -1, 1},
-		"one that follows nothing serves":   {answers{nil, {}}, 0, -1, 1},
-		"a cold start is left to the owner": {answers{{}, {}}, -1, 1, 0},
-		"unless another has begun":          {answers{{}, {}}, 1, -1, 1},
-		"a near standby saves a hop":        {answers{best, best}, 0, 1, 1},
-		"if it is fresh":                    {answers{best, slight}, 0, 1, 0},
-		"and has the log":                   {answers{best, shortLog}, 0, 1, 0},
+		"the owner, if all is equal":               {answers: answers{fresh, fresh}, current: none},
+		"or the near one":                          {answers: answers{fresh, fresh}, current: none, preferred: 1, want: 1},
+		"the standby, if the owner is silent":      {answers: answers{nil, far}, current: none, want: 1},
+		"the owner, if nobody answers":             {answers: answers{nil, nil}, current: none},
+		"no move for a slight lag":                 {answers: answers{slight, fresh}},
+		"nor back, until it is gone":               {answers: answers{slight, fresh}, current: 1, want: 1},
+		"back once it is":                          {answers: answers{fresh, fresh}, current: 1},
+		"a move for a long lag":                    {answers: answers{far, fresh}, want: 1},
+		"but not to a puller that is full":         {answers: answers{far, {ResolvedTs: 1 << 50, DetourMs: 3000}}},
+		"unless the replay takes longer":           {answers: answers{far, fresh}, at: place{replay: time.Second}},
+		"or the store must be read":                {answers: answers{answer(20*time.Second, 0), fromStore}},
+		"which a very long lag is worth":           {answers: answers{answer(time.Minute, 0), fromStore}, want: 1},
+		"away from the store to a log":             {answers: answers{fromStore, far}, want: 1},
+		"not from one long read to a like one":     {answers: answers{fromStore, answer(0, 25*time.Second)}},
+		"not from one too busy to answer":          {answers: answers{nil, fresh}, at: place{silent: 50 * ms}},
+		"but from one whose leg is silent as well": {answers: answers{nil, fresh}, at: place{silent: 900 * ms}, want: 1},
 	} {
-		if got := pick(c.answers, c.current, c.near, place{ts: position}); got != c.want {
-			t.Errorf("%s: picked %d, want %d", name, got, c.want)
-		}
-	}
-}
-
-func TestLongReplayIsWorthOnlyALargeGain(t *testing.T) {
-	at := place{ts: 100, inertia: 4 * time.Second}
-	for lag, want := range map[time.Duration]int{0: 1, 4 * time.Second: 1, 5 * time.Second: 0} {
-		answers := []*pullerv1.ProbeResponse{{ResolvedTs: 1 << 50}, {ResolvedTs: tso.Add(1<<50, -lag)}}
-		if got := pick(answers, 1, -1, at); got != want {
-			t.Errorf("with the current one %v behind the owner, picked %d", lag, got)
+		if got := pick(c.answers, c.current, c.preferred, c.at); got != c.want {
+			t.Errorf("%s: it picked %d", name, got)
 		}
 	}
 }

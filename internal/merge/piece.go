@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,13 +16,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-const (
-	// reopenSpacing is the least time between a piece's legs.
-	reopenSpacing = 100 * time.Millisecond
-	// Pieces take turns by the message. With one page in each, a scan would get
-	// almost none of a busy consumer beside a finished piece's replay.
-	maxPages = 256
-)
+// reopenBackoff spaces the legs of a piece that get nowhere.
+var reopenBackoff = wait.Backoff{First: 50 * time.Millisecond, Max: 400 * time.Millisecond}
 
 // piece is a stream's keys within one slice.
 type piece struct {
@@ -35,10 +31,8 @@ type piece struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	merged struct {
-		ts       uint64
-		scanning bool
-		// slotsIdle says that its scan need not hold up the next.
-		slotsIdle  bool
+		ts         uint64
+		scanning   bool
 		waitingFor string
 	}
 
@@ -46,52 +40,9 @@ type piece struct {
 	progress  progress
 	delivered delivered
 	puller    string
-	scanLanes int
-	// Its pages fall due between these, which do not change.
-	scanBegin, scanDeadline time.Time
 	// unansweredSince is zero while some candidate answers probes.
 	unansweredSince time.Time
-	// coldSince is zero unless only others than the owner answer, and have nothing yet.
-	coldSince time.Time
 }
-
-// progress is what a piece has handed to the merger.
-type progress struct {
-	// Every change at or below ts, and at or below ahead where that is later.
-	ts    uint64
-	ahead keys.Timeline
-	// Every snapshot row but those in unscanned and not in scanned, a timeline that serves as a set.
-	unscanned keys.Set
-	scanned   keys.Timeline
-}
-
-func (p *progress) record(message *pullerv1.ReadResponse) {
-	for _, page := range message.Pages {
-		if message.Snapshot {
-			p.scanned.Raise(keys.FromProto(page.Range), 1)
-		} else {
-			p.ahead.Raise(keys.FromProto(page.Range), page.Ts)
-		}
-	}
-	if message.ResolvedTs != 0 {
-		p.ts, p.unscanned, p.scanned = max(p.ts, message.ResolvedTs), nil, nil
-		p.ahead.Forget(p.ts)
-	}
-}
-
-func (p *progress) owed() keys.Set { return p.unscanned.Subtract(p.scanned.Reached(1)) }
-
-// absorb adds the progress of other within r.
-func (p *progress) absorb(other *progress, r keys.Range) {
-	p.ts = min(p.ts, other.ts)
-	p.ahead.Raise(r, other.ts)
-	for _, step := range other.ahead.Clip(r) {
-		p.ahead.Raise(step.Range, step.TS)
-	}
-	p.unscanned = p.unscanned.Union(other.owed().Clip(r))
-}
-
-func (p *piece) owner() string { return (*p.pullers.Load())[0] }
 
 func (p *piece) start(ctx context.Context) {
 	ctx, p.cancel = context.WithCancel(ctx)
@@ -114,12 +65,8 @@ func (p *piece) stop() {
 
 func (p *piece) hand(ctx context.Context, r report) error {
 	r.piece = p
-	queue := p.merger.reports
-	if len(r.message.GetPages()) > 0 && !r.message.Snapshot {
-		queue = p.merger.history
-	}
 	select {
-	case queue <- r:
+	case p.merger.reports <- r:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -138,28 +85,28 @@ func Final(err error) bool {
 }
 
 func (p *piece) run(ctx context.Context) error {
-	next := ""
-	for {
-		began := time.Now()
-		if next == "" {
-			next = p.choose(ctx, place{ts: p.progress.ts}).puller
-		}
-		p.puller = next
+	p.puller = p.choose(ctx, "", newPulse(p.place()))
+	for failures := 0; ctx.Err() == nil; {
+		from := p.progress.ts
 		err := p.read(ctx)
 		switch better, moving := errors.AsType[*betterPuller](err); {
 		case moving:
-			next = better.address
+			p.puller = better.address
+			continue
 		case Final(err):
 			return err
+		case p.progress.ts > from:
+			failures = 0
 		default:
-			next = ""
-			p.merger.layouts.refresh()
-			wait.Sleep(ctx, reopenSpacing-time.Since(began))
+			failures++
+			cause := fmt.Sprintf("puller %s (%s)", p.puller, status.Convert(err).Message())
+			_ = p.hand(ctx, report{message: &pullerv1.ReadResponse{WaitingFor: cause}, scanning: len(p.progress.unscanned) > 0}) // fails only with ctx
 		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
+		p.merger.layouts.refresh()
+		reopenBackoff.Sleep(ctx, failures)
+		p.puller = p.choose(ctx, "", newPulse(p.place()))
 	}
+	return ctx.Err()
 }
 
 // read runs one leg, under a monitor that ends it if another puller would do better.
@@ -192,16 +139,14 @@ func (p *piece) read(ctx context.Context) error {
 	return context.Cause(legCtx)
 }
 
-func (p *piece) leg(progress uint64) *pullerv1.Leg {
-	return &pullerv1.Leg{Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: progress}
+func (p *piece) leg() *pullerv1.Leg {
+	return &pullerv1.Leg{Reader: p.merger.Plan.Reader, Span: p.span.Proto()}
 }
 
 func (p *piece) request() *pullerv1.ReadRequest {
-	delay := max(time.Until(p.scanBegin), 0)
 	request := &pullerv1.ReadRequest{
-		Leg: p.leg(0), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
-		MaxPages: maxPages, ScanLanes: uint32(p.scanLanes),
-		ScanDelayMs: uint64(delay.Milliseconds()), ScanWindowMs: uint64(max(time.Until(p.scanDeadline)-delay, minScanWindow).Milliseconds()),
+		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
+		Rolling: p.merger.Plan.Rolling, MinPageTs: p.progress.highTS, Established: p.progress.established,
 	}
 	for _, step := range p.progress.ahead {
 		request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
@@ -217,7 +162,12 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (er
 			return err
 		}
 	}
-	if err := p.hand(ctx, report{message: message}); err != nil {
+	if spare := p.merger.Spare; spare != nil && Bulk(message) {
+		if err := spare(ctx, p.puller, len(message.Changes)); err != nil {
+			return err
+		}
+	}
+	if err := p.hand(ctx, report{message: message, scanning: p.scanningAfter(message)}); err != nil {
 		return err
 	}
 	p.progress.record(message)
@@ -225,4 +175,13 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (er
 		p.delivered.add(message.Changes, &p.progress)
 	}
 	return nil
+}
+
+// Bulk reports whether a message is a newcomer's work, and not live.
+func Bulk(message *pullerv1.ReadResponse) bool { return message.Snapshot || !message.Established }
+
+// scanningAfter knows the end of a leg's snapshot by its last page, which covers the whole span.
+func (p *piece) scanningAfter(message *pullerv1.ReadResponse) bool {
+	last := message.Snapshot && len(message.Pages) == 1 && keys.FromProto(message.Pages[0].Range) == p.span
+	return len(p.progress.unscanned) > 0 && !last
 }

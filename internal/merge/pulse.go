@@ -9,36 +9,40 @@ import (
 // watermarks back holds them all, so a puller may have to replay for every stream at once.
 const (
 	replayTimePerChange = 5 * time.Microsecond
-	maxInertia          = 10 * time.Second
+	maxReplay           = 10 * time.Second
 )
 
 // maxUsualGap is TiKV's default resolved interval.
 const maxUsualGap = time.Second
 
-// pulse is what a leg's reader tells its monitor. Time spent waiting for the consumer is not held against the leg.
+// place is where a piece stands.
+type place struct {
+	ts       uint64
+	scanning bool
+	// replay is how long a new leg would take to send again what the piece has.
+	replay time.Duration
+	// silent and stalled are the times since its leg was heard, and made progress. A stall begins at patience.
+	silent, stalled, patience time.Duration
+	// blocked says that it waits for its consumer, which is not held against the leg.
+	blocked bool
+}
+
+// pulse is what a leg's reader tells its monitor.
 type pulse struct {
 	mu                      sync.Mutex
-	delivering              bool
 	place                   place
+	delivering              bool
 	lastHeard, lastProgress time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
 }
 
-// place is where a piece stands.
-type place struct {
-	ts       uint64
-	scanning bool
-	// inertia is what a move must gain to be worth its replay.
-	inertia time.Duration
-}
-
 func (p *piece) place() place {
-	inertia := time.Duration(p.delivered.count()) * replayTimePerChange
+	replay := min(time.Duration(p.delivered.count())*replayTimePerChange, maxReplay)
 	if p.delivered.lostTS > p.progress.ts {
-		inertia = maxInertia
+		replay = maxReplay
 	}
-	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, inertia: min(inertia, maxInertia)}
+	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, replay: replay}
 }
 
 func newPulse(at place) *pulse {
@@ -60,16 +64,15 @@ func (p *pulse) delivered(progressed bool, at place) {
 	}
 }
 
-// patience returns how long without progress is a stall. A leg of a few shards advances
-// once in a resolved interval, and would otherwise probe its pullers for half of each.
-func (p *pulse) patience() time.Duration {
+func (p *pulse) read() place {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(stallAfter, min(p.gaps[0], p.gaps[1], maxUsualGap)*9/8)
-}
-
-func (p *pulse) read() (at place, silent, stalled time.Duration, delivering bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.place, time.Since(p.lastHeard), time.Since(p.lastProgress), p.delivering
+	at := p.place
+	at.silent, at.stalled = time.Since(p.lastHeard), time.Since(p.lastProgress)
+	// A leg of a few shards advances once in a resolved interval, and would otherwise probe its pullers for half of each.
+	at.patience = max(stallAfter, min(p.gaps[0], p.gaps[1], maxUsualGap)*9/8)
+	if p.delivering {
+		at.blocked, at.silent = at.silent > monitorInterval, 0
+	}
+	return at
 }

@@ -16,8 +16,8 @@ func TestAStallIsLongerThanTheUsualGap(t *testing.T) {
 			{800 * ms, 900 * ms}, {5000 * ms, 900 * ms}, {5000 * ms, 1125 * ms}, {200 * ms, stallAfter},
 		} {
 			time.Sleep(step.gap)
-			if p.delivered(true, place{}); p.patience() != step.want {
-				t.Errorf("after gap %d the patience is %v, want %v", i, p.patience(), step.want)
+			if p.delivered(true, place{}); p.read().patience != step.want {
+				t.Errorf("after gap %d the patience is %v, want %v", i, p.read().patience, step.want)
 			}
 		}
 	})

@@ -37,11 +37,22 @@ func (p *Puller) followCluster(ctx context.Context) {
 	var viewChanged, catalogChanged <-chan struct{}
 	// A change arms rested, and the changes that come before it fires are taken together.
 	rested := time.After(0)
+	var lastNow uint64
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-p.headroom.ShedChanged:
+			wanted = p.followAssigned()
+			wantedLately = wanted
+			p.feed.Retain(wanted)
 		case <-keep.C:
+			if now := p.feed.Now(); now == lastNow {
+				p.silentSeconds.Add(1)
+			} else {
+				p.silentSeconds.Store(0)
+				lastNow = now
+			}
 			subs := p.catalog.All()
 			p.log.Keep(p.oldestUseful(subs))
 			p.standBy(p.member.View(), subs) // streams that came to a standby may have gone back to its owner
@@ -78,7 +89,7 @@ func (p *Puller) followAssigned() keys.Set {
 		subscribed = append(subscribed, sub.Ranges...)
 		previousValues = previousValues || sub.PreviousValues
 	}
-	wanted := keys.NewSet(subscribed...).Intersect(view.Owned(p.config.Advertise).Union(view.Standby(p.config.Advertise)))
+	wanted := p.assigned(view, keys.NewSet(subscribed...))
 	p.feed.LogPreviousValues(previousValues)
 	spans := make([]keys.Range, len(view.Layout.Slices))
 	for i, slice := range view.Layout.Slices {
@@ -91,6 +102,25 @@ func (p *Puller) followAssigned() keys.Set {
 	}
 	p.followCost = time.Since(began)
 	return wanted
+}
+
+// assigned returns the subscribed keys of the slices that this puller owns, and of those that it has room to stand by for.
+func (p *Puller) assigned(view *cluster.View, subscribed keys.Set) keys.Set {
+	standby := subscribed.Intersect(view.Standby(p.config.Advertise))
+	var spans []keys.Range
+	for _, slice := range view.Layout.Slices {
+		if span := keys.FromProto(slice.Range); standby.Overlaps(span) {
+			spans = append(spans, span)
+		}
+	}
+	p.standbySlices.Store(int64(len(spans)))
+	kept := spans[:max(len(spans)-p.headroom.Shed(), 0)]
+	return subscribed.Intersect(view.Owned(p.config.Advertise).Union(kept))
+}
+
+// placementSilence returns for how long the placement server has given this puller no timestamp.
+func (p *Puller) placementSilence() time.Duration {
+	return time.Duration(p.silentSeconds.Load()) * keepInterval
 }
 
 // standBy tells the feed which keys another puller serves, and how far it has.

@@ -2,6 +2,7 @@ package puller
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,7 +28,7 @@ type gateway struct {
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
 		Service: service, consumers: p.consumers, memory: budget.New(p.memoryShare(gatewayShare)),
-		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}},
+		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}, relayedBytes: &p.relayedBytes},
 	}
 }
 
@@ -42,7 +43,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	run := func(send lease.Send) error {
 		return merge.Run(ctx, merge.Config{
-			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Event: position.UnderPlan(plan, send),
+			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: position.UnderPlan(plan, send),
 			Changes: func(encoded []byte) error {
 				// Unknown fields are written out as they are, so nothing is decoded.
 				changes := new(fairfeedv1.Changes)
@@ -67,16 +68,32 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 
 // gatewayCluster reaches this puller's own legs without a connection.
 type gatewayCluster struct {
-	self   string
-	local  *leg.Service
-	remote merge.Remote
+	self         string
+	local        *leg.Service
+	remote       merge.Remote
+	relayedBytes *atomic.Uint64
 }
 
 func (c gatewayCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
 	if puller == c.self {
 		return c.local.Serve(ctx, request, deliver)
 	}
-	return c.remote.Read(ctx, puller, request, deliver)
+	return c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
+		if !merge.Bulk(message) {
+			c.relayedBytes.Add(uint64(len(message.Changes)))
+		}
+		return deliver(message)
+	})
+}
+
+// spare makes a newcomer's changes from other pullers wait for this one's link too. A local leg's have done so.
+func (c gatewayCluster) spare(reader *pullerv1.Reader) func(ctx context.Context, puller string, bytes int) error {
+	return func(ctx context.Context, puller string, bytes int) error {
+		if puller == c.self || bytes == 0 {
+			return nil
+		}
+		return c.local.AwaitRelay(ctx, reader, bytes)
+	}
 }
 
 func (c gatewayCluster) Probe(ctx context.Context, puller string, l *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {

@@ -62,8 +62,11 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 
 func (p *Puller) status() *fairfeedv1.PullerStatus {
 	memory, disk := p.log.Size()
+	headroom := p.headroom.Report()
+	headroom.HeldBack = p.legs.HeldBack()
 	return &fairfeedv1.PullerStatus{
-		Address: p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
+		Headroom: headroom,
+		Address:  p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
 		Shards: p.feed.Count(keys.Set{keys.Everything}), ResolvedTs: p.feed.Resolved(), ChangesPerSecond: p.feed.ChangesPerSecond(),
 		LogMemoryBytes: uint64(memory), LogDiskBytes: uint64(disk),
 	}
@@ -72,7 +75,7 @@ func (p *Puller) status() *fairfeedv1.PullerStatus {
 func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, slowest int) *peerv1.SubscriptionReport {
 	ranges := sub.Ranges.Intersect(owned)
 	report := &peerv1.SubscriptionReport{Name: sub.Name, Shards: p.feed.Count(ranges), Legs: p.legs.Reports(sub.Name)}
-	_, report.ResolvedTs = p.feed.Coverage(ranges, false)
+	report.ResolvedTs = p.feed.Checkpoint(ranges)
 	if tso.Sub(p.feed.Now(), report.ResolvedTs) > admin.HeldAfter {
 		slowest = max(slowest, 1)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,6 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
@@ -33,6 +33,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -90,12 +91,17 @@ type Puller struct {
 	slots     *slots.Broker
 	log       *changelog.Log
 	feed      *feed.Feed
+	headroom  *headroom.Governor
 	backfill  *backfill.Pool
 	legs      *leg.Service
 	consumers consumers
 	gateway   *gateway
 	sinks     *sink.Host
 	draining  atomic.Bool
+	// relayedBytes is what its gateway streams have had from other pullers as live changes.
+	relayedBytes atomic.Uint64
+	// standbySlices counts those with subscribed keys, and silentSeconds how long the feed's clock has stood still.
+	standbySlices, silentSeconds atomic.Int64
 
 	hugePages *hugePages
 	// followCost is how long followAssigned last took.
@@ -198,9 +204,17 @@ func (p *Puller) assemble(now uint64) {
 		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Lost: p.catalog.FailLost,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
-	p.backfill = &backfill.Pool{Store: p.store, Slots: p.slots, Disk: disk.Beside(config.DiskLimit / 16), Memory: budget.New(p.memoryShare(backfillShare))}
+	p.headroom = headroom.New(headroom.Config{
+		Self: config.Advertise, Memory: p.memoryShare(backfillShare), Echo: p.store.Echo, Logger: config.Logger,
+		Inbound: func() (time.Duration, uint64) {
+			return p.feed.InboundDelay(), p.feed.ReceivedBytes() + p.relayedBytes.Load()
+		},
+		Standbys: func() int { return int(p.standbySlices.Load()) },
+	})
+	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Beside(config.DiskLimit / 16)}
 	p.legs = leg.NewService(leg.Config{
-		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Metrics: config.Metrics,
+		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Sends: p.headroom.Sends, Metrics: config.Metrics,
+		Room: p.headroom.Room, PlacementSilence: p.placementSilence,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
 	p.sinks = p.newSinkHost(sinkShare)
@@ -229,6 +243,9 @@ func (p *Puller) Register(server grpc.ServiceRegistrar) {
 	p.sinks.Register(server)
 }
 
+// Sense returns a listener through which the puller learns when its outbound link is full.
+func (p *Puller) Sense(listener net.Listener) net.Listener { return p.headroom.Sense(listener) }
+
 // API returns the public service.
 func (p *Puller) API() fairfeedv1.FairfeedServer { return p.gateway }
 
@@ -239,7 +256,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.feed.Run, p.followCluster, p.collectGarbage} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.feed.Run, p.headroom.Run, p.followCluster, p.collectGarbage} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

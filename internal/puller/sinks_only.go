@@ -2,6 +2,7 @@ package puller
 
 import (
 	"context"
+	"net"
 	"runtime/debug"
 	"sync"
 
@@ -49,3 +50,6 @@ func (s SinkProcess) Run(ctx context.Context) error {
 	running.Go(func() { s.p.sinks.Run(ctx) })
 	return s.p.catalog.Run(ctx)
 }
+
+// Sense has nothing to sense: a process that runs only sinks serves no streams.
+func (SinkProcess) Sense(listener net.Listener) net.Listener { return listener }

@@ -12,12 +12,11 @@ import (
 // window or by policy, and a snapshot with its replay can need more than one gets.
 const maxConns = 4
 
-// peer is the connections to one puller. A stream goes on the one that has the
-// fewest, so a second is opened only for a second stream. Calls use the first.
+// peer is the connections to one puller. A stream from it goes on the one that has the fewest, so a
+// second is opened only for a second stream. Calls and dialogues are urgent, and never queue behind those.
 type peer struct {
-	dial func() (*grpc.ClientConn, error)
-	// first is conns[0].
-	first *grpc.ClientConn
+	dial   func() (*grpc.ClientConn, error)
+	urgent *grpc.ClientConn
 
 	mu      sync.Mutex
 	conns   []*grpc.ClientConn
@@ -26,15 +25,18 @@ type peer struct {
 }
 
 func newPeer(dial func() (*grpc.ClientConn, error)) (*peer, error) {
-	first, err := dial()
-	return &peer{dial: dial, first: first, conns: []*grpc.ClientConn{first}, streams: []int{0}}, err
+	urgent, err := dial()
+	return &peer{dial: dial, urgent: urgent}, err
 }
 
 func (p *peer) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	return p.first.Invoke(ctx, method, request, reply, options...)
+	return p.urgent.Invoke(ctx, method, request, reply, options...)
 }
 
 func (p *peer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	if desc.ClientStreams {
+		return p.urgent.NewStream(ctx, desc, method, options...)
+	}
 	conn, release, err := p.take()
 	if err != nil {
 		return nil, err
@@ -46,7 +48,10 @@ func (p *peer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 func (p *peer) take() (_ *grpc.ClientConn, release func(), _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if slices.Min(p.streams) > 0 && len(p.conns) < maxConns && !p.closed {
+	if p.closed {
+		return p.urgent, func() {}, nil // which fails the call
+	}
+	if !slices.Contains(p.streams, 0) && len(p.conns) < maxConns {
 		conn, err := p.dial()
 		if err != nil {
 			return nil, nil, err
@@ -64,7 +69,7 @@ func (p *peer) take() (_ *grpc.ClientConn, release func(), _ error) {
 
 func (p *peer) close() {
 	p.mu.Lock()
-	conns := p.conns
+	conns := append(p.conns, p.urgent)
 	p.closed = true
 	p.mu.Unlock()
 	for _, conn := range conns {

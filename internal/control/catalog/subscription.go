@@ -86,7 +86,7 @@ func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 // FirstConsumerWait returns how long this generation waited for its first
 // consumer, or 0 if none has come.
 func (s *Subscription) FirstConsumerWait() time.Duration {
-	return max(time.UnixMilli(s.head.OpenUnixMs).Sub(s.StartTime), 0)
+	return max(time.UnixMilli(s.head.GetOpenUnixMs()).Sub(s.StartTime), 0)
 }
 
 // sameAcceptance reports whether s and other share their positions and GC hold.

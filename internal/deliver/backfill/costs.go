@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // costMemory is about how many recent shards a node's cost reflects.
@@ -21,8 +20,8 @@ type cost struct {
 	shards  uint64
 }
 
-func (c *Costs) record(t *task, class queue.Class) {
-	if class != queue.Page {
+func (c *Costs) record(t *task) {
+	if t.snapshot.slotTime == 0 {
 		return
 	}
 	c.mu.Lock()
@@ -32,8 +31,17 @@ func (c *Costs) record(t *task, class queue.Class) {
 	}
 	n := c.nodes[t.route.Node]
 	n.shards++
-	n.seconds += (t.slotTime.Seconds() - n.seconds) / float64(min(n.shards, costMemory))
+	n.seconds += (t.snapshot.slotTime.Seconds() - n.seconds) / float64(min(n.shards, costMemory))
 	c.nodes[t.route.Node] = n
+}
+
+// ByNode returns the slot seconds of a shard on each node that has been measured.
+func (c *Costs) ByNode() map[uint64]float64 {
+	seconds := make(map[uint64]float64)
+	for _, cost := range c.Report() {
+		seconds[cost.NodeId] = cost.SlotSecondsPerShard
+	}
+	return seconds
 }
 
 // Report lists the nodes that have been measured.

@@ -1,190 +1,181 @@
 package backfill
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
-	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
-	// A page of history grows as it is read, up to maxHistoryBytes of memory, since ending it early
-	// wastes what the store has sent on. It leaves room for historyPagesAtOnce like it: one slot is slow.
-	maxHistoryBytes    = 2 << 20
-	historyPagesAtOnce = 32
 	// firstBufferBytes holds most shards' history.
 	firstBufferBytes = 8 << 10
+	// extendAfter is how often later shards are given a later end. Each makes a step in the job's progress.
+	extendAfter = 2 * time.Second
+	// A catch-up has no bound, so one that is no longer wanted is soon cancelled.
+	historyGrace = 200 * time.Millisecond
 )
 
-// oldestNeeded returns the timestamp as of which the store must still have t's span.
-func (j *Job) oldestNeeded(t *task) uint64 {
-	h := j.request.History
-	if h == nil {
-		return j.request.TS
-	}
-	return max(h.From, h.Ahead.Clip(t.span).Min(j.request.Ranges.Clip(t.span)))
+// History is the Source of the changes above From, or above Ahead where that is later. It serves one job.
+type History struct {
+	From           uint64
+	Ahead          keys.Timeline
+	PreviousValues bool
+	// Resolved says how far the store has resolved the job's ranges by now, which is as far as a shard is read:
+	// the store sends those changes anyway, and the log may have lost them when the job ends.
+	Resolved func() uint64
+
+	newest   uint64
+	extended time.Time
 }
 
-// readHistory makes each reader a page from one catch-up, which the store does not page:
-// a page stops at the first key after its limit, and the next registers again from there.
-func (p *Pool) readHistory(ctx context.Context, readers []*reader) error {
-	leave, err := p.yield.enter(ctx, p.Slots.UrgentRegistrations)
-	if err != nil {
-		return err
-	}
-	defer leave()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	first := readers[0].task
-	stalled := time.AfterFunc(first.patience(), cancel)
-	defer stalled.Stop()
+// historyState is how far a task is to be read, and has been.
+type historyState struct {
+	newest uint64
+	// partial is how far one of its keys is delivered, if that takes several pages.
+	partial keys.Step
+	// long says that its last page ended before a key that has too much for one.
+	long bool
+}
 
-	request := historyRequest(readers)
-	request.Heard = func() { stalled.Reset(first.patience()) }
-	sieves := make([]*sieve, len(readers))
-	for i, r := range readers {
-		sieves[i] = &sieve{
-			reader: r, wanted: r.job.request.Ranges.Clip(r.task.span),
-			page: historyPage{disk: p.Disk, maxBytes: r.maxBytes / 2, long: first.long, end: request.Span.End, newest: bufpool.Get(firstBufferBytes)},
-		}
+func (*History) maxPiledUp() int { return 4 * maxTasks }
+
+func (h *History) adopt(t *task) {
+	if time.Since(h.extended) > extendAfter {
+		h.newest, h.extended = max(h.newest, h.Resolved()), time.Now()
 	}
-	open := slices.Clone(sieves)
-	err = p.Store.History(ctx, request, func(row *tikv.Row) bool {
-		open = slices.DeleteFunc(open, func(s *sieve) bool { return !s.take(row) })
-		return len(open) > 0
-	})
-	for _, s := range sieves {
-		s.result = s.page.finish(s.task.span.Start, s.task.newest)
-		if err == nil {
-			s.task.long = s.page.beforeLongKey || s.page.spill != nil && s.page.spill.lossy
-		}
+	t.history.newest = h.newest
+}
+
+func (h *History) plan(r *read, mostBytes int) {
+	t := r.task
+	r.oldest = max(h.From, h.Ahead.Clip(t.span).Min(r.job.request.Ranges.Clip(t.span)))
+	r.maxBytes = min(max(4*int(r.job.meanBytes), minPageBytes), mostBytes, maxPageBytes)
+}
+
+func (*History) advance(t *task, done keys.Step) {
+	if done.TS < t.history.newest || done.Start > t.span.Start {
+		t.history.partial = done
+	} else {
+		t.span.Start = done.End
 	}
+}
+
+// read waits for a slot, or for another job's read of the same shard to take it along.
+func (h *History) read(ctx context.Context, r *read) error {
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	sharing := &r.job.pool.sharing
+	own := &historyReader{read: r, source: h, stopWaiting: stopWaiting, served: make(chan error, 1)}
+	sharing.add(own)
+	ticket, err := r.acquire(waiting)
+	switch taken := !sharing.remove(own); {
+	case taken && err == nil:
+		ticket.Release()
+	case taken:
+	case err != nil:
+		return err
+	default:
+		readTogether(ctx, ticket, append([]*historyReader{own}, sharing.takeAlong(own)...))
+	}
+	err = <-own.served
+	r.paid.Memory += own.grownBytes
 	return err
 }
 
-// historyRequest covers what the readers are owed. A key that is partly delivered is finished on its own, from there.
-func historyRequest(readers []*reader) tikv.HistoryRequest {
-	first := readers[0].task
-	request := tikv.HistoryRequest{Route: first.route, Span: first.span, From: first.oldest, To: first.newest, Long: first.long}
-	for _, r := range readers[1:] {
-		request.From, request.To = min(request.From, r.task.oldest), max(request.To, r.task.newest)
+// readTogether makes each reader a page from one catch-up, which the store does not page:
+// a page stops at the first key after its limit, and the next registers again from there.
+func readTogether(ctx context.Context, ticket *slots.Ticket, readers []*historyReader) {
+	first := readers[0]
+	request := historyRequest(readers)
+	for _, r := range readers {
+		r.begin(request)
 	}
-	if len(readers) == 1 && first.partial.TS != 0 && first.partial.Start == first.span.Start {
-		request.Span, request.From = first.partial.Range, max(first.oldest, first.partial.TS)
+	err := first.inSlot(ctx, ticket, historyGrace, func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stalled := time.AfterFunc(first.task.patience(), cancel)
+		defer stalled.Stop()
+		request.Heard = func() { stalled.Reset(first.task.patience()) }
+		open := slices.Clone(readers)
+		return first.job.pool.Store.History(ctx, request, func(row *tikv.Row) bool {
+			first.linkBytes += int64(len(row.Key) + len(row.Value) + len(row.OldValue) + 2*changeOverheadBytes)
+			open = slices.DeleteFunc(open, func(r *historyReader) bool { return !r.take(row) })
+			return len(open) > 0
+		})
+	})
+	for _, r := range readers {
+		r.served <- r.finish(err)
+	}
+}
+
+// historyRequest covers what the readers are owed. A key that is partly delivered is finished on its own, from there.
+func historyRequest(readers []*historyReader) tikv.HistoryRequest {
+	t, state := readers[0].task, &readers[0].task.history
+	request := tikv.HistoryRequest{Route: t.route, Span: t.span, From: readers[0].oldest, To: state.newest, Long: state.long}
+	for _, r := range readers[1:] {
+		request.From, request.To = min(request.From, r.oldest), max(request.To, r.task.history.newest)
+	}
+	if len(readers) == 1 && state.partial.TS != 0 && state.partial.Start == t.span.Start {
+		request.Span, request.From = state.partial.Range, max(request.From, state.partial.TS)
 	}
 	return request
 }
 
-// sieve picks what one reader is owed from a catch-up.
-type sieve struct {
-	*reader
-	wanted keys.Set
-	page   historyPage
+// historyReader picks what one read is owed from a catch-up.
+type historyReader struct {
+	*read
+	source      *History
+	stopWaiting func()
+	// served gets the outcome. Until then, the fields below belong to whoever has the slot.
+	served chan error
+
+	wanted     keys.Set
+	building   historyPage
+	grownBytes int64
+}
+
+func (r *historyReader) begin(request tikv.HistoryRequest) {
+	r.wanted = r.job.request.Ranges.Clip(r.task.span)
+	r.building = historyPage{
+		disk: r.job.pool.Disk, maxBytes: r.maxBytes / 2, long: request.Long, end: request.Span.End, newest: bufpool.Get(firstBufferBytes),
+	}
 }
 
 // take reports false once the page is whole.
-func (s *sieve) take(row *tikv.Row) bool {
-	t, request := s.task, &s.job.request
-	delivered := row.CommitTS <= max(t.oldest, request.History.Ahead.At(row.Key)) || row.CommitTS <= t.partial.TS && string(row.Key) == t.partial.Start
-	if delivered || row.CommitTS > t.newest || !s.wanted.Contains(string(row.Key)) {
+func (r *historyReader) take(row *tikv.Row) bool {
+	state := &r.task.history
+	delivered := row.CommitTS <= max(r.oldest, r.source.Ahead.At(row.Key)) || row.CommitTS <= state.partial.TS && string(row.Key) == state.partial.Start
+	if delivered || row.CommitTS > state.newest || !r.wanted.Contains(string(row.Key)) {
 		return true
 	}
-	if s.page.full() && s.page.spill == nil {
-		s.grow()
+	if r.building.full() && r.building.spill == nil {
+		r.grow()
 	}
-	c := row.Change(request.History.PreviousValues)
-	return s.page.add(&c)
+	c := row.Change(r.source.PreviousValues)
+	return r.building.add(&c)
 }
 
-// grow doubles the page's memory, if there is plenty.
-func (s *sieve) grow() {
-	j := s.job
-	if int64(2*s.maxBytes) > min(maxHistoryBytes, j.pool.Memory.Free()/historyPagesAtOnce) {
-		return
+// grow doubles the page's memory if there is some, since ending it early wastes what the store has sent on.
+func (r *historyReader) grow() {
+	more := 2 * int64(r.building.maxBytes)
+	if 2*more <= maxPageBytes && r.job.pool.Gate.TryTakeMemory(more) {
+		r.grownBytes += more
+		r.building.maxBytes *= 2
 	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.holdLocked(int64(s.maxBytes))
-	s.maxBytes, s.page.maxBytes = 2*s.maxBytes, s.maxBytes
 }
 
-// historyPage turns each key's changes round, as the store sends them newest first.
-type historyPage struct {
-	disk     *scratch.Disk
-	maxBytes int
-	// ordered is the changes of the keys before key; newest is key's so far, which begin at starts.
-	ordered []byte
-	key     []byte
-	newest  []byte
-	starts  []int
-	// If the page is long, spill takes the later changes of a first key that has
-	// too many for memory. Otherwise the page ends before such a key.
-	long, beforeLongKey bool
-	spill               *spill
-	end                 string
-}
-
-func (p *historyPage) full() bool { return len(p.ordered)+len(p.newest) >= p.maxBytes }
-
-// add reports false if c belongs to the next page.
-func (p *historyPage) add(c *change.Change) bool {
-	if !bytes.Equal(c.Key, p.key) {
-		if p.spill != nil || p.full() {
-			p.end = string(c.Key)
-			return false
-		}
-		p.ordered, p.key = p.turn(p.ordered), append(p.key[:0], c.Key...)
+func (r *historyReader) finish(err error) error {
+	page, spill := r.building.finish(r.task.span.Start, r.task.history.newest)
+	if err != nil {
+		spill.remove()
+		return r.task.setback(err)
 	}
-	if len(p.newest) >= p.maxBytes {
-		if len(p.ordered) > 0 || !p.long {
-			p.end, p.beforeLongKey, p.newest, p.starts = string(p.key), true, p.newest[:0], nil
-			return false
-		}
-		if p.spill == nil {
-			p.spill = new(spill)
-		}
-		later := p.turn(nil)
-		p.spill.push(p.disk, later)
-		bufpool.Put(later)
-	}
-	p.starts = append(p.starts, len(p.newest))
-	p.newest = change.Append(bufpool.Grow(p.newest, len(c.Key)+len(c.Value)+len(c.PreviousValue)+changeOverheadBytes), c)
-	return true
-}
-
-// turn moves the current key's changes to dst, oldest first.
-func (p *historyPage) turn(dst []byte) []byte {
-	end := len(p.newest)
-	dst = bufpool.Grow(dst, end)
-	for _, start := range slices.Backward(p.starts) {
-		dst, end = append(dst, p.newest[start:end]...), start
-	}
-	p.newest, p.starts = p.newest[:0], p.starts[:0]
-	return dst
-}
-
-func (p *historyPage) finish(start string, ts uint64) result {
-	defer bufpool.Put(p.newest)
-	whole := keys.Step{Range: keys.Range{Start: start, End: p.end}, TS: ts}
-	if p.spill == nil {
-		return result{page: Page{Step: whole, Changes: p.turn(p.ordered)}}
-	}
-	p.spill.whole = whole
-	return result{page: partialPage(p.turn(nil)), spill: p.spill}
-}
-
-// partialPage is some changes of one key.
-func partialPage(changes []byte) Page {
-	key := string(change.Key(changes))
-	page := Page{Step: keys.Step{Range: keys.Range{Start: key, End: keys.Next(key)}}, Changes: changes}
-	for c := range change.All(changes) {
-		page.TS = c.CommitTS
-	}
-	return page
+	r.page, r.spill = page, spill
+	r.task.history.long = r.building.beforeLongKey || spill != nil && spill.lossy
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -19,7 +18,7 @@ func TestHistoryPageGrowsOnlyIntoPlentyOfMemory(t *testing.T) {
 		store := newFakeStore(1, 1)
 		store.valueBytes = func(int) int { return 1 << 10 }
 		run(t, store, func(f *fixture) {
-			f.Memory = budget.New(memory)
+			f.Gate = newGate(memory)
 			if f.read(history(keys.Everything)); once != (store.historyReads == 1) {
 				t.Errorf("with %d bytes of memory, one shard took %d reads", memory, store.historyReads)
 			}
@@ -33,7 +32,7 @@ func TestLaterPagesOfHistoryGoFurther(t *testing.T) {
 	run(t, store, func(f *fixture) {
 		request, began := history(scattered...), time.Now()
 		request.TS = snapshotTS + 3
-		request.History.Resolved = func() uint64 { return snapshotTS + 3 + uint64(time.Since(began)/time.Second) }
+		request.history.Resolved = func() uint64 { return snapshotTS + 3 + uint64(time.Since(began)/time.Second) }
 		job, stop := f.start(request)
 		defer stop()
 		got := make([][]byte, keyCount)
@@ -65,11 +64,11 @@ func TestHistoryGoesOnPastAFrozenNode(t *testing.T) {
 		job, stop := f.start(history(keys.Everything))
 		defer stop()
 		frozen := len(slices.DeleteFunc(slices.Clone(store.routes), func(r tikv.Route) bool { return r.Node != 1 }))
-		if pages, _ := drain(job, 10*time.Second); pages != keyCount-frozen {
+		if pages := drain(job, 10*time.Second); pages != keyCount-frozen {
 			t.Errorf("it read %d shards of the %d on other nodes", pages, keyCount-frozen)
 		}
 		store.locked(func() { store.frozen = 0 })
-		if pages, _ := drain(job, forever); pages != frozen || job.Err() != nil {
+		if pages := drain(job, forever); pages != frozen || job.Err() != nil {
 			t.Errorf("it ended with %d shards of %d, and %v", pages, frozen, job.Err())
 		}
 	})

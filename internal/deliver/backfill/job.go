@@ -1,38 +1,35 @@
-// Package backfill reads from the store what the log cannot give: the rows as
-// of a snapshot, or old changes. Both go shard by shard, a page per scan slot,
-// and a page is asked for only when there is room for it. So a slow consumer
-// holds no slot, and every page is progress that is never lost. Jobs that wait
-// for the same shard's history share one read of it.
+// Package backfill reads from the store what the log cannot give: the rows of a
+// snapshot, or old changes. Both go shard by shard, a page at a time. A page gets
+// its memory and its share of the link first, and a scan slot last. So a slow
+// consumer holds no slot, and every page is progress that is never lost.
+//
+// A Job finds the shards (route.go) and hands out their pages (job.go). Each page is
+// one read (read.go) of a Source: a Snapshot or a History.
 package backfill
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
-	// A job keeps about this many tasks per slot, within bounds: enough to keep
-	// every node busy, few enough that a position has few holes.
-	tasksPerSlot       = 8
-	minTasks, maxTasks = 64, 4096
-	// A node's tasks pile up from pileFrom times its share on.
-	pileFrom, maxPiledUp = 2, 4 * maxTasks
 	// maxUnsentBytes is how far a job reads ahead of its consumer.
-	maxUnsentBytes = 32 << 20
+	maxUnsentBytes = 16 << 20
 	// Pages that are ready together are handed over together, up to either of these.
-	batchPages, batchBytes = 128, 512 << 10
-	retryPoll              = 50 * time.Millisecond
+	batchPages, batchBytes = 128, 256 << 10
+	// pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
+	pollInterval = 100 * time.Millisecond
 )
 
 // Store is the part of tikv.Store that jobs use.
@@ -41,262 +38,218 @@ type Store interface {
 	ReadPage(ctx context.Context, request tikv.PageRequest) (tikv.Page, error)
 	ResolveForRead(ctx context.Context, ts uint64, locks []*tikv.Lock, known tikv.Bypass) (_ tikv.Bypass, blocked bool, _ error)
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
-	ResolveLocks(ctx context.Context, route tikv.Route, ts uint64) (alive time.Duration, _ error)
 	Safepoint(ctx context.Context) (uint64, error)
 	Now(ctx context.Context) (uint64, error)
 }
 
 // Pool is what the jobs of one puller share.
 type Pool struct {
-	Store  Store
-	Slots  *slots.Broker
-	Memory *budget.Bytes
-	Disk   *scratch.Disk
-	Costs  Costs
+	Store Store
+	Gate  *headroom.Gate
+	Slots *slots.Broker
+	Disk  *scratch.Disk
+	Costs Costs
 
-	queued        queuedHistory
-	yield         yield
-	oneByOneUntil atomic.Pointer[time.Time]
+	jobs    atomic.Int64
+	sharing sharedReads
 }
 
-// Request says what to read.
+// Jobs returns how many are running.
+func (p *Pool) Jobs() int { return int(p.jobs.Load()) }
+
+// share is the memory that each job may hold. One more is kept for the next to come.
+func (p *Pool) share() int64 { return p.Gate.Memory() / (p.jobs.Load() + 1) }
+
+// Request says what to read, and in whose turn.
 type Request struct {
 	Ranges keys.Set
-	// TS is the snapshot's timestamp, or the last one of the history.
-	TS uint64
-	// History, if not nil, asks for old changes instead of a snapshot.
-	History *History
-	// Owner takes turns with others at the scheduler.
-	Owner uint64
-	// A snapshot's shards fall due over Window, which begins after Delay, and history's after it. Shards estimates their number.
-	Delay, Window time.Duration
-	Shards        func() int
+	Source Source
+	Lane   queue.Lane
+	Rank   uint64
+	// Clock says since when the job's nth shard has waited, and when it is due.
+	Clock func(n int) (since, due time.Time)
 }
 
-// History is the changes above From, or above Ahead where that is later.
-type History struct {
-	From           uint64
-	Ahead          keys.Timeline
-	PreviousValues bool
-	// Resolved, if set, says how far the store has resolved the ranges by now. Later pages go on to
-	// there: the store sends those changes anyway, and the log may have lost them when the job ends.
-	Resolved func() uint64
-}
-
-// Page is encoded changes that bring the job's keys within Range up to TS. They are the receiver's alone.
+// Page is encoded changes that bring the job's keys within Range up to TS.
 type Page struct {
 	keys.Step
 	Changes []byte
 }
 
-// GoneError means that the store has collected what a job needs.
-type GoneError struct{ Needed, Safepoint uint64 }
-
-func (e *GoneError) Error() string {
-	return fmt.Sprintf("history at %d is gone; the oldest usable timestamp is %d", e.Needed, e.Safepoint)
-}
-
-// Status is a job's progress.
-type Status struct {
-	ShardsDone, Queued, Reading int
-	// NextKey is where the shards that are not queued yet begin.
-	NextKey    string
-	WaitingFor string
-}
-
-// Job runs one request. Its own goroutine owns the tasks; each task that has a slot borrows one more.
+// Job runs one request. Its own goroutine owns the tasks, and lends each to another for a read.
 type Job struct {
 	pool    *Pool
 	request Request
-	class   queue.Class
-	began   time.Time
 	pages   chan []Page
-	results chan result
-	ended   <-chan struct{}
+	done    chan struct{}
+	results chan *read
 	workers sync.WaitGroup
 	err     error
 
-	fresh   keys.Set
-	retries []*task
-	tasks   map[*task]struct{}
-	// nodes counts the tasks on each node that has had any, and piledUp those far beyond tasksPerNode.
-	nodes                 map[uint64]int
-	tasksPerNode, piledUp int
-	// planned is how many shards have a due time, of about shards when they were counted.
-	planned, shards int
-	counted         time.Time
-	rerouted        time.Time
-	// newest is what new tasks read up to, as of extended.
-	newest   uint64
-	extended time.Time
-	// waiting lists the tasks that were given a slot when there was no room.
-	waiting []*task
-	unsent  []*result
-	// batch is the first pages of unsent.
-	batch      []Page
-	batchBytes int
+	routes router
+	// unsent is the finished reads, of which the first len(batch) are on offer. handed is those that the receiver has.
+	unsent, handed []*read
+	batch          []Page
+	// heldBytes is the memory of all its reads, and unsentBytes that of the finished ones.
+	heldBytes, unsentBytes int64
+	// meanBytes is what its recent reads took of the link.
+	meanBytes int64
 
-	mu struct {
-		sync.Mutex
-		// heldBytes is the job's share of the pool's memory, and unsentBytes the part that is read.
-		heldBytes, unsentBytes int64
-		sizes                  sizer
-		status                 Status
-		trouble                string
-	}
+	status status
 }
 
-// Start begins a job, which runs until it is finished, fails or ctx ends.
-func (p *Pool) Start(ctx context.Context, request Request) *Job {
-	ctx, cancel := context.WithCancel(ctx)
+// NewJob returns a job that has not started.
+func (p *Pool) NewJob(request Request) *Job {
 	j := &Job{
-		ended: ctx.Done(), pool: p, request: request, class: queue.Page, began: time.Now(), newest: request.TS, extended: time.Now(),
-		pages: make(chan []Page), results: make(chan result, minTasks), fresh: request.Ranges,
-		tasks: make(map[*task]struct{}), nodes: make(map[uint64]int), tasksPerNode: tasksPerSlot * p.Slots.Cap(),
+		pool: p, request: request, meanBytes: minPageBytes,
+		pages: make(chan []Page), done: make(chan struct{}, 1), results: make(chan *read, batchPages),
 	}
-	if request.History != nil {
-		j.class = queue.History
-	}
-	j.rank()
-	j.mu.status.NextKey = request.Ranges.Span().Start
-	go func() {
-		defer close(j.pages)
-		j.err = j.run(ctx)
-		j.noteEnd()
-		cancel()
-		j.stop()
-	}()
+	j.routes = router{job: j, fresh: request.Ranges}
+	j.status.mu.frontier = request.Ranges.Span().Start
+	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)
 	return j
 }
 
+// Start runs the job until it is finished, fails or ctx ends.
+func (j *Job) Start(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	j.pool.jobs.Add(1)
+	go func() {
+		defer close(j.pages)
+		defer j.pool.jobs.Add(-1)
+		j.err = j.run(ctx)
+		cancel()
+		j.stop()
+	}()
+}
+
 // Pages is closed once the job has ended and freed everything. Any one key's pages are in order.
-// An empty batch says, once, that a snapshot leaves slots idle which one of other keys could use.
+// The receiver owns their bytes, and must call Done before it gets more.
 func (j *Job) Pages() <-chan []Page { return j.pages }
+
+// Done says that the pages last received are out of the puller's memory.
+func (j *Job) Done() { j.done <- struct{}{} }
 
 // Err says, after Pages is closed, why the job did not finish.
 func (j *Job) Err() error { return j.err }
 
-// Status may be called at any time.
-func (j *Job) Status() Status {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	status := j.mu.status
-	switch {
-	case j.mu.unsentBytes > maxUnsentBytes:
-		status.WaitingFor = "its consumer"
-	case j.mu.trouble != "":
-		status.WaitingFor = j.mu.trouble
-	case status.Reading > 0:
-		status.WaitingFor = "the store to read its pages"
-	default:
-		status.WaitingFor = "scan slots"
-	}
-	return status
-}
-
 func (j *Job) run(ctx context.Context) error {
-	poll := time.NewTicker(retryPoll)
+	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	var idle, toldIdle bool
-	for j.plan(ctx); len(j.tasks)+len(j.retries)+len(j.fresh) > 0; {
-		var out chan<- []Page
-		if j.fillBatch(); len(j.batch) > 0 || idle {
-			out = j.pages
-		}
+	for j.routes.refill(ctx); !j.routes.finished() || len(j.handed) > 0; {
+		j.dispatch(ctx)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case out <- j.batch:
-			idle, toldIdle = false, toldIdle || len(j.batch) == 0
-			for range j.batch {
-				j.sent(ctx)
-			}
-			j.batch, j.batchBytes = nil, 0
+		case j.offer() <- j.batch:
+			j.handOver(ctx)
+		case <-j.done:
+			j.free(j.handed)
+			j.handed = j.handed[:0]
 		case r := <-j.results:
-			if err := j.collect(&r); err != nil {
+			if err := j.collect(r); err != nil {
 				return err
 			}
 		case <-poll.C:
-			j.reroute(ctx)
-			j.plan(ctx)
-			j.resubmit(ctx)
-			idle = !toldIdle && j.leavesSlotsIdle()
+			j.shrink()
+			j.routes.poll(ctx)
 		}
 	}
 	return nil
 }
 
-// fillBatch stops after a page from a spill, whose place the next one takes.
-func (j *Job) fillBatch() {
-	for n := len(j.batch); n < min(len(j.unsent), batchPages) && j.batchBytes < batchBytes && (n == 0 || j.unsent[n-1].spill == nil); n++ {
-		page := j.unsent[n].page
-		j.batch, j.batchBytes = append(j.batch, page), j.batchBytes+len(page.Changes)
+// dispatch starts reads while the job has memory for them. Its first always has.
+func (j *Job) dispatch(ctx context.Context) {
+	share := j.pool.share()
+	for j.heldBytes < share && j.unsentBytes < min(share/4, maxUnsentBytes) {
+		t := j.routes.next()
+		if t == nil {
+			return
+		}
+		r := &read{job: j, task: t}
+		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
+		r.cost = queue.Cost{Bytes: min(j.meanBytes, int64(r.maxBytes)), Memory: int64(r.maxBytes)}
+		j.heldBytes += r.cost.Memory
+		j.workers.Go(func() { r.perform(ctx) })
 	}
 }
 
-func (j *Job) collect(r *result) error {
-	switch t := r.task; {
-	case r.fatal != nil:
-		r.spill.remove()
-		return r.fatal
-	case r.noRoom:
-		j.waiting = append(j.waiting, t)
-	case r.trouble != "":
-		j.retry(t, r.trouble)
-	default:
+func (j *Job) collect(r *read) error {
+	j.routes.returned(r.task)
+	j.heldBytes += r.paid.Memory - r.cost.Memory
+	j.unsentBytes += r.paid.Memory
+	if r.err == nil {
+		j.meanBytes += (r.paid.Bytes - j.meanBytes) / 8
 		j.unsent = append(j.unsent, r)
+		return nil
 	}
-	return nil
+	j.free([]*read{r})
+	if setback, ok := errors.AsType[setback](r.err); ok {
+		j.routes.retry(r.task, string(setback))
+		return nil
+	}
+	return r.err
 }
 
-// sent follows the delivery of a page. Only now is the rest of its shard asked for, which keeps pages in order.
-func (j *Job) sent(ctx context.Context) {
-	r := j.unsent[0]
-	if r.nextFromSpill() {
-		return
+// offer returns the channel on which to send the batch, or nil. A batch stops after a page from a spill, whose place the next one takes.
+func (j *Job) offer() chan<- []Page {
+	if len(j.handed) > 0 || len(j.unsent) == 0 {
+		return nil
 	}
-	j.unsent = slices.Delete(j.unsent, 0, 1)
-	t := r.task
-	t.advance(r.page.Step)
-	t.span = j.request.Ranges.Clip(t.span).Span()
-	j.mu.Lock()
-	j.holdLocked(-r.bytes)
-	j.mu.unsentBytes -= r.bytes
-	j.mu.trouble = ""
-	if t.span.Empty() {
-		j.mu.status.ShardsDone++
+	j.batch = nil
+	for bytes, n := 0, 0; n < min(len(j.unsent), batchPages) && bytes < batchBytes && (n == 0 || j.unsent[n-1].spill == nil); n++ {
+		j.batch = append(j.batch, j.unsent[n].page)
+		bytes += len(j.unsent[n].page.Changes)
 	}
-	j.mu.Unlock()
+	return j.pages
+}
 
-	if t.span.Empty() {
-		j.delist(t)
-		j.pool.Costs.record(t, j.class)
-	} else {
-		j.submit(ctx, t)
+// handOver follows the delivery of a batch. Only now is the rest of each shard asked for, which keeps pages in order.
+func (j *Job) handOver(ctx context.Context) {
+	for range j.batch {
+		r := j.unsent[0]
+		if r.nextFromSpill() {
+			j.handed = append(j.handed, new(read))
+			continue
+		}
+		j.unsent, j.handed = j.unsent[1:], append(j.handed, r)
+		j.routes.advance(r.task, r.page.Step)
+		r.page.Changes = nil
 	}
-	j.resubmit(ctx)
-	if len(j.tasks) <= j.window()*3/4 {
-		j.plan(ctx)
+	j.routes.refill(ctx)
+}
+
+// shrink gives up pages that were read ahead when memory had fewer takers, once it is short. A stalled consumer would keep them for ever.
+func (j *Job) shrink() {
+	_, short := j.pool.Gate.Shortage()
+	for short && j.unsentBytes > j.pool.share()/2 && len(j.unsent) > 1 {
+		last := len(j.unsent) - 1
+		j.routes.enqueue(j.unsent[last].task)
+		j.free(j.unsent[last:])
+		j.unsent = slices.Delete(j.unsent, last, last+1)
 	}
+}
+
+// free ends reads that the job has collected.
+func (j *Job) free(reads []*read) {
+	var bytes int64
+	for _, r := range reads {
+		bytes += r.paid.Memory
+		r.spill.remove()
+	}
+	j.status.forget(reads)
+	j.heldBytes -= bytes
+	j.unsentBytes -= bytes
+	j.pool.Gate.Settle(queue.Cost{Memory: -bytes})
 }
 
 func (j *Job) stop() {
-	for t := range j.tasks {
-		j.withdraw(t)
+	go func() {
+		j.workers.Wait()
+		close(j.results)
+	}()
+	j.free(slices.Concat(j.unsent, j.handed))
+	for r := range j.results {
+		j.free([]*read{r})
 	}
-	j.workers.Wait()
-	for len(j.results) > 0 {
-		(<-j.results).spill.remove()
-	}
-	for _, r := range j.unsent {
-		r.spill.remove()
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.holdLocked(-j.mu.heldBytes)
-}
-
-func (j *Job) holdLocked(bytes int64) {
-	j.mu.heldBytes += bytes
-	j.pool.Memory.Add(bytes)
 }

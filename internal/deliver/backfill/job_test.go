@@ -17,10 +17,11 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -54,10 +55,10 @@ func run(t *testing.T, store *fakeStore, test func(*fixture)) {
 		t.Cleanup(running.Wait)
 
 		f := &fixture{t: t, store: store, dir: t.TempDir()}
-		f.Pool = &Pool{Store: store, Slots: broker, Memory: budget.New(plenty), Disk: scratch.Open(f.dir, plenty)}
+		f.Pool = &Pool{Store: store, Slots: broker, Gate: newGate(plenty), Disk: scratch.Open(f.dir, plenty)}
 		test(f)
-		if files, _ := os.ReadDir(f.dir); len(files) > 0 || f.Memory.Used() != 0 {
-			t.Errorf("%v and %d bytes of memory are left", files, f.Memory.Used())
+		if files, _ := os.ReadDir(f.dir); len(files) > 0 || f.Gate.Used().Memory != 0 {
+			t.Errorf("%v and %d bytes of memory are left", files, f.Gate.Used().Memory)
 		}
 		f.wantSlotsFree()
 	})
@@ -74,10 +75,30 @@ func (f *fixture) wantSlotsFree() {
 	}
 }
 
-func (f *fixture) start(request Request) (_ *Job, stop func()) {
-	request.Window, request.Shards = time.Minute, func() int { return 10 }
+func newGate(memory int64) *headroom.Gate { return headroom.NewGate(1e15, memory) }
+
+// order is a request whose source is still to be made: a snapshot at TS, or history up to there.
+type order struct {
+	Request
+	TS      uint64
+	history *History
+}
+
+func (f *fixture) start(request order) (_ *Job, stop func()) {
+	request.Lane.Class, request.Source = queue.Page, &Snapshot{TS: func() uint64 { return request.TS }}
+	if request.history != nil {
+		h := *request.history
+		if h.Resolved == nil {
+			h.Resolved = func() uint64 { return request.TS }
+		}
+		request.Source = &h
+	}
+	if request.Clock == nil {
+		request.Clock = func(n int) (since, due time.Time) { return time.Now(), time.Now().Add(time.Minute + time.Duration(n)) }
+	}
 	ctx, cancel := context.WithTimeout(f.t.Context(), forever)
-	job := f.Start(ctx, request)
+	job := f.NewJob(request.Request)
+	job.Start(ctx)
 	return job, func() {
 		cancel()
 		for range job.Pages() {
@@ -93,13 +114,14 @@ func pagesOf(job *Job) iter.Seq[Page] {
 					return
 				}
 			}
+			job.Done()
 		}
 	}
 }
 
 // want returns what request owes key k, encoded.
-func (f *fixture) want(request Request, k int) (encoded []byte) {
-	h, name := request.History, []byte(key(k))
+func (f *fixture) want(request order, k int) (encoded []byte) {
+	h, name := request.history, []byte(key(k))
 	switch {
 	case !request.Ranges.Contains(key(k)):
 		return nil
@@ -121,7 +143,7 @@ func (f *fixture) want(request Request, k int) (encoded []byte) {
 }
 
 // read runs request to its end. Each page must hold the next changes owed, and all of those that it claims.
-func (f *fixture) read(request Request) (largestPage int) {
+func (f *fixture) read(request order) (largestPage int) {
 	f.t.Helper()
 	job, stop := f.start(request)
 	defer stop()
@@ -148,20 +170,22 @@ func (f *fixture) read(request Request) (largestPage int) {
 		claimed.Raise(page.Range, page.TS)
 	}
 	if left := request.Ranges.Subtract(claimed.Reached(request.TS)); job.Err() != nil || len(left) > 0 {
-		f.t.Fatalf("%v are left, waiting for %s: %v", left, job.Status().WaitingFor, job.Err())
+		f.t.Fatalf("%v are left, waiting for %s: %v", left, job.WaitingFor(), job.Err())
 	}
 	return largestPage
 }
 
-func snapshot(ranges ...keys.Range) Request { return Request{Ranges: ranges, TS: snapshotTS} }
+func snapshot(ranges ...keys.Range) order {
+	return order{Request: Request{Ranges: ranges}, TS: snapshotTS}
+}
 
-func history(ranges ...keys.Range) Request {
+func history(ranges ...keys.Range) order {
 	ahead := keys.Timeline{{Range: keyRange(5, 10), TS: snapshotTS + 2}, {Range: keyRange(100, 300), TS: snapshotTS + 1}}
-	return Request{Ranges: ranges, TS: snapshotTS + 500, History: &History{From: snapshotTS, Ahead: ahead, PreviousValues: true}}
+	return order{Request: Request{Ranges: ranges}, TS: snapshotTS + 500, history: &History{From: snapshotTS, Ahead: ahead, PreviousValues: true}}
 }
 
 func TestEveryRowComesOnceDespiteTrouble(t *testing.T) {
-	for name, request := range map[string]Request{"snapshot": snapshot(scattered...), "history": history(scattered...)} {
+	for name, request := range map[string]order{"snapshot": snapshot(scattered...), "history": history(scattered...)} {
 		for seed, shards := range []int{1, 2, 10, 10, 10, 150} {
 			t.Run(fmt.Sprint(name, " with seed ", seed), func(t *testing.T) {
 				store := newFakeStore(uint64(seed), shards)
@@ -178,7 +202,7 @@ func TestPageThatEndsInAGapSendsNothingOfIt(t *testing.T) {
 
 func TestPagesAdaptToRows(t *testing.T) {
 	store := newFakeStore(1, 1)
-	store.valueBytes = func(k int) int { return max(10, map[int]int{30: 1 << 20, 31: 1 << 20, 32: maxPageBytes + 1}[k]) }
+	store.valueBytes = func(k int) int { return max(10, map[int]int{30: 1 << 20, 31: 1 << 20, 32: 16 << 20}[k]) }
 	run(t, store, func(f *fixture) {
 		f.read(snapshot(keys.Everything))
 		if costs := f.Costs.Report(); len(costs) != 1 || costs[0].ShardsMeasured != 1 || costs[0].SlotSecondsPerShard == 0 {
@@ -187,7 +211,7 @@ func TestPagesAdaptToRows(t *testing.T) {
 	})
 }
 
-func (f *fixture) failure(request Request) error {
+func (f *fixture) failure(request order) error {
 	job, stop := f.start(request)
 	defer stop()
 	for page := range pagesOf(job) {
@@ -238,7 +262,7 @@ func TestCollectedHistoryIsAnError(t *testing.T) {
 	store := newHotStore()
 	store.safepoint = snapshotTS + 1
 	run(t, store, func(f *fixture) {
-		for _, request := range []Request{snapshot(keys.Everything), history(keyRange(hotKey, keyCount))} {
+		for _, request := range []order{snapshot(keys.Everything), history(keyRange(hotKey, keyCount))} {
 			if gone, ok := errors.AsType[*GoneError](f.failure(request)); !ok || *gone != (GoneError{snapshotTS, store.safepoint}) {
 				t.Errorf("the job ended with %v", gone)
 			}
@@ -248,10 +272,59 @@ func TestCollectedHistoryIsAnError(t *testing.T) {
 	})
 }
 
-func TestHistoryClearsAnAbandonedLock(t *testing.T) {
-	store := newFakeStore(1, 2)
-	store.deadLockTS = snapshotTS + 1
-	run(t, store, func(f *fixture) { f.read(history(scattered...)) })
+func TestABusyNodeIsAskedSeldomAndEndsNothing(t *testing.T) {
+	store := newFakeStore(1, 200)
+	run(t, store, func(f *fixture) {
+		store.busyUntil = time.Now().Add(time.Minute)
+		f.read(snapshot(keys.Everything))
+		if most := 61 * nodes * f.Slots.Cap(); store.refusals == 0 || store.refusals > most {
+			t.Errorf("%d pages were refused in a minute, want at most %d", store.refusals, most)
+		}
+	})
+}
+
+// In a table, tiny index rows sort just before the records.
+func TestTinyRowsOfOneShardAskNoHugePageOfTheNext(t *testing.T) {
+	const rowBytes = 32 << 10
+	store := newFakeStore(1, 1)
+	store.split(10)
+	store.frozen, store.routes[0].Node, store.routes[1].Node = 2, 1, 2
+	store.valueBytes = func(k int) int { return map[bool]int{true: 1, false: rowBytes}[k < 10] }
+	run(t, store, func(f *fixture) {
+		time.AfterFunc(time.Minute, func() { store.locked(func() { store.frozen = 0 }) })
+		f.read(snapshot(keys.Everything))
+		if store.largestReply > firstPageRows*rowBytes {
+			t.Errorf("a node built a page of %d rows", store.largestReply/rowBytes)
+		}
+	})
+}
+
+func TestAWaitCountsFromWhenTheRequestSays(t *testing.T) {
+	store := newFakeStore(1, 300)
+	store.frozen = 1
+	run(t, store, func(f *fixture) {
+		request, accepted := snapshot(keys.Everything), time.Now().Add(-time.Hour)
+		request.Clock = func(int) (since, due time.Time) { return accepted, accepted }
+		job, stop := f.start(request)
+		defer stop()
+		drain(job, time.Second)
+		if queues, _ := f.Slots.Stats(); queues[queue.Page].OldestWaitSeconds < time.Hour.Seconds() {
+			t.Errorf("the oldest wait is given as %v s", queues[queue.Page].OldestWaitSeconds)
+		}
+		store.locked(func() { store.frozen = 0 })
+	})
+}
+
+func TestReadsThatWaitForTheGateHoldNoSlot(t *testing.T) {
+	run(t, newWideStore(10<<10), func(f *fixture) {
+		f.Gate = headroom.NewGate(1, plenty)
+		job, stop := f.start(snapshot(keys.Everything))
+		defer stop()
+		f.wantSlotsFree()
+		if job.WaitingFor() != "spare capacity" {
+			t.Errorf("it is waiting for %s", job.WaitingFor())
+		}
+	})
 }
 
 const hotKey = 50
@@ -318,7 +391,7 @@ func TestCancelledJobFreesEverything(t *testing.T) {
 	run(t, newHotStore(), func(f *fixture) {
 		f.store.troubleEvery = 10
 		for i := range 20 {
-			_, stop := f.start([]Request{snapshot(scattered...), history(scattered...)}[i%2])
+			_, stop := f.start([]order{snapshot(scattered...), history(scattered...)}[i%2])
 			time.Sleep(time.Duration(i*i) * time.Millisecond)
 			stop()
 		}
@@ -342,15 +415,15 @@ func TestStalledConsumerHoldsNoSlotAndLittleMemory(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		f.wantSlotsFree()
-		if used, status := f.Memory.Used(), job.Status(); used > 2*maxUnsentBytes || status.WaitingFor != "its consumer" {
-			t.Errorf("it holds %d bytes, waiting for %s", used, status.WaitingFor)
+		if used := f.Gate.Used().Memory; used > 3*maxUnsentBytes {
+			t.Errorf("it holds %d bytes", used)
 		}
 	})
 }
 
 func TestStalledConsumersDoNotStopAnother(t *testing.T) {
 	run(t, newWideStore(40<<10), func(f *fixture) {
-		f.Memory = budget.New(1 << 20)
+		f.Gate = newGate(1 << 20)
 		for range 12 {
 			_, stop := f.start(snapshot(keys.Everything))
 			defer stop()

@@ -6,240 +6,144 @@ import (
 	"fmt"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
+	// A page aims at one part in pagesPerShare of its job's memory, within bounds.
+	pagesPerShare              = 8
+	minPageBytes, maxPageBytes = 64 << 10, 2 << 20
 	// readPatience is how long a node may send nothing. It doubles with each failure.
-	readPatience = 15 * time.Second
-	// A node does not say when it has stopped a cancelled read. So an unwanted read
-	// gets cancelGrace to finish, and if it does not, keeps its slot as long again.
-	cancelGrace = 200 * time.Millisecond
-	// A snapshot page is bounded, so it gets longer: on a busy link a cancellation can be late too.
-	pageGrace = 5 * time.Second
+	readPatience = 30 * time.Second
 	// changeOverheadBytes is about what encoding adds to a key and value.
 	changeOverheadBytes = 24
 )
 
-// ErrRowTooLarge is permanent: no page could hold the row.
-var ErrRowTooLarge = fmt.Errorf("a row is larger than the limit of %d MiB", MaxRowBytes>>20)
+// Source is what a job reads: a *Snapshot or a *History.
+type Source interface {
+	// maxPiledUp returns how many shards may wait for nodes that are slow or away while the job goes on past them.
+	maxPiledUp() int
+	// adopt sees each shard as the job comes to it, in key order.
+	adopt(t *task)
+	// plan sets r.maxBytes for the next page of r's task, to more than mostBytes only if one row needs it.
+	plan(r *read, mostBytes int)
+	// read calls r.acquire and sets r.page. An error is final unless it is a setback.
+	read(ctx context.Context, r *read) error
+	// advance moves t past a page that is delivered.
+	advance(t *task, done keys.Step)
+}
 
-// result is what became of one slot: a page, or one of the three other outcomes.
-type result struct {
-	task *task
+// setback is an error that says what a task must wait for before another try.
+type setback string
+
+func (s setback) Error() string { return "waiting for " + string(s) }
+
+// GoneError means that the store has collected what a job needs.
+type GoneError struct{ Needed, Safepoint uint64 }
+
+func (e *GoneError) Error() string {
+	return fmt.Sprintf("history at %d is gone; the oldest usable timestamp is %d", e.Needed, e.Safepoint)
+}
+
+// read is one page of a task, from its wait for memory until it is sent.
+type read struct {
+	job      *Job
+	task     *task
+	maxBytes int
+	// cost is what it asks of the gate, and paid what it has taken from there.
+	cost, paid queue.Cost
+	// oldest is the timestamp as of which the store must still have its keys.
+	oldest uint64
+
 	page Page
 	// spill, if not nil, holds more pages of the same key.
-	spill *spill
-	bytes int64
-
-	noRoom bool
-	// trouble is what the task must wait for before another try.
-	trouble string
-	fatal   error
+	spill     *spill
+	linkBytes int64
+	err       error
 }
 
-// reader is a task that is being read, with the memory set aside for its page.
-type reader struct {
-	job               *Job
-	task              *task
-	maxRows, maxBytes int
-	result            result
+func (r *read) perform(ctx context.Context) {
+	r.err = r.job.request.Source.read(ctx, r)
+	r.pay(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: int64(cap(r.page.Changes)) - r.paid.Memory})
+	if r.err == nil {
+		r.err = r.checkSafepoint(ctx)
+	}
+	r.job.results <- r
 }
 
-// start runs on the scheduler's goroutine. Without room, it gives the slot straight back.
-func (j *Job) start(ctx context.Context, t *task, ticket *slots.Ticket) {
-	j.pool.queued.remove(t)
-	first := j.admit(t)
-	if first == nil {
-		ticket.Release()
-		return
-	}
-	readers := append([]*reader{first}, j.pool.queued.board(t)...)
-	go func() {
-		j.read(ctx, ticket, readers)
-		for _, r := range readers[1:] {
-			go r.finish() // each waits for its own job
-		}
-		first.finish()
-	}()
+func (r *read) pay(extra queue.Cost) {
+	r.paid.Bytes += extra.Bytes
+	r.paid.Memory += extra.Memory
+	r.job.pool.Gate.Settle(extra)
 }
 
-// admit takes t out of the queue. It returns a reader that must be finished, or nil if t is withdrawn or has no room.
-func (j *Job) admit(t *task) *reader {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if !j.dequeueLocked(t) {
-		return nil
+// acquire waits for the puller's gate, and then for a slot on the task's node.
+func (r *read) acquire(ctx context.Context) (*slots.Ticket, error) {
+	j, t := r.job, r.task
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	leading := t.node.leading
+	defer context.AfterFunc(leading, func() { cancel(context.Cause(leading)) })()
+
+	asked, leave := time.Now(), j.status.count(atGate)
+	err := j.pool.Gate.Wait(ctx, headroom.Request{Lane: j.request.Lane, Rank: j.request.Rank, Due: t.due, Cost: r.cost})
+	leave()
+	if err != nil {
+		return nil, err
 	}
-	rows, bytes := j.mu.sizes.limits(t)
-	if !j.hasRoomLocked(int64(bytes)) {
-		if j.mu.unsentBytes == 0 {
-			j.mu.trouble = "memory that other scans hold"
-		}
-		j.workers.Go(func() { j.report(result{task: t, noRoom: true}) })
-		return nil
-	}
-	if j.class == queue.Page && j.mu.sizes.rowBytes == 0 {
-		// A page that does not fit wastes its slot, so a blind guess is as large as memory allows.
-		bytes = max(bytes, int(min((j.pool.Memory.Free()/4-j.mu.heldBytes)/4, maxPageBytes)))
-	}
-	j.holdLocked(int64(bytes))
-	j.mu.status.Reading++
-	j.workers.Add(1)
-	return &reader{job: j, task: t, maxRows: rows, maxBytes: bytes}
+	r.paid, t.since = r.cost, t.since.Add(time.Since(asked)) // that wait is announced apart
+
+	defer j.status.count(atNode)()
+	return j.pool.Slots.Acquire(ctx, slots.Task{
+		Node: t.route.Node, Class: j.request.Lane.Class, Owner: j.request.Lane.Owner, Rank: j.request.Rank, Since: t.since, Due: t.due,
+	})
 }
 
-func (r *reader) finish() {
-	j := r.job
-	defer j.workers.Done()
-	r.result.task, r.result.bytes = r.task, int64(cap(r.result.page.Changes))
-	j.mu.Lock()
-	j.holdLocked(r.result.bytes - int64(r.maxBytes))
-	j.mu.unsentBytes += r.result.bytes
-	j.mu.status.Reading--
-	j.mu.Unlock()
-	j.report(r.result)
-}
-
-func (j *Job) report(r result) {
-	select {
-	case j.results <- r:
-	case <-j.ended:
-		r.spill.remove()
-	}
-}
-
-// read uses one slot, and gives each reader its result. Only history has more than one reader.
-func (j *Job) read(ctx context.Context, ticket *slots.Ticket, readers []*reader) {
-	grace := cancelGrace
-	if j.request.History == nil {
-		grace = pageGrace
-	}
-	ctx, cancel := withGrace(ctx, grace)
+// inSlot makes a call to the task's node, and frees the slot. A node does not say when it has stopped
+// a cancelled read. So an unwanted call gets grace to finish, and if it does not, keeps its slot as long again.
+func (r *read) inSlot(ctx context.Context, ticket *slots.Ticket, grace time.Duration, call func(context.Context) error) error {
+	defer r.job.status.count(reading)()
+	lenient, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	first, t, began := readers[0], readers[0].task, time.Now()
-	release := func() {
-		if ctx.Err() != nil {
-			time.AfterFunc(grace, ticket.Release)
-			return
-		}
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(grace, cancel) })()
+
+	err := call(lenient)
+	switch refusal, _ := errors.AsType[*tikv.ShardError](err); {
+	case lenient.Err() != nil:
+		time.AfterFunc(grace, ticket.Release)
+	case refusal != nil && refusal.Reason == tikv.Busy:
+		ticket.Refused()
+	default:
 		ticket.Release()
-		t.slotTime += time.Since(began)
 	}
-	var err error
-	if j.request.History == nil {
-		first.result, err = j.readSnapshot(ctx, t, first.maxRows, first.maxBytes, release)
-	} else {
-		err = j.pool.readHistory(ctx, readers)
-		release()
-		if open, ok := errors.AsType[*tikv.OpenTransactionError](err); ok && t.failures > 1 {
-			_, _ = j.pool.Store.ResolveLocks(ctx, t.route, open.StartTS) // it may be dead; the next try shows
-		}
-	}
-	if err != nil {
-		fail(readers, fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err))
-		return
-	}
-
-	// The store does not say when it has collected what was asked for.
-	safepoint, err := j.safepoint(ctx)
-	if err != nil {
-		fail(readers, "the placement server")
-		return
-	}
-	for _, r := range readers {
-		if safepoint > r.task.oldest {
-			r.result.fatal = &GoneError{Needed: r.task.oldest, Safepoint: safepoint}
-		}
-	}
-}
-
-// safepoint outwaits an outage of the placement server, so that the page need not be read again.
-func (j *Job) safepoint(ctx context.Context) (uint64, error) {
-	for {
-		safepoint, err := j.pool.Store.Safepoint(ctx)
-		if err == nil {
-			return safepoint, nil
-		}
-		if j.setTrouble("the placement server"); !wait.Sleep(ctx, firstBackoff) {
-			return 0, err
-		}
-	}
-}
-
-func fail(readers []*reader, trouble string) {
-	for _, r := range readers {
-		r.result.spill.remove()
-		r.result = result{trouble: trouble}
-	}
-}
-
-// withGrace returns a context that ends grace after parent.
-func withGrace(parent context.Context, grace time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
-	stop := context.AfterFunc(parent, func() { time.AfterFunc(grace, cancel) })
-	return ctx, func() { stop(); cancel() }
+	return err
 }
 
 func (t *task) patience() time.Duration { return readPatience << min(t.failures, 4) }
 
-// readSnapshot calls release as soon as the node has answered.
-func (j *Job) readSnapshot(ctx context.Context, t *task, maxRows, maxBytes int, release func()) (result, error) {
-	ctx, cancel := context.WithTimeout(ctx, t.patience())
-	defer cancel()
-	page, err := j.pool.Store.ReadPage(ctx, tikv.PageRequest{
-		Route: t.route, Span: t.span, TS: j.request.TS, MaxRows: maxRows, MaxBytes: maxBytes, Bypass: t.bypass,
-	})
-	release()
-	defer page.Recycle()
-	switch {
-	case errors.Is(err, tikv.ErrPageTooLarge):
-		if !t.makeRoom(maxRows, maxBytes) {
-			return result{fatal: fmt.Errorf("%w, at or after key %q", ErrRowTooLarge, t.span.Start)}, nil
-		}
-		// Later shards will not repeat the mistake, so it is no part of their cost.
-		page.End, t.slotTime = t.span.Start, 0
-	case err != nil:
-		return result{}, err
-	case len(page.Locks) > 0:
-		var blocked bool
-		if t.bypass, blocked, err = j.pool.Store.ResolveForRead(ctx, j.request.TS, page.Locks, t.bypass); err != nil {
-			return result{}, err
-		}
-		if blocked && page.End == t.span.Start {
-			return result{trouble: fmt.Sprintf("transaction %d, open in shard %d", page.Locks[0].LockVersion, t.route.Shard)}, nil
-		}
-	}
-	done := keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: j.request.TS}
-	return result{page: Page{Step: done, Changes: j.encodeRows(t, page.Rows)}}, nil
+func (t *task) setback(err error) setback {
+	return setback(fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err))
 }
 
-func (j *Job) encodeRows(t *task, rows []*tikv.Pair) []byte {
-	if len(rows) == 0 {
-		return nil
-	}
-	size := 0
-	for _, row := range rows {
-		size += len(row.Key) + len(row.Value) + changeOverheadBytes
-	}
-	t.minBytes, t.maxRows = 0, 0
-	j.mu.Lock()
-	j.mu.sizes.observe(len(rows), size)
-	j.mu.Unlock()
-
-	encoded := bufpool.Get(size)
-	wanted := j.request.Ranges.Clip(t.span)
-	for _, row := range rows {
-		if len(wanted) == 1 || wanted.Contains(string(row.Key)) {
-			encoded = change.Append(encoded, &change.Change{Key: row.Key, Value: row.Value, CommitTS: j.request.TS, Op: fairfeedv1.Change_SNAPSHOT})
+// checkSafepoint follows every read, since the store does not say when it has collected what
+// was asked for. It outwaits an outage of the placement server, so that the page need not be read again.
+func (r *read) checkSafepoint(ctx context.Context) error {
+	for {
+		safepoint, err := r.job.pool.Store.Safepoint(ctx)
+		switch {
+		case err == nil && safepoint > r.oldest:
+			return &GoneError{Needed: r.oldest, Safepoint: safepoint}
+		case err == nil:
+			return nil
+		}
+		r.job.status.setTrouble("the placement server")
+		if !wait.Sleep(ctx, backoff.First) {
+			return ctx.Err()
 		}
 	}
-	return encoded
 }

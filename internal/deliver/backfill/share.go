@@ -5,72 +5,55 @@ import (
 	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/schedule/slots"
-	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// queuedHistory finds the tasks that can share a slot. What puts one subscription
+// sharedReads finds the reads of history that can share a slot. What puts one subscription
 // behind the log, such as a restart, usually puts the others on those keys there too.
 //
 // Jobs go in key order, and one that is served refills its queue. So the job that
 // has the slots takes along every other whose queue it passes, from there on.
-type queuedHistory struct {
-	mu     sync.Mutex
-	bySpan map[keys.Range][]*task
+type sharedReads struct {
+	mu      sync.Mutex
+	waiting map[keys.Range][]*historyReader
 }
 
-// shareable has the unfed keys retried alone: a transaction that one task
-// must wait for fails the whole read, and there could always be one.
-func (t *task) shareable() bool {
-	return t.job.request.History != nil && (t.failures == 0 || !tikv.Unfed.Overlaps(t.span))
-}
-
-// add gives t its ticket. The ticket cannot start before t is listed.
-func (q *queuedHistory) add(t *task, submit func() *slots.Ticket) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if t.ticket = submit(); !t.shareable() {
-		return
+func (s *sharedReads) add(r *historyReader) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting == nil {
+		s.waiting = make(map[keys.Range][]*historyReader)
 	}
-	if q.bySpan == nil {
-		q.bySpan = make(map[keys.Range][]*task)
-	}
-	q.bySpan[t.span] = append(q.bySpan[t.span], t)
+	s.waiting[r.task.span] = append(s.waiting[r.task.span], r)
 }
 
-func (q *queuedHistory) remove(t *task) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.takeLocked(t.span, func(other *task) bool { return other == t })
+// remove reports false if r has been taken along.
+func (s *sharedReads) remove(r *historyReader) bool {
+	return len(s.take(r.task.span, func(other *historyReader) bool { return other == r })) > 0
 }
 
-// board admits the tasks that can ride on first's slot, and cancels their own
-// tickets. It runs on the scheduler's goroutine, so none of those is starting.
-func (q *queuedHistory) board(first *task) (riders []*reader) {
-	if !first.shareable() {
-		return nil
+// takeAlong returns the readers that can share first's slot, and ends their own waits.
+func (s *sharedReads) takeAlong(first *historyReader) []*historyReader {
+	// Another may at most double what first has to wait for.
+	floor := first.oldest - min(first.task.history.newest-first.oldest, first.oldest)
+	others := s.take(first.task.span, func(r *historyReader) bool { return r.task.route == first.task.route && r.oldest >= floor })
+	for _, r := range others {
+		r.stopWaiting()
 	}
-	// A rider may at most double what first has to wait for.
-	floor := first.oldest - min(first.newest-first.oldest, first.oldest)
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.takeLocked(first.span, func(t *task) bool {
-		if t.route != first.route || t.oldest < floor {
+	return others
+}
+
+func (s *sharedReads) take(span keys.Range, wanted func(*historyReader) bool) (taken []*historyReader) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting[span] = slices.DeleteFunc(s.waiting[span], func(r *historyReader) bool {
+		if !wanted(r) {
 			return false
 		}
-		t.ticket.Release()
-		if r := t.job.admit(t); r != nil {
-			riders = append(riders, r)
-		}
+		taken = append(taken, r)
 		return true
 	})
-	return riders
-}
-
-func (q *queuedHistory) takeLocked(span keys.Range, take func(*task) bool) {
-	if rest := slices.DeleteFunc(q.bySpan[span], take); len(rest) > 0 {
-		q.bySpan[span] = rest
-	} else {
-		delete(q.bySpan, span)
+	if len(s.waiting[span]) == 0 {
+		delete(s.waiting, span)
 	}
+	return taken
 }

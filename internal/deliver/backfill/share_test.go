@@ -36,9 +36,9 @@ func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 				_, stop := f.start(history(keys.Everything))
 				var readers sync.WaitGroup
 				for i, ranges := range []keys.Set{{keys.Everything}, scattered, {keys.Everything}, {keyRange(90, 310)}, scattered} {
-					request := Request{
-						Ranges: ranges, TS: snapshotTS + 4 + 150*uint64(i),
-						History: &History{From: snapshotTS + uint64(store.roll(4)), PreviousValues: i%2 == 0},
+					request := order{
+						Request: Request{Ranges: ranges}, TS: snapshotTS + 4 + 150*uint64(i),
+						history: &History{From: snapshotTS + uint64(store.roll(4)), PreviousValues: i%2 == 0},
 					}
 					readers.Go(func() { f.read(request) })
 				}

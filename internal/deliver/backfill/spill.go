@@ -78,7 +78,7 @@ func (s *spill) remove() {
 }
 
 // nextFromSpill replaces r's page by the next one, if there is one.
-func (r *result) nextFromSpill() bool {
+func (r *read) nextFromSpill() bool {
 	s := r.spill
 	if s == nil {
 		return false
@@ -92,7 +92,8 @@ func (r *result) nextFromSpill() bool {
 		s.lossy = true
 	}
 	s.remove()
-	if r.spill = nil; !s.lossy {
+	r.spill = nil
+	if !s.lossy {
 		r.page = Page{Step: s.whole}
 	}
 	return !s.lossy

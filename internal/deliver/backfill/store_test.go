@@ -40,8 +40,10 @@ type fakeStore struct {
 	random    *rand.Rand
 	routes    []tikv.Route
 	safepoint uint64
-	// deadLockTS, unless 0, is an abandoned transaction that stops every history read.
-	deadLockTS   uint64
+	// largestReply is the most that a node built for one page, and busyUntil when it stops refusing them.
+	largestReply int
+	busyUntil    time.Time
+	refusals     int
 	historyReads int
 	// rowsSent counts those of history, by whether the read was long.
 	rowsSent map[bool]int
@@ -157,6 +159,10 @@ func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 	if err := s.serve(ctx, r.Route, r.Span); err != nil {
 		return tikv.Page{}, err
 	}
+	if s.refuses() {
+		return tikv.Page{}, &tikv.ShardError{Reason: tikv.Busy}
+	}
+	s.measure(r)
 	page, size := tikv.Page{End: r.Span.Start}, 0
 	for k := range keyCount {
 		switch {
@@ -177,6 +183,25 @@ func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 	return page, nil
 }
 
+func (s *fakeStore) refuses() (busy bool) {
+	s.locked(func() {
+		if busy = time.Now().Before(s.busyUntil); busy {
+			s.refusals++
+		}
+	})
+	return busy
+}
+
+func (s *fakeStore) measure(r tikv.PageRequest) {
+	rows, size := 0, 0
+	for k := 0; k < keyCount && rows < r.MaxRows; k++ {
+		if r.Span.Contains(key(k)) {
+			rows, size = rows+1, size+s.valueBytes(k)
+		}
+	}
+	s.locked(func() { s.largestReply = max(s.largestReply, size) })
+}
+
 func (s *fakeStore) ResolveForRead(_ context.Context, _ uint64, _ []*kvrpcpb.LockInfo, known tikv.Bypass) (tikv.Bypass, bool, error) {
 	if s.troubled() {
 		return known, false, errInjected
@@ -184,24 +209,12 @@ func (s *fakeStore) ResolveForRead(_ context.Context, _ uint64, _ []*kvrpcpb.Loc
 	return known, s.roll(2) == 0, nil
 }
 
-func (s *fakeStore) ResolveLocks(_ context.Context, _ tikv.Route, ts uint64) (alive time.Duration, _ error) {
-	s.locked(func() {
-		if s.deadLockTS <= ts {
-			s.deadLockTS = 0
-		}
-	})
-	return 0, nil
-}
-
 func (s *fakeStore) History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
 	span, from, to := request.Span, request.From, request.To
 	if err := s.serve(ctx, request.Route, span); err != nil {
 		return err
 	}
-	var lockTS uint64
-	if s.locked(func() { lockTS = s.deadLockTS; s.historyReads++ }); lockTS != 0 {
-		return &tikv.OpenTransactionError{StartTS: lockTS}
-	}
+	s.locked(func() { s.historyReads++ })
 	failAfter := -1
 	if s.troubled() {
 		failAfter = s.roll(100)

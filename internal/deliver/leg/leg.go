@@ -2,19 +2,17 @@ package leg
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/errgroup"
 
-	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
-	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // maxFeedCatchUp is how far back a leg may start a shared feed. Older changes are its own to fetch.
@@ -28,38 +26,44 @@ type watch interface {
 	Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo uint64)
 }
 
-// leg runs on one goroutine; others see only its progress.
+// leg sends its changes from one goroutine, and a rolling snapshot from another.
 type leg struct {
 	service *Service
 	request *pullerv1.ReadRequest
 	ranges  keys.Set
 	watch   watch
-	out     sender
-	opened  time.Time
-	// outCopies says that out keeps nothing of a message.
-	outCopies bool
+	// scanPace is shared with the subscription's other legs here.
+	scanPace *scanPace
 
-	sub       *catalog.Subscription
-	heartbeat *time.Ticker
-	scanRate  *rate.Limiter
+	sub         atomic.Pointer[catalog.Subscription]
+	established atomic.Bool
+	heartbeat   *time.Ticker
+	status      legStatus
+
+	out struct {
+		// turn is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.
+		turn chan struct{}
+		send sender
+		// copies says that send keeps nothing of a message.
+		copies bool
+		// overlay is set while a rolling snapshot is unfinished.
+		overlay *overlay
+	}
 
 	// The consumer has every change at or below ts, and at or below ahead where that is later.
 	ts    uint64
 	ahead keys.Timeline
-
-	progress progress
 }
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
-	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), out: send, ts: request.ResumeTs, opened: time.Now()}
-	l.setSubscription(sub)
+	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), ts: request.ResumeTs}
+	l.out.send, l.out.turn = send, make(chan struct{}, 1)
+	l.sub.Store(sub)
+	l.established.Store(request.Established)
 	for _, step := range request.Ahead {
 		l.ahead.Raise(keys.FromProto(step.Range), step.Ts)
 	}
-	l.progress.sentTS, l.progress.phase = l.ts, peerv1.LegReport_LOG
-	if len(request.Unscanned) > 0 {
-		l.progress.phase = peerv1.LegReport_SNAPSHOT
-	}
+	l.status.sentTS, l.status.scanning = l.ts, len(request.Unscanned) > 0
 	return l
 }
 
@@ -69,7 +73,7 @@ func (l *leg) run(ctx context.Context) error {
 	if now := config.Feed.Now(); tso.Sub(now, from) > maxFeedCatchUp {
 		from = now
 	}
-	watch := config.Feed.Watch(l.ranges, from, l.sub.PreviousValues)
+	watch := config.Feed.Watch(l.ranges, from, l.sub.Load().PreviousValues)
 	defer watch.Close()
 	return l.serve(ctx, watch)
 }
@@ -77,7 +81,19 @@ func (l *leg) run(ctx context.Context) error {
 func (l *leg) serve(ctx context.Context, watch watch) error {
 	l.watch, l.heartbeat = watch, time.NewTicker(heartbeatInterval)
 	defer l.heartbeat.Stop()
+	if len(l.request.Unscanned) == 0 || !l.request.Rolling {
+		return l.follow(ctx)
+	}
+	overlay := l.beginOverlay()
+	defer l.endOverlay()
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return l.follow(ctx) })
+	both.Go(func() error { return l.scanRolling(ctx, overlay) })
+	return both.Wait()
+}
 
+// follow sends the leg's changes, after any exact snapshot.
+func (l *leg) follow(ctx context.Context) error {
 	cursor, err := l.catchUp(ctx)
 	if err != nil {
 		return err
@@ -92,9 +108,8 @@ func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 	// The log keeps what will be read next, as far as it can. The store has the rest.
 	defer log.Pin(l.ts).Close()
 
-	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
-		delay, window := time.Duration(l.request.ScanDelayMs)*time.Millisecond, time.Duration(l.request.ScanWindowMs)*time.Millisecond
-		if err := l.fetch(ctx, backfill.Request{Ranges: unscanned, TS: l.ts, Owner: l.sub.ID, Delay: delay, Window: window}); err != nil {
+	if len(l.request.Unscanned) > 0 && !l.request.Rolling {
+		if err := l.scan(ctx, func() uint64 { return l.request.ResumeTs }); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +122,7 @@ func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 			if err := l.fetchMissing(ctx, missing, upTo); err != nil {
 				return nil, err
 			}
-		} else if cursor, err := log.Seek(l.ranges.Subtract(tikv.Unfed), l.ts); err == nil {
+		} else if cursor, err := log.Seek(l.ranges, l.ts); err == nil {
 			return cursor, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,12 +31,20 @@ type recorder struct {
 func newRecorder(t *testing.T, sub *catalog.Subscription, request *pullerv1.ReadRequest) *recorder {
 	sub.Parts, request.Leg = []catalog.Part{{Ranges: subscribed}}, &pullerv1.Leg{Reader: new(pullerv1.Reader)}
 	r := new(recorder)
-	r.leg = newLeg(newService(nil, nil), sub, request, func(message *pullerv1.ReadResponse) error {
+	r.leg = newLeg(newService(emptyCatalog{}, nil), sub, request, func(message *pullerv1.ReadResponse) error {
 		r.sent = append(r.sent, message)
 		return nil
 	})
 	startHeartbeat(t, r.leg)
 	return r
+}
+
+func atOnce(int) (since, due time.Time) { return time.Now(), time.Now() }
+
+var snapshotRequest = &backfill.Request{Source: new(backfill.Snapshot), Clock: atOnce}
+
+func historyRequest(ranges keys.Set) *backfill.Request {
+	return &backfill.Request{Ranges: ranges, Source: new(backfill.History), Clock: atOnce}
 }
 
 // newPage has rows changes, all in the second subscribed range.
@@ -57,7 +66,7 @@ func (r *recorder) wantWhole(t *testing.T, page backfill.Page, claims keys.Set) 
 		if len(message.Changes) > maxMessageBytes {
 			t.Errorf("a message has %d bytes", len(message.Changes))
 		}
-		if len(message.Pages) > int(max(r.request.MaxPages, 1)) {
+		if len(message.Pages) > maxMessagePages {
 			t.Errorf("a message has %d pages", len(message.Pages))
 		}
 		before := slices.Clone(claimed)
@@ -79,7 +88,7 @@ func (r *recorder) wantWhole(t *testing.T, page backfill.Page, claims keys.Set) 
 func TestEachSnapshotMessageCarriesItsOwnProgress(t *testing.T) {
 	for _, rows := range []int{0, 1, 40} {
 		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(rows, 100<<10)
-		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil || r.report().SnapshotRows != uint64(rows) {
+		if err := r.sendPages(t.Context(), snapshotRequest, []backfill.Page{page}); err != nil || r.report().SnapshotRows != uint64(rows) {
 			t.Fatalf("it counted %d of %d rows: %v", r.report().SnapshotRows, rows, err)
 		}
 		r.wantWhole(t, page, keys.Set{page.Range})
@@ -93,7 +102,7 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 		{keys.Set{subscribed[0], {Start: "f", End: "i"}}, keys.Set{{Start: "b", End: "e"}, {Start: "f", End: "g"}}},
 	} {
 		r, page := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest)), newPage(40, 100<<10)
-		if err := r.sendPages(t.Context(), &backfill.Request{Ranges: c.job, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
+		if err := r.sendPages(t.Context(), historyRequest(c.job), []backfill.Page{page}); err != nil {
 			t.Fatal(err)
 		}
 		if r.wantWhole(t, page, c.claims); !slices.Equal(r.ahead.Reached(page.TS), c.claims) {
@@ -107,8 +116,8 @@ func TestEveryChangeOfALargeHistoryComesWithItsProgress(t *testing.T) {
 	for i := range 90 {
 		page.Changes = change.Append(page.Changes, &change.Change{Key: fmt.Appendf(nil, "f%d", i/30), Value: make([]byte, 80<<10), CommitTS: uint64(1 + i%30)})
 	}
-	r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{MaxPages: 256})
-	if err := r.sendPages(t.Context(), &backfill.Request{Ranges: subscribed, History: new(backfill.History)}, []backfill.Page{page}); err != nil {
+	r := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest))
+	if err := r.sendPages(t.Context(), historyRequest(subscribed), []backfill.Page{page}); err != nil {
 		t.Fatal(err)
 	}
 	var claimed keys.Timeline
@@ -130,7 +139,7 @@ func TestEveryChangeOfALargeHistoryComesWithItsProgress(t *testing.T) {
 	}
 }
 
-func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
+func TestPagesShareAMessage(t *testing.T) {
 	whole := newPage(40, 10)
 	var pages []backfill.Page
 	for rest, start := whole.Changes, whole.Start; len(rest) > 0; {
@@ -140,24 +149,29 @@ func TestPagesShareMessagesAsFarAsTheReaderAllows(t *testing.T) {
 		}
 		pages, start = append(pages, page), page.End
 	}
-	for maxPages, messages := range map[uint32]int{0: 10, 4: 3, 256: 1} {
-		r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{MaxPages: maxPages})
-		if err := r.sendPages(t.Context(), new(backfill.Request), pages); err != nil || len(r.sent) != messages || r.report().SnapshotRows != 40 {
-			t.Errorf("at %d pages each, %d rows took %d messages: %v", maxPages, r.report().SnapshotRows, len(r.sent), err)
-		}
-		r.wantWhole(t, whole, keys.Set{whole.Range})
+	r := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest))
+	if err := r.sendPages(t.Context(), snapshotRequest, pages); err != nil || len(r.sent) != 1 || r.sent[0].Rows != 40 {
+		t.Errorf("the pages took %d messages: %v", len(r.sent), err)
 	}
+	r.wantWhole(t, whole, keys.Set{whole.Range})
 }
 
-func TestLanesShareTheScanRate(t *testing.T) {
+func TestLegsShareTheScanRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, page := newRecorder(t, &catalog.Subscription{ScanRowsPerSecond: 40}, &pullerv1.ReadRequest{ScanLanes: 4}), newPage(200, 1)
-		began := time.Now() // on the bubble's clock
-		if err := r.sendPages(t.Context(), new(backfill.Request), []backfill.Page{page}); err != nil {
-			t.Fatal(err)
+		began, shared := time.Now(), new(scanPace) // on the bubble's clock
+		var legs sync.WaitGroup
+		for range 4 {
+			r, page := newRecorder(t, &catalog.Subscription{ScanRowsPerSecond: 40}, new(pullerv1.ReadRequest)), newPage(200, 1)
+			r.scanPace = shared
+			legs.Go(func() {
+				if err := r.sendPages(t.Context(), snapshotRequest, []backfill.Page{page}); err != nil {
+					t.Error(err)
+				}
+				r.wantWhole(t, page, keys.Set{page.Range})
+			})
 		}
-		if r.wantWhole(t, page, keys.Set{page.Range}); time.Since(began).Round(time.Second) != 20*time.Second {
-			t.Errorf("200 rows at 10 a second took %v", time.Since(began))
+		if legs.Wait(); time.Since(began).Round(time.Second) != 20*time.Second {
+			t.Errorf("800 rows at 40 a second took %v", time.Since(began))
 		}
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
@@ -21,11 +20,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// Each letter is a key, and a shard. No feed carries r.
+// Each letter is a key, and a shard.
 const letters, subscribedLetters = "abcdefghr", "abefghr"
 
 func shard(letter rune) keys.Range { return keys.Prefix([]byte{byte(letter)}) }
@@ -70,9 +70,9 @@ func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, ga
 			m.locked(m.commitLocked)
 		}
 	})
-	service := newService(nil, nil)
+	service := newService(emptyCatalog{}, nil)
 	service.config.Feed, service.config.Log = feedOf{service.config.Feed, m}, m.log
-	service.config.Backfill = &backfill.Pool{Store: storeOf{m: m}, Slots: broker, Memory: budget.New(1 << 30), Disk: disk}
+	service.config.Backfill = &backfill.Pool{Store: storeOf{m: m}, Slots: broker, Gate: headroom.NewGate(1e15, 1<<30), Disk: disk}
 	return m, service
 }
 
@@ -95,9 +95,6 @@ func (m *model) commitLocked() {
 			continue
 		}
 		m.commits[string(letter)] = append(m.commits[string(letter)], now())
-		if tikv.Unfed.Contains(string(letter)) {
-			continue
-		}
 		if m.gapEvery > 0 && m.random.IntN(m.gapEvery) == 0 {
 			m.since.Raise(shard(letter), now())
 			m.gapTS = now()

@@ -3,7 +3,6 @@ package leg
 import (
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,10 +13,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
-
-// scanWindow is how long after acceptance a subscription's last shard falls due.
-// It leaves two of the promised ten minutes for the wait that follows.
-const scanWindow = 8 * time.Minute
 
 // clearEventBytes keeps an event within every gRPC client's default limit.
 const clearEventBytes = 1 << 20
@@ -123,16 +118,13 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	if reader.Session != 0 {
 		s.config.Catalog.NoteReturn(sub, reader.Part, s.config.Feed.Now())
 	}
-	window := scanWindow - time.Since(sub.StartTime)
-	if window <= 0 || window > scanWindow {
-		window = scanWindow // it is paced, or has waited for its consumer
-	}
 	at, ranges := start.At, sub.Parts[reader.Part].Ranges
 	return &pullerv1.Plan{
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: at.Unscanned.Intersect(ranges).Proto(),
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
-		WatermarkFloor: floor, ScanWindowMs: uint64(window.Milliseconds()), Layout: s.config.Layout(),
+		WatermarkFloor: floor, Layout: s.config.Layout(),
+		Rolling: sub.Rolling, Established: len(at.Unscanned) == 0 && at.TS > sub.StartTS,
 	}, nil
 }
 

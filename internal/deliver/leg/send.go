@@ -5,36 +5,39 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	// maxMessageBytes keeps a message within every gRPC client's default limit, unless one row is not.
-	maxMessageBytes = 1 << 20
-	// rateSteps is how many messages a second a rate-limited scan is cut into.
-	rateSteps = 10
+	// A message is at most these, unless one row is more. It then fits the queue of a thin link, and a stalled reader holds little.
+	maxMessageBytes, maxMessagePages = 256 << 10, 256
 )
 
 type sender func(*pullerv1.ReadResponse) error
 
 // await receives from ready, and meanwhile sends heartbeats and obeys changes to the subscription.
 func await[T any](ctx context.Context, l *leg, ready <-chan T) (value T, open bool, err error) {
+	return awaitUntil(ctx, l, ready, nil)
+}
+
+// awaitUntil is await that gives up, with no error, at latest.
+func awaitUntil[T any](ctx context.Context, l *leg, ready <-chan T, latest <-chan time.Time) (value T, open bool, err error) {
 	for err == nil {
 		select {
 		case value, open = <-ready:
 			return value, open, nil
+		case <-latest:
+			return value, false, nil
 		case <-ctx.Done():
 			err = status.FromContextError(ctx.Err()).Err()
-		case <-l.sub.Outdated():
+		case <-l.sub.Load().Outdated():
 			err = l.refresh(ctx)
 		case <-l.heartbeat.C:
-			if l.progress.quietFor(heartbeatInterval) {
+			if l.status.quietFor(heartbeatInterval) {
 				err = l.transmit(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()})
 			}
 		}
@@ -45,24 +48,14 @@ func await[T any](ctx context.Context, l *leg, ready <-chan T) (value T, open bo
 func (l *leg) refresh(ctx context.Context) error {
 	sub, err := l.service.admit(ctx, l.request.Leg.Reader)
 	if err == nil {
-		l.setSubscription(sub)
+		l.sub.Store(sub)
 	}
 	return err
 }
 
-func (l *leg) setSubscription(sub *catalog.Subscription) {
-	l.sub = sub
-	l.progress.update(func() { l.progress.paused = sub.Paused })
-	l.scanRate = rate.NewLimiter(rate.Inf, math.MaxInt)
-	if sub.ScanRowsPerSecond > 0 {
-		share := float64(sub.ScanRowsPerSecond) / float64(len(sub.Parts)) / float64(max(l.request.ScanLanes, 1))
-		l.scanRate = rate.NewLimiter(rate.Limit(share), int(min(share/rateSteps+1, math.MaxInt32)))
-	}
-}
-
 // sendChanges sends message in as many parts as its changes need. Its progress goes with the last.
 func (l *leg) sendChanges(ctx context.Context, message *pullerv1.ReadResponse) error {
-	for len(message.Changes) > maxMessageBytes {
+	for len(message.Changes) > maxMessageBytes*3/2 { // a batch of the log is just over the limit
 		var head []byte
 		head, message.Changes, _ = change.Cut(message.Changes, math.MaxInt, maxMessageBytes)
 		if err := l.send(ctx, &pullerv1.ReadResponse{Changes: head}); err != nil {
@@ -76,30 +69,53 @@ func (l *leg) sendChanges(ctx context.Context, message *pullerv1.ReadResponse) e
 func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
 	for {
 		select {
-		case <-l.sub.Outdated():
+		case <-l.sub.Load().Outdated():
 			if err := l.refresh(ctx); err != nil {
 				return err
 			}
 		default:
 		}
-		if !l.sub.Paused {
+		if !l.sub.Load().Paused {
 			return l.transmit(message)
 		}
-		if _, _, err := await(ctx, l, time.After(heartbeatInterval)); err != nil {
+		if err := l.sleep(ctx, heartbeatInterval, "the subscription to be resumed"); err != nil {
 			return err
 		}
 	}
 }
 
+func (l *leg) sleep(ctx context.Context, d time.Duration, waitingFor string) error {
+	defer l.status.hinder(func() string { return waitingFor })()
+	_, _, err := await(ctx, l, time.After(d))
+	return err
+}
+
+func (l *leg) lockOut() (unlock func()) {
+	l.out.turn <- struct{}{}
+	return func() { <-l.out.turn }
+}
+
 func (l *leg) transmit(message *pullerv1.ReadResponse) error {
-	if keep := l.sub.Parts[l.request.Leg.Reader.Part].Keep; keep != nil {
-		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool { return keep(c.Key) })
+	if keep := l.sub.Load().Parts[l.request.Leg.Reader.Part].Keep; keep != nil {
+		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool {
+			kept := keep(c.Key)
+			if !kept && message.Snapshot {
+				message.Rows--
+			}
+			return kept
+		})
 	}
-	message.LayoutVersion = l.service.config.Layout().Version
+	defer l.lockOut()()
+	if l.out.overlay != nil {
+		if err := l.overlayLocked(message); err != nil {
+			return err
+		}
+	}
+	message.LayoutVersion, message.Established = l.service.config.Layout().Version, l.established.Load()
 	l.service.sentBytes.Add(float64(len(message.Changes)))
 	resolved := message.ResolvedTs
-	l.progress.beginSend()
-	err := l.out(message)
-	l.progress.endSend(resolved)
+	l.status.beginSend()
+	err := l.out.send(message)
+	l.status.endSend(resolved)
 	return err
 }

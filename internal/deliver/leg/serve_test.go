@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
 var errCaughtUp = errors.New("caught up")
@@ -25,12 +28,18 @@ type reader struct {
 	service *Service
 	// It stalls at one message in stallEvery; 0 is never.
 	stallEvery int
+	rolling    bool
 
 	ts        uint64
 	ahead     keys.Timeline
 	unscanned keys.Set
 	// got is each key's changes in this leg that are above the progress.
 	got map[string][]uint64
+	// latest is each key's last timestamp on any leg, and highTS the highest.
+	latest map[string]uint64
+	highTS uint64
+	// replaced counts the rows that a change stood in for.
+	replaced int
 }
 
 // readUntil returns how often each error ended a leg.
@@ -39,20 +48,21 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute) // on the bubble's clock
 	defer cancel()
 	ends := make(map[error]int)
+	r.latest = make(map[string]uint64)
 	for ends[errCaughtUp] == 0 {
-		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: r.ts, Unscanned: r.unscanned.Proto(), MaxPages: uint32(r.roll(4))}
+		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: r.ts, Unscanned: r.unscanned.Proto(), Rolling: r.rolling, MinPageTs: r.highTS}
 		for _, step := range r.ahead {
 			request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
 		}
 		r.got = make(map[string][]uint64)
 		l := newLeg(r.service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(message *pullerv1.ReadResponse) error {
-			if err := r.receive(message); err != nil || r.ts < until {
+			if err := r.receive(message); err != nil || r.ts < until || len(r.unscanned) > 0 {
 				return err
 			}
 			return errCaughtUp
 		})
 		err := l.serve(ctx, r.service.config.Feed.(feedOf))
-		if ends[err]++; !slices.Contains([]error{errCaughtUp, errGap, errFellBehind}, err) {
+		if ends[err]++; !slices.Contains([]error{errCaughtUp, errGap, errFellBehind, errOvertaken}, err) {
 			t.Fatalf("%v short of the end: %v", tso.Sub(until, r.ts), err)
 		}
 	}
@@ -65,13 +75,15 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 	if r.stallEvery > 0 && r.roll(r.stallEvery) == 0 {
 		time.Sleep(time.Duration(r.roll(8000)) * time.Millisecond)
 	}
+	if message.Snapshot {
+		return r.receiveRows(message)
+	}
 	for c := range change.All(message.Changes) {
 		key := string(c.Key)
+		r.latest[key], r.highTS = max(r.latest[key], c.CommitTS), max(r.highTS, c.CommitTS)
 		switch {
-		case !subscribed.Contains(key) || message.Snapshot != r.unscanned.Contains(key):
+		case !subscribed.Contains(key) || !r.rolling && r.unscanned.Contains(key):
 			return fmt.Errorf("%s: unexpected %v", key, c.Op)
-		case message.Snapshot:
-			r.unscanned = r.unscanned.Subtract(keys.Set{keys.Prefix(c.Key)})
 		case c.CommitTS <= slices.Max(append(r.got[key], r.progress(key))):
 			return fmt.Errorf("%s: %d is repeated or out of order", key, c.CommitTS)
 		default:
@@ -79,7 +91,7 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 		}
 	}
 	switch {
-	case len(message.Pages) > 0 && !message.Snapshot:
+	case len(message.Pages) > 0:
 		var err error
 		for _, page := range message.Pages {
 			err = errors.Join(err, r.settle(keys.FromProto(page.Range), page.Ts))
@@ -87,13 +99,35 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 		return err
 	case message.ResolvedTs == 0:
 		return nil
-	case message.ResolvedTs < r.ts || len(r.unscanned) > 0:
+	case message.ResolvedTs < r.ts || !r.rolling && len(r.unscanned) > 0:
 		return fmt.Errorf("resolved to %d after %d, with %v unscanned", message.ResolvedTs, r.ts, r.unscanned)
 	}
 	err := r.settle(keys.Everything, message.ResolvedTs)
 	r.ts = message.ResolvedTs
 	r.ahead.Forget(r.ts)
 	return err
+}
+
+// receiveRows checks that each key of the pages has its row, in order, or else a later change that the page accounts for.
+func (r *reader) receiveRows(message *pullerv1.ReadResponse) error {
+	for row := range change.All(message.Changes) {
+		if key := string(row.Key); !r.unscanned.Contains(key) || row.CommitTS < r.latest[key] || row.CommitTS > r.ts {
+			return fmt.Errorf("%s: a row at %d follows a change at %d, with the leg at %d", key, row.CommitTS, r.latest[key], r.ts)
+		}
+		r.unscanned = r.unscanned.Subtract(keys.Set{keys.Prefix(row.Key)})
+	}
+	for _, page := range message.Pages {
+		span := keys.FromProto(page.Range)
+		for _, letter := range subscribedLetters {
+			if key := string(letter); r.unscanned.Clip(span).Contains(key) {
+				if r.replaced++; r.latest[key] == 0 || page.Ts < r.latest[key] {
+					return fmt.Errorf("%s: a page at %d has no row, and the last change was at %d", key, page.Ts, r.latest[key])
+				}
+			}
+		}
+		r.unscanned = r.unscanned.Subtract(keys.Set{span})
+	}
+	return nil
 }
 
 // settle checks a claim that span is complete up to ts.
@@ -136,6 +170,61 @@ func TestLegsAreCompleteAndInOrder(t *testing.T) {
 	}
 }
 
+func TestRollingRowsNeverFollowANewerChange(t *testing.T) {
+	replaced := 0
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			m, service := startModel(t, seed, 1<<30, time.Duration(seed%4)*100*time.Millisecond, []int{0, 10, 40}[seed%3])
+			r := &reader{model: m, service: service, stallEvery: 20, rolling: true, ts: now(), unscanned: subscribed}
+			time.Sleep(time.Duration(seed%5) * time.Second)
+			r.readUntil(t, tso.Add(now(), 5*time.Second))
+			replaced += r.replaced
+			if time.Sleep(time.Minute); service.config.Backfill.Gate.Used().Memory != 0 {
+				t.Errorf("seed %d: %v is left", seed, service.config.Backfill.Gate.Used())
+			}
+		})
+	}
+	if replaced == 0 || replaced == 40*len(subscribedLetters) {
+		t.Errorf("changes replaced %d rows", replaced)
+	}
+}
+
+func TestAPageOlderThanWhatTheOverlayForgotIsNotSent(t *testing.T) {
+	r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{ResumeTs: 4})
+	r.service.config.Backfill.Gate = headroom.NewGate(1e15, 0)
+	r.beginOverlay()
+	if err := r.transmit(&pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("f000"), CommitTS: 6})}); err != nil {
+		t.Fatal(err)
+	}
+	if err := r.sendPages(t.Context(), snapshotRequest, []backfill.Page{newPage(1, 1)}); !errors.Is(err, errOvertaken) {
+		t.Errorf("a row at 5 followed a change at 6: %v", err)
+	}
+}
+
+// With nothing to spare, an established stream still gains ground, and a newcomer gets no changes and is told why.
+func TestOnlyEstablishedStreamsGoOnWithNothingToSpare(t *testing.T) {
+	for _, established := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+			service.config.Sends = headroom.NewGate(1e-3, 0)
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: now(), Established: established}
+			defer m.log.Pin(0).Close()
+			time.Sleep(time.Minute)
+			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(*pullerv1.ReadResponse) error { return nil })
+			ctx, cancel := context.WithCancel(t.Context())
+			var serving sync.WaitGroup
+			serving.Go(func() { _ = l.serve(ctx, service.config.Feed.(feedOf)) })
+			time.Sleep(time.Minute)
+			report := l.report()
+			if fresh := tso.Sub(now(), report.SentTs) < time.Second; fresh != established || !fresh && report.WaitingFor != "spare capacity" {
+				t.Errorf("established %t: it is %v behind, waiting for %q", established, tso.Sub(now(), report.SentTs), report.WaitingFor)
+			}
+			cancel()
+			serving.Wait()
+		})
+	}
+}
+
 // The feed resolves more slowly than the log lets go of what nobody reads.
 func TestLaggardRejoinsTheLogAfterOneRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -164,13 +253,13 @@ func TestHistoryWaitsUntilTheStoreHasPassedANewFeedsStart(t *testing.T) {
 }
 
 func TestTheLogIsKeptAWhileForALaggardThatAsks(t *testing.T) {
-	for lag, kept := range map[time.Duration]bool{laggardAfter / 2: false, 2 * laggardAfter: true} {
+	for lag, kept := range map[time.Duration]bool{keepLogFor / 2: false, 2 * keepLogFor: true} {
 		synctest.Test(t, func(t *testing.T) {
 			m, service := startModel(t, 1, 1<<30, time.Second, 0)
 			m.log.Keep(math.MaxUint64)
 			asked := now()
-			service.expect(tso.Add(asked, -lag))
-			if time.Sleep(expectFor - time.Second); kept != (m.log.Floor() <= asked) {
+			service.keepLog(tso.Add(asked, -lag))
+			if time.Sleep(keepLogFor - time.Second); kept != (m.log.Floor() <= asked) {
 				t.Errorf("for a stream %v behind, the log starts %v after its probe", lag, tso.Sub(m.log.Floor(), asked))
 			}
 			if time.Sleep(2 * time.Second); m.log.Floor() <= asked {

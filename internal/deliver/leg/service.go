@@ -1,13 +1,15 @@
 // Package leg serves consumers. A leg is one subscription's keys within one
-// span, from one puller: first any snapshot, then whatever the log lacks, both
-// from the store, and then the log. A leg keeps each key in order and repeats
-// nothing. When it cannot go on, it ends, and the merge code opens another.
+// span, from one puller: whatever the log lacks, from the store, and then the log.
+// An exact snapshot goes before those, and a rolling one beside them. A leg keeps
+// each key in order and repeats nothing. When it cannot go on, it ends, and the
+// merge code opens another.
 package leg
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,14 +22,13 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
-
-// expectFor outlasts the pause between a stream's probes, and most cut-offs.
-const expectFor = 20 * time.Second
 
 // Feed is the part of feed.Feed that legs use.
 type Feed interface {
@@ -35,17 +36,36 @@ type Feed interface {
 	Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.Watch
 	Coverage(set keys.Set, previousValues bool) (since, resolved uint64)
 	Count(set keys.Set) *fairfeedv1.ShardCounts
+	Load(set keys.Set) []*peerv1.LoadSample
+	ChangesPerSecond() float64
 	Slowest(set keys.Set, n int) []*fairfeedv1.ShardStatus
+}
+
+// Catalog is the part of catalog.Catalog that legs use.
+type Catalog interface {
+	Get(ctx context.Context, name string) (*catalog.Subscription, error)
+	Refresh(ctx context.Context, name string) (*catalog.Subscription, error)
+	TakeOver(ctx context.Context, name string, part uint32, replaces *uint64) (*catalog.Subscription, error)
+	Resume(sub *catalog.Subscription, part uint32, from *position.Position, edition uint64) (catalog.Resumption, error)
+	CheckPast(ctx context.Context, ts uint64) error
+	NoteReturn(sub *catalog.Subscription, part uint32, now uint64)
+	Progress(sub *catalog.Subscription) catalog.Progress
+	Rivals(name string, census admission.Census) admission.Backlog
 }
 
 // Config connects the service to the rest of a puller.
 type Config struct {
-	Catalog  *catalog.Catalog
+	Catalog  Catalog
 	Feed     Feed
 	Log      *changelog.Log
 	Backfill *backfill.Pool
-	Layout   func() *pullerv1.Layout
-	Metrics  prometheus.Registerer
+	// Sends is where all but live changes wait to be sent.
+	Sends *headroom.Gate
+	// Room says what the puller has to offer, and PlacementSilence for how long the placement server has not answered it.
+	Room             func() headroom.Room
+	PlacementSilence func() time.Duration
+	Layout           func() *pullerv1.Layout
+	Metrics          prometheus.Registerer
 }
 
 // Service implements pullerv1.PullerServer.
@@ -54,21 +74,22 @@ type Service struct {
 	config                  Config
 	sentBytes, snapshotRows prometheus.Counter
 	recheckTimeout          time.Duration
-	replays                 *replayTurns
-
-	congestion congestion
-	// laggards counts the legs that are far behind, and read from the store.
-	laggards atomic.Int32
 
 	mu   sync.Mutex
-	legs map[string]map[*leg]struct{} // by subscription
+	legs map[string]*openLegs // by subscription
+}
+
+// openLegs is one subscription's legs at this puller.
+type openLegs struct {
+	all      map[*leg]struct{}
+	scanPace scanPace
 }
 
 // NewService returns a service with no legs.
 func NewService(config Config) *Service {
 	with := promauto.With(config.Metrics)
 	return &Service{
-		config: config, replays: newReplayTurns(), recheckTimeout: 500 * time.Millisecond, legs: make(map[string]map[*leg]struct{}),
+		config: config, recheckTimeout: 500 * time.Millisecond, legs: make(map[string]*openLegs),
 		sentBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_delivered_bytes_total", Help: "Encoded changes and snapshot rows sent to consumers and gateways.",
 		}),
@@ -81,28 +102,6 @@ func NewService(config Config) *Service {
 // GetLayout returns this puller's view of the slices.
 func (s *Service) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*pullerv1.Layout, error) {
 	return s.config.Layout(), nil
-}
-
-// Probe says how well the log covers a leg.
-func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
-	sub, err := s.admit(ctx, request.Reader)
-	if err != nil {
-		return nil, err
-	}
-	s.expect(request.ProgressTs)
-	since, resolved := s.config.Feed.Coverage(legRanges(sub, request), sub.PreviousValues)
-	if resolved <= since {
-		resolved = 0 // it has only been told to start there
-	}
-	return &pullerv1.ProbeResponse{ResolvedTs: resolved, LogStartTs: since, LayoutVersion: s.config.Layout().Version, Laggards: uint32(s.laggards.Load())}, nil
-}
-
-// expect keeps the log for a while if a stream at ts is a laggard. Should that come
-// here, or come back, it would otherwise read again every shard that it has caught up on.
-func (s *Service) expect(ts uint64) {
-	if ts != 0 && tso.Sub(s.config.Feed.Now(), ts) > laggardAfter {
-		time.AfterFunc(expectFor, s.config.Log.Pin(ts).Close)
-	}
 }
 
 func legRanges(sub *catalog.Subscription, l *pullerv1.Leg) keys.Set {
@@ -125,31 +124,58 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 		return err
 	}
 	l := newLeg(s, sub, request, send)
-	if l.outCopies = sendCopies; len(l.ranges) == 0 {
+	l.out.copies = sendCopies
+	if len(l.ranges) == 0 {
 		return status.Errorf(codes.InvalidArgument, "subscription %q has no keys in %s", sub.Name, keys.FromProto(request.Leg.Span))
 	}
+	defer s.enrol(sub.Name, l)()
+	return l.run(ctx)
+}
+
+func (s *Service) enrol(name string, l *leg) (leave func()) {
 	s.mu.Lock()
-	if s.legs[sub.Name] == nil {
-		s.legs[sub.Name] = make(map[*leg]struct{})
+	defer s.mu.Unlock()
+	open := s.legs[name]
+	if open == nil {
+		open = &openLegs{all: make(map[*leg]struct{})}
+		s.legs[name] = open
 	}
-	s.legs[sub.Name][l] = struct{}{}
-	s.mu.Unlock()
-	defer func() {
+	open.all[l], l.scanPace = struct{}{}, &open.scanPace
+	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if delete(s.legs[sub.Name], l); len(s.legs[sub.Name]) == 0 {
-			delete(s.legs, sub.Name)
+		delete(open.all, l)
+		if len(open.all) == 0 {
+			delete(s.legs, name)
 		}
-	}()
-	return l.run(ctx)
+	}
+}
+
+// HeldBack lists the subscriptions that wait for the puller's spare capacity.
+func (s *Service) HeldBack() (names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, open := range s.legs {
+		for l := range open.all {
+			if strings.Contains(l.obstacle(), "capacity") {
+				names = append(names, name)
+				break
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // Reports describes the open legs of a subscription's consumers.
 func (s *Service) Reports(name string) []*peerv1.LegReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.legs[name] == nil {
+		return nil
+	}
 	var reports []*peerv1.LegReport
-	for l := range s.legs[name] {
+	for l := range s.legs[name].all {
 		if l.request.Leg.Reader.Session != 0 {
 			reports = append(reports, l.report())
 		}

@@ -19,6 +19,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
 var subscribed = keys.Set{{Start: "a", End: "c"}, {Start: "e", End: "i"}, {Start: "r", End: "s"}}
@@ -31,9 +33,16 @@ type clock struct {
 
 func (c clock) Now(ctx context.Context) (uint64, error) { return c.fake.Now(ctx) }
 
-func newService(c *catalog.Catalog, store backfill.Store) *Service {
+// emptyCatalog knows of no other subscription, and of no acknowledgement.
+type emptyCatalog struct{ Catalog }
+
+func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress   { return nil }
+func (emptyCatalog) Rivals(string, admission.Census) admission.Backlog { return nil }
+
+func newService(c Catalog, store backfill.Store) *Service {
 	return NewService(Config{
-		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store},
+		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store}, Sends: headroom.NewGate(1e15, 0),
+		Room:   func() headroom.Room { return headroom.Room{} },
 		Layout: func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
 	})
 }
@@ -181,13 +190,27 @@ type covering struct {
 
 func (c covering) Coverage(keys.Set, bool) (since, resolved uint64) { return c.since, c.resolved }
 
-func TestProbeClaimsNothingUntilTheStoreHasMovedTheFeed(t *testing.T) {
+func TestProbeSaysWhatALegWouldCost(t *testing.T) {
 	f := newFixture(t)
-	leg := &pullerv1.Leg{Reader: f.open(new(fairfeedv1.SubscribeRequest)).Reader}
-	for resolved, want := range map[uint64]uint64{99: 0, 100: 0, 101: 101} {
-		f.config.Feed = covering{since: 100, resolved: resolved}
-		if got := catalogtest.Must(f.Probe(t.Context(), leg)); got.ResolvedTs != want || got.LogStartTs != 100 {
-			t.Errorf("a feed from 100 that is at %d answered %v", resolved, got)
+	at := func(seconds time.Duration) uint64 { return tso.Add(1<<50, seconds*time.Second) }
+	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	const cutOff = time.Minute
+	f.config.PlacementSilence = func() time.Duration { return cutOff }
+	for name, c := range map[string]struct {
+		since, resolved, wantResolved uint64
+		scanning                      bool
+		wantDelay                     time.Duration
+	}{
+		"the log has it all":         {since: at(-9), resolved: at(2), wantResolved: at(2)},
+		"the feed has only begun":    {since: at(-9), wantResolved: at(0), wantDelay: coldStart},
+		"the keys are not followed":  {wantResolved: at(5 - coldStart/time.Second), wantDelay: coldStart + cutOff},
+		"the log starts too late":    {since: at(1), resolved: at(2), wantResolved: at(2), wantDelay: time.Second + cutOff},
+		"a scan needs the placement": {since: at(-9), resolved: at(2), scanning: true, wantResolved: at(2), wantDelay: cutOff},
+	} {
+		f.config.Feed = covering{Feed: feed.New(feed.Config{Now: at(5)}), since: c.since, resolved: c.resolved}
+		got := catalogtest.Must(f.Probe(t.Context(), &pullerv1.Leg{Reader: reader, ProgressTs: at(0), Scanning: c.scanning}))
+		if got.ResolvedTs != c.wantResolved || got.DelayMs != uint64(c.wantDelay.Milliseconds()) {
+			t.Errorf("%s: it answered %v", name, got)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -62,8 +63,9 @@ func (p *fakePuller) Drain(context.Context) error {
 	return nil
 }
 
-func (*fakePuller) Ready() error                     { return nil }
-func (p *fakePuller) API() fairfeedv1.FairfeedServer { return p }
+func (*fakePuller) Ready() error                        { return nil }
+func (p *fakePuller) Sense(l net.Listener) net.Listener { return l }
+func (p *fakePuller) API() fairfeedv1.FairfeedServer    { return p }
 
 func (p *fakePuller) record(request proto.Message) {
 	p.calls.Add(1)

@@ -56,6 +56,8 @@ type Puller interface {
 	Ready() error
 	// API is nil in a process that runs only sinks.
 	API() fairfeedv1.FairfeedServer
+	// Sense wraps the listener of TCP connections, whose queues say when the link is full.
+	Sense(net.Listener) net.Listener
 }
 
 // Server holds the port.
@@ -105,7 +107,7 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 		return err
 	}
 	grpcServer := s.newGRPCServer(puller)
-	mux := s.newMux()
+	mux := s.newMux(puller.Sense(s.listener))
 	grpcListener, httpListener := mux.Match(cmux.HTTP2()), mux.Match(cmux.Any())
 
 	// The first part to return ends the others, and its error is the cause.
@@ -140,8 +142,7 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 
 // newMux splits the port by protocol. HTTP/2 is left to gRPC's own transport,
 // which takes a third less CPU than net/http's.
-func (s *Server) newMux() cmux.CMux {
-	listener := s.listener
+func (s *Server) newMux(listener net.Listener) cmux.CMux {
 	if s.config.Guard.Encrypts() {
 		listener = newTLSListener(listener, s.config.Guard.ServerTLS(), s.config.Logger)
 	}

@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"container/heap"
 	"container/list"
 	"iter"
 	"time"
@@ -13,7 +12,7 @@ import (
 // interval costs a burst of millions a few entries instead of a second index.
 const sinceResolution = 10 * time.Millisecond
 
-// Backlog holds one node's waiting tasks. Changes take O(log n) amortized time.
+// Backlog holds waiting tasks. Changes take O(log n) amortized time.
 // The zero value is empty, and must not be copied once used.
 type Backlog[T any] struct {
 	classes  [Classes]classBacklog[T]
@@ -21,25 +20,22 @@ type Backlog[T any] struct {
 }
 
 type classBacklog[T any] struct {
-	size   int
-	lanes  map[uint64]*lane[T]           // by owner; none is empty
-	turns  list.List                     // the same lanes, next in turn first
-	ranked btree.Set[uint64]             // those of their owners that are Ranked
-	byDue  laneHeap[T]                   // the same lanes, earliest first task first
-	since  btree.Map[time.Duration, int] // how many began to wait in each interval
+	size  int
+	lanes map[uint64]*lane[T]           // by owner; none is empty
+	turns list.List                     // the same lanes, next in turn first
+	since btree.Map[time.Duration, int] // how many began to wait in each interval
 }
 
 type lane[T any] struct {
 	tasks taskHeap[T]
 	size  int
 	turn  *list.Element // in classBacklog.turns
-	index int           // in classBacklog.byDue
 }
 
 // Add makes a task wait. A new lane's turn comes after those already waiting.
 func (b *Backlog[T]) Add(t *Task[T]) {
 	if t.Waiting() {
-		panic("sched: task added twice")
+		panic("queue: task added twice")
 	}
 	c := &b.classes[t.Class]
 	if c.lanes == nil {
@@ -48,21 +44,13 @@ func (b *Backlog[T]) Add(t *Task[T]) {
 	l := c.lanes[t.Owner]
 	if l == nil {
 		l = new(lane[T])
-		c.lanes[t.Owner] = l
-		if t.Owner >= Ranked {
-			c.ranked.Insert(t.Owner)
-		}
+		c.lanes[t.Owner], l.turn = l, c.turns.PushBack(l)
 	}
 	b.arrivals++
 	t.arrival = b.arrivals
 	l.tasks.push(t)
+	l.size++
 	c.count(t, +1)
-	if l.size++; l.size == 1 {
-		l.turn = c.turns.PushBack(l)
-		heap.Push(&c.byDue, l)
-	} else {
-		heap.Fix(&c.byDue, l.index)
-	}
 }
 
 // Remove cancels a task. It does nothing if the task is not waiting.
@@ -75,41 +63,18 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 	l.tasks.remove(t)
 	c.count(t, -1)
 	t.arrival = 0
-	if l.size--; l.size == 0 {
+	l.size--
+	if l.size == 0 {
 		c.turns.Remove(l.turn)
-		heap.Remove(&c.byDue, l.index)
 		delete(c.lanes, t.Owner)
-		c.ranked.Delete(t.Owner)
-	} else {
-		heap.Fix(&c.byDue, l.index)
 	}
 }
 
 // Take removes a waiting task in order to start it, which uses its lane's turn.
 func (b *Backlog[T]) Take(t *Task[T]) {
 	c := &b.classes[t.Class]
-	turn := c.lanes[t.Owner].turn
-	if t == b.inTurnOf(t.Class) {
-		turn = c.turns.Front() // which may have been given to it
-	}
-	c.turns.MoveToBack(turn)
+	c.turns.MoveToBack(c.lanes[t.Owner].turn)
 	b.Remove(t)
-}
-
-// Reschedule changes a task's times without costing its lane a turn.
-func (b *Backlog[T]) Reschedule(t *Task[T], since, due time.Duration) {
-	if !t.Waiting() {
-		t.Since, t.Due = since, due
-		return
-	}
-	c := &b.classes[t.Class]
-	l := c.lanes[t.Owner]
-	l.tasks.remove(t)
-	c.count(t, -1)
-	t.Since, t.Due = since, due
-	l.tasks.push(t)
-	c.count(t, +1)
-	heap.Fix(&c.byDue, l.index)
 }
 
 // Len returns the number of waiting tasks of a class.
@@ -121,7 +86,7 @@ func (b *Backlog[T]) Oldest(class Class) (since time.Duration, ok bool) {
 	return since, ok
 }
 
-// First returns the lane's task that is due first, or nil, and the lane's size.
+// First returns the lane's first task, or nil, and the lane's size.
 func (b *Backlog[T]) First(of Lane) (*Task[T], int) {
 	l := b.classes[of.Class].lanes[of.Owner]
 	if l == nil {
@@ -159,26 +124,7 @@ func (b *Backlog[T]) inTurnOf(class Class) *Task[T] {
 	if c.size == 0 {
 		return nil
 	}
-	t := c.turns.Front().Value.(*lane[T]).tasks.root
-	if t.Owner >= Ranked {
-		lowest, _ := c.ranked.Min()
-		return c.lanes[lowest].tasks.root
-	}
-	return t
-}
-
-// earliest returns the task that is due first, or nil. Ties go to the more
-// urgent class.
-func (b *Backlog[T]) earliest() *Task[T] {
-	var best *Task[T]
-	for class := range Classes {
-		if c := &b.classes[class]; c.size > 0 {
-			if t := c.byDue[0].tasks.root; best == nil || t.Due < best.Due {
-				best = t
-			}
-		}
-	}
-	return best
+	return c.turns.Front().Value.(*lane[T]).tasks.root
 }
 
 func (c *classBacklog[T]) count(t *Task[T], delta int) {

@@ -23,13 +23,13 @@ func (b *Backlog[T]) CheckWaits(now time.Duration) error {
 // CheckSlots returns an error if a slot has leaked, the cap is broken, or a slot
 // is free while a task waits. held is the caller's own count of running tasks.
 // It must be called after Next has returned nil.
-func (q *Queue[T]) CheckSlots(held int) error {
-	switch running := q.Running(); {
+func (n *Node[T]) CheckSlots(held int) error {
+	switch running := n.Running(); {
 	case running != held:
 		return fmt.Errorf("%d slots are taken but %d are held", running, held)
-	case running > q.cap+q.excess:
-		return fmt.Errorf("%d tasks run on %d slots", running, q.cap)
-	case running < q.cap && q.InTurn() != nil:
+	case running > n.cap+n.excess:
+		return fmt.Errorf("%d tasks run on %d slots", running, n.cap)
+	case running < n.cap && len(n.claims) > 0:
 		return errors.New("a slot is free while a task waits")
 	}
 	return nil

@@ -1,14 +1,19 @@
-// Package queue decides which task gets a storage node's next free slot.
+// Package queue holds every rule by which work waits for something scarce.
 //
-// It is a pure state machine, with no goroutine, clock or I/O. Times are
-// offsets from an origin of the caller's choice. There is one Queue per storage
-// node, so a full or hung node blocks no other. The caller must:
+// A Node shares out one storage node's scan slots among all pullers. A Budget
+// shares out what one puller's live streams leave of its link, processors and
+// memory. A read of the store passes its puller's Budget first and takes a slot
+// last, so nothing waits while it holds a slot.
 //
-//  1. Serialize all calls on a queue.
-//  2. After every Add, Finish or SetCap, call Next until it returns nil, and
-//     start what it returns.
-//  3. Call Finish once for every task that Next returned or Adopt announced.
+// Both follow one order. Classes share by weight (class.go), the lanes of a class
+// take turns, and a lane serves its lowest rank first. Bulk work has a lane for
+// each size of job and is ranked by age, so the oldest goes first and a small
+// one still passes a large one.
 //
-// Time changes the order of tasks but never whether one may start, so there is
-// no timer to set and no wake-up to lose. The order itself is in rule.go.
+// They are pure state machines, with no goroutine, clock or I/O. Times are
+// offsets from an origin of the caller's choice. The caller must:
+//
+//  1. Serialize all calls on a Node or Budget.
+//  2. After every other call, call Next until it returns nil, and start what it returns.
+//  3. Give back what each started task took: Node.Finish, or Budget.Settle.
 package queue

@@ -1,8 +1,8 @@
 package queue
 
-// taskHeap orders a lane's tasks by due time. It is a pairing heap threaded
+// taskHeap orders a lane's tasks by rank and due time. It is a pairing heap threaded
 // through the tasks themselves: it allocates nothing, and takes O(log n)
-// amortized time. Tasks that arrive in due order, as a burst does, form a plain
+// amortized time. Tasks that arrive in order, as a burst does, form a plain
 // chain, on which every operation is O(1) and touches only the neighbours.
 type taskHeap[T any] struct {
 	root *Task[T]
@@ -90,28 +90,4 @@ func popSibling[T any](list **Task[T]) *Task[T] {
 		*list, t.sibling, t.back = t.sibling, nil, nil
 	}
 	return t
-}
-
-// laneHeap orders a class's lanes by their first tasks, as a heap.Interface.
-type laneHeap[T any] []*lane[T]
-
-func (h laneHeap[T]) Len() int           { return len(h) }
-func (h laneHeap[T]) Less(i, j int) bool { return h[i].tasks.root.before(h[j].tasks.root) }
-
-func (h laneHeap[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *laneHeap[T]) Push(x any) {
-	l := x.(*lane[T])
-	l.index = len(*h)
-	*h = append(*h, l)
-}
-
-func (h *laneHeap[T]) Pop() any {
-	last := len(*h) - 1
-	l := (*h)[last]
-	*h = (*h)[:last]
-	return l
 }

@@ -18,7 +18,7 @@ import (
 //
 //	cap N                                set the number of slots
 //	at DURATION                          set the clock
-//	add CLASS NAME... [owner=N] [due=D]  queue tasks, by default due now; rank=N is a Ranked owner
+//	add CLASS NAME... [OPTION=V]...      queue tasks, with a puller, owner, rank and due time (by default now)
 //	adopt CLASS NAME...                  count tasks that already run
 //	finish NAME...                       free slots
 //	cancel NAME...                       remove waiting tasks
@@ -33,7 +33,7 @@ func TestScripts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := script{t: t, queue: queue.NewQueue[string](0), tasks: make(map[string]*queue.Task[string])}
+			s := script{t: t, queue: newCluster[string](), tasks: make(map[string]*queue.Task[string]), pullers: make(map[string]int)}
 			for i, line := range strings.Split(string(text), "\n") {
 				line, _, _ = strings.Cut(line, "#")
 				command, want, _ := strings.Cut(line, "->")
@@ -48,10 +48,11 @@ func TestScripts(t *testing.T) {
 }
 
 type script struct {
-	t     *testing.T
-	now   time.Duration
-	queue *queue.Queue[string]
-	tasks map[string]*queue.Task[string]
+	t       *testing.T
+	now     time.Duration
+	queue   *cluster[string]
+	pullers map[string]int
+	tasks   map[string]*queue.Task[string]
 }
 
 func (s *script) run(verb string, args []string) (started string) {
@@ -62,25 +63,25 @@ func (s *script) run(verb string, args []string) (started string) {
 		s.now = parse(s.t, time.ParseDuration, args[0])
 	case "add":
 		for _, task := range s.define(args) {
-			s.queue.Add(task)
+			s.queue.add(s.pullers[task.Value], task)
 		}
 	case "adopt":
 		for _, task := range s.define(args) {
-			s.queue.Adopt(task.Class, 1)
+			s.queue.Adopt(&s.queue.pullers[s.pullers[task.Value]].holder, task.Class, 1)
 		}
 	case "finish":
 		for _, name := range args {
-			s.queue.Finish(s.tasks[name].Class, 1)
+			s.queue.finish(s.pullers[name], s.tasks[name])
 		}
 	case "cancel":
 		for _, name := range args {
-			s.queue.Remove(s.tasks[name])
+			s.queue.remove(s.pullers[name], s.tasks[name])
 		}
 	default:
 		s.t.Fatalf("unknown command %q", verb)
 	}
 	var names []string
-	for task := s.queue.Next(s.now); task != nil; task = s.queue.Next(s.now) {
+	for task := s.queue.next(s.now); task != nil; task = s.queue.next(s.now) {
 		names = append(names, task.Value)
 	}
 	return strings.Join(names, " ")
@@ -98,9 +99,8 @@ func (s *script) define(args []string) (tasks []*queue.Task[string]) {
 	for _, task := range tasks {
 		task.Class = parse(s.t, parseClass, args[0])
 		task.Owner = uint64(parse(s.t, strconv.Atoi, cmp.Or(options["owner"], "0")))
-		if rank, ok := options["rank"]; ok {
-			task.Owner = queue.Ranked | uint64(parse(s.t, strconv.Atoi, rank))
-		}
+		task.Rank = uint64(parse(s.t, strconv.Atoi, cmp.Or(options["rank"], "0")))
+		s.pullers[task.Value] = parse(s.t, strconv.Atoi, cmp.Or(options["puller"], "0"))
 		task.Due = parse(s.t, time.ParseDuration, cmp.Or(options["due"], s.now.String()))
 		s.tasks[task.Value] = task
 	}

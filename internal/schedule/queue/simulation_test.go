@@ -1,6 +1,7 @@
 package queue_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-// TestSimulation plays seeded hostile histories and checks, after every event,
+// TestSimulation plays seeded hostile histories on three pullers, and checks, after every event,
 // that no slot idles or leaks, the cap holds and nothing waits ten minutes. Each
 // history offers no more work than some order could serve in time.
 func TestSimulation(t *testing.T) {
@@ -33,13 +34,14 @@ const (
 type job struct {
 	task     queue.Task[*job]
 	node     *node
+	puller   int
 	running  bool
 	attempts int           // tells a stale completion from the current one
 	failsTo  time.Duration // until then, each success is followed by another error
 }
 
 type node struct {
-	queue *queue.Queue[*job]
+	queue *cluster[*job]
 	cap   int
 	// ceiling is the cap, or what ran when it was lowered, until that has drained.
 	ceiling          int
@@ -58,7 +60,7 @@ type simulation struct {
 func newSimulation(seed uint64) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0))}
 	for range 1 + s.random.IntN(2) {
-		n := &node{queue: queue.NewQueue[*job](0)}
+		n := &node{queue: newCluster[*job]()}
 		s.setCap(n)
 		s.nodes = append(s.nodes, n)
 	}
@@ -105,7 +107,7 @@ func (s *simulation) run() error {
 // counts as well as with the checks that run in production.
 func (s *simulation) step(n *node) error {
 	n.ceiling = max(n.cap, min(n.ceiling, n.running))
-	for task := n.queue.Next(s.now); task != nil; task = n.queue.Next(s.now) {
+	for task := n.queue.next(s.now); task != nil; task = n.queue.next(s.now) {
 		if wait := s.now - task.Since; wait > queue.MaxWait {
 			return fmt.Errorf("a %v task started after %v", task.Class, wait)
 		}
@@ -114,10 +116,11 @@ func (s *simulation) step(n *node) error {
 	if n.running > n.ceiling || n.running < n.cap && n.waiting > 0 {
 		return fmt.Errorf("%d run and %d wait with a cap of %d", n.running, n.waiting, n.cap)
 	}
-	if err := n.queue.CheckSlots(n.running); err != nil {
-		return err
+	err := n.queue.CheckSlots(n.running)
+	for i := range n.queue.pullers {
+		err = errors.Join(err, n.queue.pullers[i].CheckWaits(s.now))
 	}
-	return n.queue.CheckWaits(s.now)
+	return err
 }
 
 func (s *simulation) within(limit time.Duration, event func()) {
@@ -130,9 +133,9 @@ func (s *simulation) within(limit time.Duration, event func()) {
 
 func (s *simulation) anyNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
 
-func (s *simulation) create(lane queue.Lane, dueIn time.Duration) *job {
-	j := &job{node: s.anyNode()}
-	j.task = queue.Task[*job]{Lane: lane, Since: s.now, Due: s.now + dueIn, Value: j}
+func (s *simulation) create(lane queue.Lane, rank uint64, dueIn time.Duration) *job {
+	j := &job{node: s.anyNode(), puller: s.random.IntN(3)}
+	j.task = queue.Task[*job]{Order: queue.Order{Lane: lane, Rank: rank, Due: s.now + dueIn}, Since: s.now, Value: j}
 	s.jobs = append(s.jobs, j)
 	s.submit(j)
 	return j
@@ -143,7 +146,7 @@ func (s *simulation) submit(j *job) {
 		j.node = s.nodes[0]
 	}
 	j.node.waiting++
-	j.node.queue.Add(&j.task)
+	j.node.queue.add(j.puller, &j.task)
 }
 
 // release is what a caller does in every case: it cancels or frees.
@@ -152,10 +155,10 @@ func (s *simulation) release(j *job) (wasActive bool) {
 	case j.running:
 		j.running = false
 		j.node.running--
-		j.node.queue.Finish(j.task.Class, 1)
+		j.node.queue.finish(j.puller, &j.task)
 	case j.task.Waiting():
 		j.node.waiting--
-		j.node.queue.Remove(&j.task)
+		j.node.queue.remove(j.puller, &j.task)
 	default:
 		return false
 	}
@@ -191,30 +194,30 @@ func (s *simulation) setCap(n *node) {
 
 // scan queues a subscription's pages, or a laggard's reads, spread over eight minutes.
 func (s *simulation) scan(owner uint64) {
-	lane := queue.Lane{Class: queue.Page + queue.Class(s.random.IntN(2)), Owner: owner}
 	count := 1 + s.random.IntN(100)
+	lane := queue.BySize(queue.History+queue.Class(s.random.IntN(2)), uint64(count))
 	for i := range count {
-		s.create(lane, 8*time.Minute*time.Duration(i)/time.Duration(count))
+		s.create(lane, owner, 8*time.Minute*time.Duration(i)/time.Duration(count))
 	}
 }
 
 func (s *simulation) burst() {
-	class := queue.Class(s.random.IntN(int(queue.Page)))
+	class := queue.Class(s.random.IntN(int(queue.History)))
 	for range s.random.IntN(60) {
-		s.create(queue.Lane{Class: class, Owner: s.random.Uint64N(2)}, time.Duration(class)*5*time.Second)
+		s.create(queue.Lane{Class: class, Owner: s.random.Uint64N(2)}, 0, time.Duration(class)*5*time.Second)
 	}
 }
 
 // churn keeps more recoveries going than there are slots, for over ten minutes.
 func (s *simulation) churn() {
 	for range 20 {
-		s.create(queue.Lane{Class: queue.Recovery}, 0).failsTo = s.now + 11*time.Minute
+		s.create(queue.Lane{Class: queue.Recovery}, 0, 0).failsTo = s.now + 11*time.Minute
 	}
 }
 
 // outrun is an error that arrives before, or just after, its task has started.
 func (s *simulation) outrun() {
-	j := s.create(queue.Lane{Class: queue.Recovery}, 0)
+	j := s.create(queue.Lane{Class: queue.Recovery}, 0, 0)
 	s.within(registrationCost, func() { s.retry(j) })
 }
 
@@ -227,7 +230,7 @@ func (s *simulation) retry(j *job) {
 
 func (s *simulation) deleteOwner(owner uint64) {
 	for _, j := range s.jobs {
-		if !j.task.Class.Registers() && j.task.Owner == owner {
+		if !j.task.Class.Registers() && j.task.Rank == owner {
 			s.release(j)
 		}
 	}

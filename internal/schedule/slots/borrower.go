@@ -83,6 +83,18 @@ func (b *borrower) release(t *Ticket) {
 	}
 }
 
+// closeSlot counts the slot of a started task as a page's from now on.
+func (b *borrower) closeSlot(t *Ticket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n := t.node; !t.task.Waiting() && t != n.spare {
+		n.borrowed[t.task.Class]--
+		n.borrowed[queue.Page]++
+		t.task.Class = queue.Page
+		n.touch(t.task.Lane)
+	}
+}
+
 // takeStarting returns the tickets that were given a slot since the last call.
 func (b *borrower) takeStarting() []*Ticket {
 	b.mu.Lock()

@@ -107,13 +107,26 @@ func (b *Broker) SetMembers(addrs []string) {
 func (b *Broker) Submit(task Task) *Ticket {
 	t := &Ticket{start: task.Start}
 	t.task = queue.Task[*Ticket]{
-		Lane:  queue.Lane{Class: task.Class, Owner: task.Owner},
+		Order: queue.Order{Lane: queue.Lane{Class: task.Class, Owner: task.Owner}, Rank: task.Rank, Due: b.offset(task.Due)},
 		Since: b.offset(task.Since),
-		Due:   b.offset(task.Due),
 		Value: t,
 	}
 	b.borrower.submit(task.Node, t)
 	return t
+}
+
+// Acquire waits until task has a slot, or ctx ends. It sets the task's Start.
+func (b *Broker) Acquire(ctx context.Context, task Task) (*Ticket, error) {
+	started := make(chan struct{})
+	task.Start = func(*Ticket) { close(started) }
+	ticket := b.Submit(task)
+	select {
+	case <-started:
+		return ticket, nil
+	case <-ctx.Done():
+		ticket.Release()
+		return nil, context.Cause(ctx)
+	}
 }
 
 // Run starts tasks and lends slots until ctx ends, and then returns nil. It may

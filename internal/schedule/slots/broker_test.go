@@ -43,12 +43,12 @@ func TestRecoveriesDisplaceAnotherPullersPages(t *testing.T) {
 
 	a.Release()
 	second.await(t)
-	b.Release()
+	second.Release()
 	third.await(t)
 	if waiting.running() {
-		t.Fatal("a page passed a recovery")
+		t.Fatal("a second page passed a recovery")
 	}
-	second.Release()
+	b.Release()
 	waiting.await(t)
 }
 
@@ -66,10 +66,10 @@ func TestOrderHoldsAcrossPullers(t *testing.T) {
 	}
 	c[0].awaitLent(t, node, 1, 1001)
 	small := c[2].probe(slots.Task{Node: node, Class: queue.Page, Owner: 7, Due: time.Now().Add(time.Hour)})
-	overdue := c[2].probe(slots.Task{Node: node, Class: queue.History, Due: time.Now().Add(-time.Second)})
+	repair := c[2].probe(slots.Task{Node: node, Class: queue.History})
 	c[0].awaitLent(t, node, 1, 1003)
 
-	for _, successor := range []probe{overdue, next, small} {
+	for _, successor := range []probe{repair, small, next} {
 		holder.Release()
 		holder = successor.await(t)
 	}

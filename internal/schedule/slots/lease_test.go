@@ -90,10 +90,10 @@ func (a *actor) take(resp *peerv1.BorrowResponse) {
 
 func (a *actor) wantPages(count int) { a.wantPagesFor(0, count) }
 
-func (a *actor) wantPagesFor(owner uint64, count int) {
+func (a *actor) wantPagesFor(rank uint64, count int) {
 	for range count {
 		t := new(Ticket)
-		t.task = queue.Task[*Ticket]{Lane: queue.Lane{Class: queue.Page, Owner: owner}, Due: a.stage.now + time.Hour, Value: t}
+		t.task = queue.Task[*Ticket]{Order: queue.Order{Lane: queue.Lane{Class: queue.Page}, Rank: rank, Due: a.stage.now + time.Hour}, Value: t}
 		a.submit(a.stage.node, t)
 	}
 }
@@ -191,12 +191,12 @@ func TestAHomeThatWakesTakesOnlyItsShare(t *testing.T) {
 	s.expect(6, 0, 0)
 }
 
-func TestSnapshotsThatGoOneByOneKeepTheirOrderAcrossPullers(t *testing.T) {
+func TestTheOldestSnapshotGoesFirstAcrossPullers(t *testing.T) {
 	s := newStage(t, 3)
-	s.b.wantPagesFor(queue.Ranked|1, 100)
+	s.b.wantPagesFor(1, 100)
 	s.talk(s.b)
 	s.now += time.Millisecond
-	s.c.wantPagesFor(queue.Ranked|2, 100)
+	s.c.wantPagesFor(2, 100)
 	for range 5 {
 		s.b.finishAll()
 		s.talk(s.a, s.b, s.c)
@@ -225,7 +225,7 @@ func TestRegistrationsKeepASlotForAQuantum(t *testing.T) {
 	s := newStage(t, 1)
 	for range 10 {
 		ticket := new(Ticket)
-		ticket.task = queue.Task[*Ticket]{Lane: queue.Lane{Class: queue.Start}, Value: ticket}
+		ticket.task = queue.Task[*Ticket]{Order: queue.Order{Lane: queue.Lane{Class: queue.Start}}, Value: ticket}
 		s.b.submit(s.node, ticket)
 	}
 	s.b.takeStarting() // the spare
@@ -243,20 +243,30 @@ func TestRegistrationsKeepASlotForAQuantum(t *testing.T) {
 	}
 }
 
-func TestOneBorrowersRegistrationsLeaveHalfToPages(t *testing.T) {
-	s := newStage(t, 4)
-	s.c.wantPages(8)
+func TestARefusalClosesASlotAtBulkWorksExpense(t *testing.T) {
+	s := newStage(t, 3)
+	s.c.wantPages(100)
 	s.talk(s.c)
-	for range 10 {
+	recovery := func() *Ticket {
 		ticket := new(Ticket)
-		ticket.task = queue.Task[*Ticket]{Lane: queue.Lane{Class: queue.Recovery}, Value: ticket}
+		ticket.task = queue.Task[*Ticket]{Order: queue.Order{Lane: queue.Lane{Class: queue.Recovery}}, Value: ticket}
 		s.b.submit(s.node, ticket)
+		return ticket
 	}
-	s.b.takeStarting() // the spare
+	spare := recovery()
+	s.b.takeStarting()
+	s.b.closeSlot(spare)
+	refused := recovery()
 	s.talk(s.b)
-	for _, pages := range []int{2, 2, 0} {
-		s.c.finishAll()
-		s.talk(s.a, s.b, s.c)
-		s.expect(0, 4-pages, pages)
-	}
+	s.c.finishAll()
+	s.talk(s.c, s.b)
+	s.expect(0, 1, 2)
+
+	s.b.closeSlot(refused)
+	s.b.running = nil
+	recovery()
+	s.talk(s.b)
+	s.c.finishAll()
+	s.talk(s.c, s.b)
+	s.expect(0, 1, 1)
 }

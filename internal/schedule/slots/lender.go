@@ -209,7 +209,7 @@ func (l *lender) enrolLocked(p *pool, s *session) {
 func (l *lender) poolLocked(node uint64) *pool {
 	p := l.pools[node]
 	if p == nil {
-		p = &pool{id: node, queue: queue.NewQueue[*claim](l.cap), accounts: make(map[*session]*account)}
+		p = &pool{id: node, queue: queue.NewNode[*claim](l.cap), accounts: make(map[*session]*account)}
 		l.pools[node] = p
 		for _, s := range l.sessions {
 			l.enrolLocked(p, s)

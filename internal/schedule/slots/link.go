@@ -160,7 +160,7 @@ func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
 		demand := &peerv1.SlotDemand{Class: uint32(lane.Class), Owner: lane.Owner}
 		if first, size := n.waiting.First(lane); first != nil {
 			demand.Waiting = uint64(size)
-			demand.AgeNanos = int64(now - first.Since)
+			demand.Rank = first.Rank
 			demand.DueInNanos = int64(first.Due - now)
 		}
 		usage.Demands = append(usage.Demands, demand)

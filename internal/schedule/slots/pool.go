@@ -11,7 +11,7 @@ import (
 // those that the accounts report plus the grants still on their way.
 type pool struct {
 	id       uint64
-	queue    *queue.Queue[*claim]
+	queue    *queue.Node[*claim]
 	accounts map[*session]*account // of the borrowers that name this puller as the home
 	// disputed is set while only some borrowers have an account. The others may
 	// run tasks that are not counted here.
@@ -22,8 +22,6 @@ type pool struct {
 	// forfeited is how many of the queue's slots are those of borrowers that lapsed long ago,
 	// or are cut off from the node. They are lent again, so the queue has that many more.
 	forfeited int
-	// slots is the node's whole cap, of which the queue may have only a share.
-	slots int
 }
 
 // account is one borrower's use of a pool.
@@ -31,16 +29,17 @@ type account struct {
 	pool    *pool
 	session *session
 	running [queue.Classes]uint32
-	unseen  [queue.Classes]int // the sums over its claims
-	claims  map[queue.Lane]*claim
+	// holder counts those, and the grants on their way to the borrower.
+	holder queue.Holder
+	claims map[queue.Lane]*claim
 	// unanswered is set while the borrower cannot get through to the node.
 	unanswered bool
 }
 
-// claim stands in the queue for all of a borrower's tasks in one lane, with the
-// times of the first. It is in the queue exactly when waiting > unseen and the account is eligible.
+// claim stands in the queue for all of a borrower's tasks in one lane.
+// It is in the queue exactly when waiting > unseen and the account is eligible.
 type claim struct {
-	task    queue.Task[*claim]
+	queued  queue.Claim[*claim]
 	account *account
 	waiting uint64 // as last reported
 	unseen  uint64 // grants that the borrower had not seen by then
@@ -53,7 +52,7 @@ func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienc
 // pullers that lose sight of each other split the slots instead of each taking all.
 func (p *pool) tally(sessions map[string]*session, slots int) {
 	var present, dissenting, answered, kept, cutOff int
-	p.forfeited, p.slots = 0, slots
+	p.forfeited = 0
 	for _, s := range sessions {
 		switch a := p.accounts[s]; {
 		case a == nil:
@@ -61,13 +60,13 @@ func (p *pool) tally(sessions map[string]*session, slots int) {
 				dissenting++
 			}
 		case s.lapsed && s.lapsedTicks <= holdTicks:
-			kept += a.held()
+			kept += a.holder.Held()
 		case s.lapsed:
-			p.forfeited += a.held()
+			p.forfeited += a.holder.Held()
 		case a.unanswered:
-			present, cutOff = present+1, cutOff+a.held()
+			present, cutOff = present+1, cutOff+a.holder.Held()
 		default:
-			present, answered = present+1, answered+a.held()+len(a.claims)
+			present, answered = present+1, answered+a.holder.Held()+len(a.claims)
 		}
 	}
 	if disputed := present > 0 && dissenting > 0; disputed != p.disputed {
@@ -88,49 +87,12 @@ func (p *pool) dispatch(now time.Duration) {
 	if p.suspended() {
 		return
 	}
-	for t := p.queue.Next(now); t != nil; t = p.queue.Next(now) {
-		c := p.neediest(t.Value, now)
-		if p.yieldsToPages(c) {
-			t.Value.requeue()
-			t = p.queue.Divert(t.Class, queue.Page)
-			c = p.neediest(t.Value, now)
-		}
+	for won := p.queue.Next(now); won != nil; won = p.queue.Next(now) {
+		c := won.Value
 		c.unseen++
-		c.account.unseen[t.Class]++
 		c.requeue()
-		t.Value.requeue()
 		c.account.session.grant(c)
 	}
-}
-
-// yieldsToPages keeps one borrower's registrations to half of the slots while pages wait. With its
-// spare it could hardly keep more busy, and if it were cut off it would idle them all for the others.
-func (p *pool) yieldsToPages(c *claim) bool {
-	shared := p.slots > 2 && len(p.accounts) > 1
-	return shared && c.task.Class.Registers() && c.account.registering() >= p.slots/2 && p.queue.Len(queue.Page) > 0
-}
-
-// neediest returns who gets the slot that first won for its lane: the borrower in that
-// lane who holds the fewest. One that is cut off from the node never gives a slot back,
-// and by turns would soon have them all. One that is short of CPU would hold them while
-// the others idle. Overdue pages keep their order.
-func (p *pool) neediest(first *claim, now time.Duration) *claim {
-	if t := &first.task; t.Class == queue.Page && t.Due <= now {
-		return first
-	}
-	count := (*account).held
-	if first.task.Class.Registers() {
-		count = (*account).registering
-	}
-	best, fewest := first, count(first.account)
-	for _, a := range p.accounts {
-		if c := a.claims[first.task.Lane]; c != nil && c.task.Waiting() {
-			if held := count(a); held < fewest {
-				best, fewest = c, held
-			}
-		}
-	}
-	return best
 }
 
 // load returns the slots that borrowers hold and the tasks that wait for one.
@@ -140,7 +102,7 @@ func (p *pool) load() (held int, waiting uint64) {
 			held += int(n)
 		}
 		for _, c := range a.claims {
-			if c.task.Waiting() {
+			if c.queued.Waiting() {
 				waiting += c.waiting - c.unseen
 			}
 		}
@@ -160,33 +122,21 @@ func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
 		c := a.claims[lane]
 		if c == nil {
 			c = &claim{account: a}
-			c.task.Lane, c.task.Value = lane, c
+			c.queued.Lane, c.queued.Holder, c.queued.Value = lane, &a.holder, c
 			a.claims[lane] = c
 		}
 		c.waiting = d.Waiting
-		a.pool.queue.Reschedule(&c.task, now-time.Duration(d.AgeNanos), now+time.Duration(d.DueInNanos))
+		c.queued.Rank, c.queued.Due = d.Rank, now+time.Duration(d.DueInNanos)
 		c.requeue()
 	}
 }
 
 func (a *account) setRunning(running [queue.Classes]uint32) {
 	for class := range queue.Classes {
-		a.pool.queue.Finish(class, int(a.running[class]))
-		a.pool.queue.Adopt(class, int(running[class]))
+		a.pool.queue.Finish(&a.holder, class, int(a.running[class]))
+		a.pool.queue.Adopt(&a.holder, class, int(running[class]))
 	}
 	a.running = running
-}
-
-// held counts the borrower's running tasks, and the grants on their way to it.
-func (a *account) held() int { return a.heldBefore(queue.Classes) }
-
-func (a *account) registering() int { return a.heldBefore(queue.Page) }
-
-func (a *account) heldBefore(end queue.Class) (held int) {
-	for class := range end {
-		held += int(a.running[class]) + a.unseen[class]
-	}
-	return held
 }
 
 func (a *account) eligible() bool { return !a.session.lapsed && !a.unanswered }
@@ -208,22 +158,20 @@ func (a *account) withdraw() {
 // settle ends a grant's time in flight. If the borrower used the slot, the same
 // report counts it among the running tasks and brings the claim up to date.
 func (c *claim) settle() {
-	c.account.pool.queue.Finish(c.task.Class, 1)
+	c.account.pool.queue.Finish(&c.account.holder, c.queued.Class, 1)
 	c.unseen--
-	c.account.unseen[c.task.Class]--
 	c.waiting -= min(c.waiting, 1)
 	c.requeue()
 }
 
 func (c *claim) requeue() {
 	queue := c.account.pool.queue
-	switch {
-	case c.waiting <= c.unseen || !c.account.eligible():
-		queue.Remove(&c.task)
-	case !c.task.Waiting():
-		queue.Add(&c.task)
+	if c.waiting > c.unseen && c.account.eligible() {
+		queue.Add(&c.queued)
+	} else {
+		queue.Remove(&c.queued)
 	}
-	if c.waiting == 0 && c.unseen == 0 && c.account.claims[c.task.Lane] == c {
-		delete(c.account.claims, c.task.Lane)
+	if c.waiting == 0 && c.unseen == 0 && c.account.claims[c.queued.Lane] == c {
+		delete(c.account.claims, c.queued.Lane)
 	}
 }

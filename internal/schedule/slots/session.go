@@ -39,8 +39,8 @@ func (s *session) grant(c *claim) {
 	s.unseen = append(s.unseen, c)
 	s.unsent = append(s.unsent, &peerv1.SlotGrant{
 		NodeId: c.account.pool.id,
-		Class:  uint32(c.task.Class),
-		Owner:  c.task.Owner,
+		Class:  uint32(c.queued.Class),
+		Owner:  c.queued.Owner,
 	})
 	s.wake.Raise()
 }

@@ -53,13 +53,3 @@ func (l *lender) stats() (nodes []*fairfeedv1.NodeStatus) {
 	slices.SortFunc(nodes, func(a, b *fairfeedv1.NodeStatus) int { return cmp.Compare(a.Id, b.Id) })
 	return nodes
 }
-
-// UrgentRegistrations returns how many of this puller's recoveries and starts wait for a slot.
-func (b *Broker) UrgentRegistrations() (waiting int) {
-	b.borrower.mu.Lock()
-	defer b.borrower.mu.Unlock()
-	for _, n := range b.borrower.nodes {
-		waiting += n.waiting.Len(queue.Recovery) + n.waiting.Len(queue.Start)
-	}
-	return waiting
-}

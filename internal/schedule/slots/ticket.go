@@ -7,15 +7,16 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
+// closedFor outlasts the pause before a refused task tries again.
+const closedFor = time.Second
+
 // Task is work that needs a slot on one storage node.
 type Task struct {
 	Node  uint64
 	Class queue.Class
-	// Owner is whom the task takes turns for, usually a subscription's id.
-	Owner uint64
-	// Since is when the wait began, and Due when the task becomes urgent. The
-	// zero time means now. Tasks of one owner and class start in order of Due,
-	// then of submission.
+	// Owner is whom the task takes turns for. An owner's tasks start in order of Rank, then of Due.
+	Owner, Rank uint64
+	// Since is when the wait began, and Due when the task becomes urgent. The zero time means now.
 	Since, Due time.Time
 	// Start is called once the task has a slot, from the broker's goroutine
 	// with no lock held. It must not block for long and may race with Release.
@@ -37,6 +38,15 @@ type Ticket struct {
 func (t *Ticket) Release() {
 	if !t.released.Swap(true) {
 		t.node.borrower.release(t)
+	}
+}
+
+// Refused is Release for a task that the node was too busy to take. Its slot stays closed
+// for a while, and bulk work bears that: a registration gets the next slot all the same.
+func (t *Ticket) Refused() {
+	if !t.released.Swap(true) {
+		t.node.borrower.closeSlot(t)
+		time.AfterFunc(closedFor, func() { t.node.borrower.release(t) })
 	}
 }
 

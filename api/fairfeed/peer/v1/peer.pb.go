@@ -298,12 +298,14 @@ type LegReport struct {
 	ShardsDone                uint64  `protobuf:"varint,8,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
 	ShardsQueued              uint64  `protobuf:"varint,9,opt,name=shards_queued,json=shardsQueued,proto3" json:"shards_queued,omitempty"`
 	ShardsScanning            uint64  `protobuf:"varint,10,opt,name=shards_scanning,json=shardsScanning,proto3" json:"shards_scanning,omitempty"`
-	// In the SNAPSHOT phase, no shard of the span at or after this key has been queued yet.
+	// In the SNAPSHOT phase, no shard of the span at or after this key has had its turn yet.
 	NextKey []byte `protobuf:"bytes,11,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// No send has had to wait for the consumer lately, whatever happened before.
 	ConsumerKeepsUp bool `protobuf:"varint,12,opt,name=consumer_keeps_up,json=consumerKeepsUp,proto3" json:"consumer_keeps_up,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How long the send in progress has waited for the consumer.
+	SecondsBlocked float64 `protobuf:"fixed64,13,opt,name=seconds_blocked,json=secondsBlocked,proto3" json:"seconds_blocked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LegReport) Reset() {
@@ -418,6 +420,13 @@ func (x *LegReport) GetConsumerKeepsUp() bool {
 		return x.ConsumerKeepsUp
 	}
 	return false
+}
+
+func (x *LegReport) GetSecondsBlocked() float64 {
+	if x != nil {
+		return x.SecondsBlocked
+	}
+	return 0
 }
 
 // What snapshots have lately cost on one storage node.
@@ -652,7 +661,7 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"resolvedTs\x120\n" +
 	"\x06shards\x18\x03 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12?\n" +
 	"\x0eslowest_shards\x18\x04 \x03(\v2\x18.fairfeed.v1.ShardStatusR\rslowestShards\x12/\n" +
-	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legs\"\x9d\x04\n" +
+	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legs\"\xc6\x04\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
@@ -668,7 +677,8 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x0fshards_scanning\x18\n" +
 	" \x01(\x04R\x0eshardsScanning\x12\x19\n" +
 	"\bnext_key\x18\v \x01(\fR\anextKey\x12*\n" +
-	"\x11consumer_keeps_up\x18\f \x01(\bR\x0fconsumerKeepsUp\"B\n" +
+	"\x11consumer_keeps_up\x18\f \x01(\bR\x0fconsumerKeepsUp\x12'\n" +
+	"\x0fseconds_blocked\x18\r \x01(\x01R\x0esecondsBlocked\"B\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\v\n" +

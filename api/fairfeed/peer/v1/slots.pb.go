@@ -280,14 +280,13 @@ func (x *NodeUsage) GetUnanswered() bool {
 // The waiting tasks of one class and owner.
 type SlotDemand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 recovery, 1 start, 2 standby, 3 page, 4 history.
+	// 0 recovery, 1 start, 2 standby, 3 history, 4 page.
 	Class   uint32 `protobuf:"varint,1,opt,name=class,proto3" json:"class,omitempty"`
 	Owner   uint64 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Waiting uint64 `protobuf:"varint,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// Of the task that is due first. Both are relative to the time of sending,
-	// because clocks differ.
-	AgeNanos      int64 `protobuf:"zigzag64,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	DueInNanos    int64 `protobuf:"zigzag64,5,opt,name=due_in_nanos,json=dueInNanos,proto3" json:"due_in_nanos,omitempty"`
+	// Of the first task. The time is relative to that of sending, because clocks differ.
+	DueInNanos    int64  `protobuf:"zigzag64,5,opt,name=due_in_nanos,json=dueInNanos,proto3" json:"due_in_nanos,omitempty"`
+	Rank          uint64 `protobuf:"varint,6,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,16 +342,16 @@ func (x *SlotDemand) GetWaiting() uint64 {
 	return 0
 }
 
-func (x *SlotDemand) GetAgeNanos() int64 {
+func (x *SlotDemand) GetDueInNanos() int64 {
 	if x != nil {
-		return x.AgeNanos
+		return x.DueInNanos
 	}
 	return 0
 }
 
-func (x *SlotDemand) GetDueInNanos() int64 {
+func (x *SlotDemand) GetRank() uint64 {
 	if x != nil {
-		return x.DueInNanos
+		return x.Rank
 	}
 	return 0
 }
@@ -495,15 +494,15 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2\x1c.fairfeed.peer.v1.SlotDemandR\ademands\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x04 \x01(\bR\n" +
-	"unanswered\"\x91\x01\n" +
+	"unanswered\"\x8e\x01\n" +
 	"\n" +
 	"SlotDemand\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\x04R\awaiting\x12\x1b\n" +
-	"\tage_nanos\x18\x04 \x01(\x12R\bageNanos\x12 \n" +
+	"\awaiting\x18\x03 \x01(\x04R\awaiting\x12 \n" +
 	"\fdue_in_nanos\x18\x05 \x01(\x12R\n" +
-	"dueInNanos\"t\n" +
+	"dueInNanos\x12\x12\n" +
+	"\x04rank\x18\x06 \x01(\x04R\x04rankJ\x04\b\x04\x10\x05\"t\n" +
 	"\x0eBorrowResponse\x123\n" +
 	"\x06grants\x18\x01 \x03(\v2\x1b.fairfeed.peer.v1.SlotGrantR\x06grants\x12-\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"P\n" +

@@ -119,11 +119,13 @@ type Plan struct {
 	ResumeTs  uint64                 `protobuf:"varint,3,opt,name=resume_ts,json=resumeTs,proto3" json:"resume_ts,omitempty"`
 	Unscanned []*v1.KeyRange         `protobuf:"bytes,4,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
 	// Watermarks below this are withheld.
-	WatermarkFloor uint64 `protobuf:"varint,5,opt,name=watermark_floor,json=watermarkFloor,proto3" json:"watermark_floor,omitempty"`
-	// How long the remaining snapshot pages may be spread over.
-	ScanWindowMs   uint64  `protobuf:"varint,6,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
+	WatermarkFloor uint64  `protobuf:"varint,5,opt,name=watermark_floor,json=watermarkFloor,proto3" json:"watermark_floor,omitempty"`
 	Layout         *Layout `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
 	CurrentSession *uint64 `protobuf:"varint,8,opt,name=current_session,json=currentSession,proto3,oneof" json:"current_session,omitempty"`
+	// These are as in a ReadRequest.
+	Rolling     bool   `protobuf:"varint,20,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	MinPageTs   uint64 `protobuf:"varint,21,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
+	Established bool   `protobuf:"varint,22,opt,name=established,proto3" json:"established,omitempty"`
 	// How much of the snapshot the position covers.
 	SnapshotRows  uint64 `protobuf:"varint,12,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
 	SnapshotBytes uint64 `protobuf:"varint,13,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
@@ -206,13 +208,6 @@ func (x *Plan) GetWatermarkFloor() uint64 {
 	return 0
 }
 
-func (x *Plan) GetScanWindowMs() uint64 {
-	if x != nil {
-		return x.ScanWindowMs
-	}
-	return 0
-}
-
 func (x *Plan) GetLayout() *Layout {
 	if x != nil {
 		return x.Layout
@@ -225,6 +220,27 @@ func (x *Plan) GetCurrentSession() uint64 {
 		return *x.CurrentSession
 	}
 	return 0
+}
+
+func (x *Plan) GetRolling() bool {
+	if x != nil {
+		return x.Rolling
+	}
+	return false
+}
+
+func (x *Plan) GetMinPageTs() uint64 {
+	if x != nil {
+		return x.MinPageTs
+	}
+	return 0
+}
+
+func (x *Plan) GetEstablished() bool {
+	if x != nil {
+		return x.Established
+	}
+	return false
 }
 
 func (x *Plan) GetSnapshotRows() uint64 {
@@ -370,7 +386,9 @@ type Leg struct {
 	Reader *Reader                `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
 	Span   *v1.KeyRange           `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// In a probe: the stream's progress in span. If that is far behind, the puller keeps its log for a while.
-	ProgressTs    uint64 `protobuf:"varint,3,opt,name=progress_ts,json=progressTs,proto3" json:"progress_ts,omitempty"`
+	ProgressTs uint64 `protobuf:"varint,3,opt,name=progress_ts,json=progressTs,proto3" json:"progress_ts,omitempty"`
+	// In a probe: whether some of its snapshot is still to be read.
+	Scanning      bool `protobuf:"varint,4,opt,name=scanning,proto3" json:"scanning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +442,13 @@ func (x *Leg) GetProgressTs() uint64 {
 		return x.ProgressTs
 	}
 	return 0
+}
+
+func (x *Leg) GetScanning() bool {
+	if x != nil {
+		return x.Scanning
+	}
+	return false
 }
 
 // Every change in range at or below ts is delivered.
@@ -485,15 +510,13 @@ type ReadRequest struct {
 	ResumeTs uint64                 `protobuf:"varint,2,opt,name=resume_ts,json=resumeTs,proto3" json:"resume_ts,omitempty"`
 	// Ranges that are further than resume_ts.
 	Ahead []*Progress `protobuf:"bytes,3,rep,name=ahead,proto3" json:"ahead,omitempty"`
-	// Ranges to read as of resume_ts first.
-	Unscanned    []*v1.KeyRange `protobuf:"bytes,4,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
-	ScanWindowMs uint64         `protobuf:"varint,5,opt,name=scan_window_ms,json=scanWindowMs,proto3" json:"scan_window_ms,omitempty"`
-	// How many legs of this stream scan at once, and so share its rate limit.
-	ScanLanes uint32 `protobuf:"varint,6,opt,name=scan_lanes,json=scanLanes,proto3" json:"scan_lanes,omitempty"`
-	// How many pages a response may carry, if more than one.
-	MaxPages uint32 `protobuf:"varint,7,opt,name=max_pages,json=maxPages,proto3" json:"max_pages,omitempty"`
-	// How long until the scan window begins. Until then the stream's earlier legs go first.
-	ScanDelayMs   uint64 `protobuf:"varint,8,opt,name=scan_delay_ms,json=scanDelayMs,proto3" json:"scan_delay_ms,omitempty"`
+	// Ranges whose rows are owed. They are read first, as of resume_ts, unless rolling is set.
+	Unscanned []*v1.KeyRange `protobuf:"bytes,4,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
+	// Reads them beside the changes, each page as of the leg's progress, once that is min_page_ts or more.
+	Rolling   bool   `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	MinPageTs uint64 `protobuf:"varint,10,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
+	// The stream has been live, so its changes go before any newcomer's work.
+	Established   bool `protobuf:"varint,11,opt,name=established,proto3" json:"established,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,51 +579,44 @@ func (x *ReadRequest) GetUnscanned() []*v1.KeyRange {
 	return nil
 }
 
-func (x *ReadRequest) GetScanWindowMs() uint64 {
+func (x *ReadRequest) GetRolling() bool {
 	if x != nil {
-		return x.ScanWindowMs
+		return x.Rolling
+	}
+	return false
+}
+
+func (x *ReadRequest) GetMinPageTs() uint64 {
+	if x != nil {
+		return x.MinPageTs
 	}
 	return 0
 }
 
-func (x *ReadRequest) GetScanLanes() uint32 {
+func (x *ReadRequest) GetEstablished() bool {
 	if x != nil {
-		return x.ScanLanes
+		return x.Established
 	}
-	return 0
-}
-
-func (x *ReadRequest) GetMaxPages() uint32 {
-	if x != nil {
-		return x.MaxPages
-	}
-	return 0
-}
-
-func (x *ReadRequest) GetScanDelayMs() uint64 {
-	if x != nil {
-		return x.ScanDelayMs
-	}
-	return 0
+	return false
 }
 
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded fairfeed.v1.Changes.
 	Changes []byte `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// Set when the changes are pages from the store: the progress that they complete.
+	// Set when the changes are pages from the store: the progress that they complete. That of
+	// a snapshot holds only for a stream which also has every change up to its timestamp.
 	Pages []*Progress `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
-	// Whether those pages are part of the snapshot.
-	Snapshot bool `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// If not 0, the whole leg is complete up to here.
+	// Whether those pages are part of the snapshot, and how many rows they have.
+	Snapshot bool   `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Rows     uint32 `protobuf:"varint,9,opt,name=rows,proto3" json:"rows,omitempty"`
+	// If not 0, the leg has sent every change up to here.
 	ResolvedTs    uint64 `protobuf:"varint,4,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
 	LayoutVersion uint64 `protobuf:"varint,5,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	// Set on a heartbeat.
 	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	// The leg's snapshot leaves slots idle, which the stream's next leg could use.
-	SlotsIdle bool `protobuf:"varint,7,opt,name=slots_idle,json=slotsIdle,proto3" json:"slots_idle,omitempty"`
-	// Set with a snapshot's pages while it has a rate limit. Each puller then scans only one leg of the stream.
-	RateLimited   bool `protobuf:"varint,8,opt,name=rate_limited,json=rateLimited,proto3" json:"rate_limited,omitempty"`
+	// The leg's changes count as live. Its other messages are a newcomer's bulk work.
+	Established   bool `protobuf:"varint,10,opt,name=established,proto3" json:"established,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +672,13 @@ func (x *ReadResponse) GetSnapshot() bool {
 	return false
 }
 
+func (x *ReadResponse) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 func (x *ReadResponse) GetResolvedTs() uint64 {
 	if x != nil {
 		return x.ResolvedTs
@@ -677,29 +700,22 @@ func (x *ReadResponse) GetWaitingFor() string {
 	return ""
 }
 
-func (x *ReadResponse) GetSlotsIdle() bool {
+func (x *ReadResponse) GetEstablished() bool {
 	if x != nil {
-		return x.SlotsIdle
-	}
-	return false
-}
-
-func (x *ReadResponse) GetRateLimited() bool {
-	if x != nil {
-		return x.RateLimited
+		return x.Established
 	}
 	return false
 }
 
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How far this puller has received the leg's shards; 0 until it has them all.
-	ResolvedTs uint64 `protobuf:"varint,1,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
-	// Its log holds every change above this.
-	LogStartTs    uint64 `protobuf:"varint,2,opt,name=log_start_ts,json=logStartTs,proto3" json:"log_start_ts,omitempty"`
+	// How far this puller could take the leg.
+	ResolvedTs    uint64 `protobuf:"varint,1,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
 	LayoutVersion uint64 `protobuf:"varint,3,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	// How many of its legs are far behind, and reading from the store.
-	Laggards      uint32 `protobuf:"varint,4,opt,name=laggards,proto3" json:"laggards,omitempty"`
+	// How much longer that would take here than from the log of an idle puller.
+	DelayMs uint64 `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// What to add to that unless this puller is the one that should do the work: the near one, or else the owner.
+	DetourMs      uint64 `protobuf:"varint,6,opt,name=detour_ms,json=detourMs,proto3" json:"detour_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,13 +757,6 @@ func (x *ProbeResponse) GetResolvedTs() uint64 {
 	return 0
 }
 
-func (x *ProbeResponse) GetLogStartTs() uint64 {
-	if x != nil {
-		return x.LogStartTs
-	}
-	return 0
-}
-
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
 	if x != nil {
 		return x.LayoutVersion
@@ -755,9 +764,16 @@ func (x *ProbeResponse) GetLayoutVersion() uint64 {
 	return 0
 }
 
-func (x *ProbeResponse) GetLaggards() uint32 {
+func (x *ProbeResponse) GetDelayMs() uint64 {
 	if x != nil {
-		return x.Laggards
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetDetourMs() uint64 {
+	if x != nil {
+		return x.DetourMs
 	}
 	return 0
 }
@@ -775,16 +791,18 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
-	"\aedition\x18\x06 \x01(\x04R\aedition\"\xfd\x04\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\"\xb9\x05\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
 	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\x123\n" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12'\n" +
-	"\x0fwatermark_floor\x18\x05 \x01(\x04R\x0ewatermarkFloor\x12$\n" +
-	"\x0escan_window_ms\x18\x06 \x01(\x04R\fscanWindowMs\x122\n" +
+	"\x0fwatermark_floor\x18\x05 \x01(\x04R\x0ewatermarkFloor\x122\n" +
 	"\x06layout\x18\a \x01(\v2\x1a.fairfeed.puller.v1.LayoutR\x06layout\x12,\n" +
-	"\x0fcurrent_session\x18\b \x01(\x04H\x00R\x0ecurrentSession\x88\x01\x01\x12#\n" +
+	"\x0fcurrent_session\x18\b \x01(\x04H\x00R\x0ecurrentSession\x88\x01\x01\x12\x18\n" +
+	"\arolling\x18\x14 \x01(\bR\arolling\x12\x1e\n" +
+	"\vmin_page_ts\x18\x15 \x01(\x04R\tminPageTs\x12 \n" +
+	"\vestablished\x18\x16 \x01(\bR\vestablished\x12#\n" +
 	"\rsnapshot_rows\x18\f \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\r \x01(\x04R\rsnapshotBytes\x12\x1a\n" +
 	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12 \n" +
@@ -793,48 +811,47 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
 	"\bposition\x18\x11 \x01(\fR\bposition\x12\x1b\n" +
 	"\treplan_ts\x18\x12 \x01(\x04R\breplanTsB\x12\n" +
-	"\x10_current_session\"\x12\n" +
+	"\x10_current_sessionJ\x04\b\x06\x10\a\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"\x85\x01\n" +
+	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"\xa1\x01\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
 	"\vprogress_ts\x18\x03 \x01(\x04R\n" +
-	"progressTs\"G\n" +
+	"progressTs\x12\x1a\n" +
+	"\bscanning\x18\x04 \x01(\bR\bscanning\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xc4\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xa0\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x12\x1b\n" +
 	"\tresume_ts\x18\x02 \x01(\x04R\bresumeTs\x122\n" +
 	"\x05ahead\x18\x03 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05ahead\x123\n" +
-	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12$\n" +
-	"\x0escan_window_ms\x18\x05 \x01(\x04R\fscanWindowMs\x12\x1d\n" +
-	"\n" +
-	"scan_lanes\x18\x06 \x01(\rR\tscanLanes\x12\x1b\n" +
-	"\tmax_pages\x18\a \x01(\rR\bmaxPages\x12\"\n" +
-	"\rscan_delay_ms\x18\b \x01(\x04R\vscanDelayMs\"\xa3\x02\n" +
+	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
+	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
+	"\vmin_page_ts\x18\n" +
+	" \x01(\x04R\tminPageTs\x12 \n" +
+	"\vestablished\x18\v \x01(\bR\vestablishedJ\x04\b\x05\x10\t\"\xa3\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x1f\n" +
+	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x12\n" +
+	"\x04rows\x18\t \x01(\rR\x04rows\x12\x1f\n" +
 	"\vresolved_ts\x18\x04 \x01(\x04R\n" +
 	"resolvedTs\x12%\n" +
 	"\x0elayout_version\x18\x05 \x01(\x04R\rlayoutVersion\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\x12\x1d\n" +
-	"\n" +
-	"slots_idle\x18\a \x01(\bR\tslotsIdle\x12!\n" +
-	"\frate_limited\x18\b \x01(\bR\vrateLimited\"\x95\x01\n" +
+	"waitingFor\x12 \n" +
+	"\vestablished\x18\n" +
+	" \x01(\bR\vestablishedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\rProbeResponse\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x04R\n" +
-	"resolvedTs\x12 \n" +
-	"\flog_start_ts\x18\x02 \x01(\x04R\n" +
-	"logStartTs\x12%\n" +
-	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x1a\n" +
-	"\blaggards\x18\x04 \x01(\rR\blaggards2\xaa\x02\n" +
+	"resolvedTs\x12%\n" +
+	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x19\n" +
+	"\bdelay_ms\x18\x05 \x01(\x04R\adelayMs\x12\x1b\n" +
+	"\tdetour_ms\x18\x06 \x01(\x04R\bdetourMsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x052\xaa\x02\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12K\n" +

@@ -1,0 +1,251 @@
+package backfill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// A job has about tasksPerSlot shards in hand for each slot, within bounds: enough
+	// to keep every node busy, few enough that a position has few holes.
+	tasksPerSlot       = 8
+	minTasks, maxTasks = 64, 4096
+	// readsPerSlot of them have their memory: one to run, and one to follow it. So a hung node ties up little.
+	readsPerSlot = 2
+)
+
+var backoff = wait.Backoff{First: 100 * time.Millisecond, Max: time.Second}
+
+// task is the unread part of one shard.
+type task struct {
+	span  keys.Range
+	route tikv.Route
+	node  *node
+	// number is its place in the job's key order, from 1. It survives retries and splits, as do its times.
+	number     int
+	since, due time.Time
+	failures   int
+	retryAt    time.Time
+
+	snapshot snapshotState
+	history  historyState
+}
+
+// node is a job's tasks on one storage node.
+type node struct {
+	id uint64
+	// ready is those that await their next read, in key order, and reads those that have one.
+	ready []*task
+	reads map[*task]struct{}
+	// leading ends when the node has failed over, and with it the waits for its slots.
+	leading context.Context
+	depose  context.CancelCauseFunc
+}
+
+// router turns a job's ranges into tasks, and keeps them on the nodes that lead their shards.
+type router struct {
+	job *Job
+	// fresh is the keys that no task covers yet.
+	fresh   keys.Set
+	nodes   []*node
+	retries []*task
+	// inHand counts the unfinished tasks, and numbered all there have been.
+	inHand, numbered int
+}
+
+func (r *router) finished() bool { return r.inHand == 0 && len(r.fresh) == 0 }
+
+// next takes the first task of the node that has the fewest reads, or returns nil. It must come back by returned.
+func (r *router) next() *task {
+	var idlest *node
+	for _, n := range r.nodes {
+		if len(n.ready) > 0 && (idlest == nil || len(n.reads) < len(idlest.reads)) {
+			idlest = n
+		}
+	}
+	if idlest == nil || len(idlest.reads) >= readsPerSlot*r.job.pool.Slots.Cap() {
+		return nil
+	}
+	t := idlest.ready[0]
+	idlest.ready = idlest.ready[1:]
+	idlest.reads[t] = struct{}{}
+	if t.due.IsZero() {
+		t.since, t.due = r.job.request.Clock(t.number)
+	}
+	return t
+}
+
+func (r *router) returned(t *task) { delete(t.node.reads, t) }
+
+// enqueue makes t ready for its next read.
+func (r *router) enqueue(t *task) {
+	t.node = r.node(t.route.Node)
+	i, _ := slices.BinarySearchFunc(t.node.ready, t, func(a, b *task) int { return strings.Compare(a.span.Start, b.span.Start) })
+	t.node.ready = slices.Insert(t.node.ready, i, t)
+}
+
+// advance notes that a page of t is delivered.
+func (r *router) advance(t *task, done keys.Step) {
+	j := r.job
+	t.failures, t.since = 0, time.Now()
+	j.request.Source.advance(t, done)
+	t.span = j.request.Ranges.Clip(t.span).Span()
+	j.status.track(t, t.span)
+	j.status.delivered(t.span.Empty())
+	if t.span.Empty() {
+		r.inHand--
+		j.pool.Costs.record(t)
+	} else {
+		r.enqueue(t)
+	}
+}
+
+// retry looks t up again after a back-off.
+func (r *router) retry(t *task, waitingFor string) {
+	t.failures++
+	t.retryAt = time.Now().Add(backoff.Delay(t.failures))
+	r.retries = append(r.retries, t)
+	r.job.status.setTrouble(waitingFor)
+}
+
+func (r *router) poll(ctx context.Context) {
+	r.leaveSilentNodes(ctx)
+	r.routeRetries(ctx)
+	r.refill(ctx)
+}
+
+// refill finds routes for new shards, once a quarter of the window is free.
+func (r *router) refill(ctx context.Context) {
+	j := r.job
+	perNode, piledUp := tasksPerSlot*j.pool.Slots.Cap(), 0
+	for _, n := range r.nodes {
+		piledUp += max(len(n.ready)-perNode, 0)
+	}
+	window := min(max(perNode*len(r.nodes), minTasks), maxTasks)
+	room := window + min(piledUp, j.request.Source.maxPiledUp()) - r.inHand
+	if room < window/4 || len(r.fresh) == 0 {
+		return
+	}
+	routes, rest, err := j.pool.Store.Lookup(ctx, r.fresh, min(room, tikv.MaxLookup))
+	if err != nil {
+		j.status.setTrouble("the placement server")
+		return
+	}
+	batch := &task{span: r.fresh.Span()}
+	if len(rest) > 0 {
+		batch.span.End = rest[0].Start
+	}
+	r.fresh = rest
+	r.divide(batch, routes)
+}
+
+func (r *router) routeRetries(ctx context.Context) {
+	now := time.Now()
+	var due []*task
+	var ranges []keys.Range
+	r.retries = slices.DeleteFunc(r.retries, func(t *task) bool {
+		if t.retryAt.After(now) || len(due) == tikv.MaxLookup {
+			return false
+		}
+		due, ranges = append(due, t), append(ranges, r.job.request.Ranges.Clip(t.span)...)
+		return true
+	})
+	if len(due) == 0 {
+		return
+	}
+	routes, _, _ := r.job.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
+	for _, t := range due {
+		r.divide(t, routes)
+		r.job.status.track(t, keys.Range{})
+		r.inHand--
+	}
+}
+
+// divide makes a task for each shard in parent's span, and retries the holes.
+func (r *router) divide(parent *task, routes []tikv.Route) {
+	child := func(span keys.Range) *task {
+		t := new(*parent)
+		t.span = r.job.request.Ranges.Clip(span.Intersect(parent.span)).Span()
+		if t.span.Empty() {
+			return nil
+		}
+		if t.number == 0 {
+			r.numbered++
+			t.number = r.numbered
+			r.job.request.Source.adopt(t)
+		}
+		r.inHand++
+		r.job.status.track(t, t.span)
+		return t
+	}
+	hole := func(span keys.Range) {
+		if t := child(span); t != nil {
+			r.retry(t, "a route to "+t.span.String())
+		}
+	}
+
+	covered := parent.span.Start
+	for _, route := range routes[sort.Search(len(routes), func(i int) bool { return routes[i].Range.End > covered }):] {
+		if route.Range.Start >= parent.span.End {
+			break
+		}
+		if route.Node == 0 {
+			continue
+		}
+		hole(keys.Range{Start: covered, End: route.Range.Start})
+		covered = route.Range.End
+		if t := child(route.Range); t != nil {
+			t.route = route
+			r.enqueue(t)
+		}
+	}
+	hole(keys.Range{Start: covered, End: parent.span.End})
+}
+
+func (r *router) node(id uint64) *node {
+	i := sort.Search(len(r.nodes), func(i int) bool { return r.nodes[i].id >= id })
+	if i == len(r.nodes) || r.nodes[i].id != id {
+		n := &node{id: id, reads: make(map[*task]struct{})}
+		n.leading, n.depose = context.WithCancelCause(context.Background())
+		r.nodes = slices.Insert(r.nodes, i, n)
+	}
+	return r.nodes[i]
+}
+
+// leaveSilentNodes follows the failover of nodes that do not answer. Their tasks get no slot, so no
+// error would tell them. They keep their places while a sample's leader stays, as the node may wake.
+func (r *router) leaveSilentNodes(ctx context.Context) {
+	samples := make(map[uint64]string)
+	var ranges []keys.Range
+	for _, id := range r.job.pool.Slots.Unanswered() {
+		for t := range r.node(id).reads {
+			samples[id], ranges = t.span.Start, append(ranges, keys.Range{Start: t.span.Start, End: keys.Next(t.span.Start)})
+			break
+		}
+	}
+	if len(samples) == 0 {
+		return
+	}
+	routes, _, _ := r.job.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
+	r.nodes = slices.DeleteFunc(r.nodes, func(n *node) bool {
+		key, sampled := samples[n.id]
+		moved := func(route tikv.Route) bool { return route.Range.Contains(key) && route.Node != 0 && route.Node != n.id }
+		if !sampled || !slices.ContainsFunc(routes, moved) {
+			return false
+		}
+		waitingFor := fmt.Sprintf("new leaders for the shards of node %d", n.id)
+		n.depose(setback(waitingFor))
+		for _, t := range n.ready {
+			r.retry(t, waitingFor)
+		}
+		return true
+	})
+}

@@ -1,0 +1,175 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// MaxRowBytes is the largest row that a snapshot can carry, eight times the store's default limit.
+const MaxRowBytes = 64 << 20
+
+const (
+	// A node limits a page only by rows, and builds all of it in memory. The rows of one shard say
+	// little of the next one's, so each begins with firstPageRows, and grows to no more than maxPageRows.
+	firstPageRows, maxPageRows = 512, 4096
+	// growth is the step by which a shard's limits change.
+	growth = 4
+	// slack is how much larger than expected a page may be.
+	slack = 1.25
+	// A page is bounded, so one that is no longer wanted may well finish: on a busy link a cancellation can be late too.
+	pageGrace = 5 * time.Second
+)
+
+// ErrRowTooLarge is permanent: no page could hold the row.
+var ErrRowTooLarge = fmt.Errorf("a row is larger than the limit of %d MiB", MaxRowBytes>>20)
+
+// Snapshot is the Source of the rows that exist. It serves one job.
+type Snapshot struct {
+	// TS is called for each page once it has a slot, and gives the timestamp to read it at.
+	TS func() uint64
+
+	mu sync.Mutex
+	// These are the largest of late among shards' first pages.
+	rowBytes, pageBytes float64
+}
+
+// snapshotState is what a task's last page says of its next.
+type snapshotState struct {
+	// A page over its byte limit is dropped unread, and asked for again with minBytes.
+	maxRows, minBytes int
+	rowBytes          float64
+	bypass            tikv.Bypass
+	bypassTS          uint64
+	slotTime          time.Duration
+}
+
+// Each shard that a snapshot passed would be a hole in a position. The stream's later legs use the slots meanwhile.
+func (*Snapshot) maxPiledUp() int { return 0 }
+
+func (*Snapshot) adopt(t *task) { t.snapshot.maxRows = firstPageRows }
+
+func (s *Snapshot) plan(r *read, mostBytes int) {
+	state := &r.task.snapshot
+	rowBytes, pageBytes := s.expect(state)
+	r.maxBytes = min(mostBytes, growth*maxPageBytes) // a page that does not fit wastes its slot, so a blind guess is generous
+	if rowBytes > 0 {
+		r.maxBytes = int(max(min(slack*pageBytes, float64(min(mostBytes, maxPageBytes))), min(slack*rowBytes, MaxRowBytes+minPageBytes), minPageBytes))
+	}
+	r.maxBytes = max(r.maxBytes, min(state.minBytes, mostBytes))
+}
+
+// expect guesses the size of a task's next rows, and of its next page if only rows limited that. Both are 0 until a page has been read.
+func (s *Snapshot) expect(state *snapshotState) (rowBytes, pageBytes float64) {
+	if state.rowBytes > 0 {
+		return state.rowBytes, state.rowBytes * float64(state.maxRows)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rowBytes, s.pageBytes
+}
+
+// maxRows is decided last, since much may have been learned while the read waited for its slot.
+func (s *Snapshot) maxRows(r *read) int {
+	state := &r.task.snapshot
+	rowBytes, pageBytes := s.expect(state)
+	if room := float64(r.maxBytes) / slack; pageBytes > room {
+		return min(max(int(room/rowBytes), 1), state.maxRows)
+	}
+	return state.maxRows
+}
+
+func (*Snapshot) advance(t *task, done keys.Step) { t.span.Start = done.End }
+
+func (s *Snapshot) read(ctx context.Context, r *read) error {
+	ticket, err := r.acquire(ctx)
+	if err != nil {
+		return err
+	}
+	store, t, state := r.job.pool.Store, r.task, &r.task.snapshot
+	r.job.status.begin(r, s.TS)
+	if state.bypassTS != r.oldest { // whether a lock may be passed depends on the timestamp
+		state.bypass, state.bypassTS = tikv.Bypass{}, r.oldest
+	}
+	var page tikv.Page
+	began, maxRows := time.Now(), s.maxRows(r)
+	err = r.inSlot(ctx, ticket, pageGrace, func(ctx context.Context) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, t.patience())
+		defer cancel()
+		page, err = store.ReadPage(ctx, tikv.PageRequest{
+			Route: t.route, Span: t.span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes, Bypass: state.bypass,
+		})
+		return err
+	})
+	defer page.Recycle()
+	switch {
+	case errors.Is(err, tikv.ErrPageTooLarge):
+		r.page.Range, r.linkBytes = keys.Range{Start: t.span.Start, End: t.span.Start}, int64(r.maxBytes)
+		return s.makeRoom(t, maxRows, r.maxBytes)
+	case err != nil:
+		return t.setback(err)
+	}
+	state.slotTime += time.Since(began)
+	if len(page.Locks) > 0 {
+		var blocked bool
+		state.bypass, blocked, err = store.ResolveForRead(ctx, r.oldest, page.Locks, state.bypass)
+		if err != nil {
+			return t.setback(err)
+		}
+		if blocked && page.End == t.span.Start {
+			return setback(fmt.Sprintf("transaction %d, open in shard %d", page.Locks[0].LockVersion, t.route.Shard))
+		}
+	}
+	r.page = Page{Step: keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: r.oldest}, Changes: s.encode(r, page.Rows)}
+	return nil
+}
+
+// makeRoom follows a page that exceeded maxBytes: the next has fewer rows, and more memory.
+func (s *Snapshot) makeRoom(t *task, maxRows, maxBytes int) error {
+	state := &t.snapshot
+	if maxRows == 1 && maxBytes > MaxRowBytes {
+		return fmt.Errorf("%w, at or after key %q", ErrRowTooLarge, t.span.Start)
+	}
+	s.learn(state, maxRows, 2*maxBytes)
+	state.maxRows, state.minBytes = max(maxRows/growth, 1), maxBytes*growth
+	return nil
+}
+
+func (s *Snapshot) encode(r *read, rows []*tikv.Pair) []byte {
+	if len(rows) == 0 {
+		return nil
+	}
+	size := 0
+	for _, row := range rows {
+		size += len(row.Key) + len(row.Value) + changeOverheadBytes
+	}
+	r.linkBytes = int64(size)
+	s.learn(&r.task.snapshot, len(rows), size)
+
+	encoded := bufpool.Get(size)
+	wanted := r.job.request.Ranges.Clip(r.task.span)
+	for _, row := range rows {
+		if len(wanted) == 1 || wanted.Contains(string(row.Key)) {
+			encoded = change.Append(encoded, &change.Change{Key: row.Key, Value: row.Value, CommitTS: r.oldest, Op: fairfeedv1.Change_SNAPSHOT})
+		}
+	}
+	return encoded
+}
+
+func (s *Snapshot) learn(state *snapshotState, rows, bytes int) {
+	rowBytes := float64(bytes) / float64(rows)
+	if state.rowBytes == 0 {
+		s.mu.Lock()
+		s.rowBytes, s.pageBytes = max(rowBytes, s.rowBytes*0.9), max(float64(bytes), s.pageBytes*0.95)
+		s.mu.Unlock()
+	}
+	state.rowBytes, state.maxRows, state.minBytes = max(rowBytes, state.rowBytes/2), min(state.maxRows*growth, maxPageRows), 0
+}

@@ -1,0 +1,136 @@
+package backfill
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// stage is where a read is.
+type stage int
+
+const (
+	atGate stage = iota
+	atNode
+	reading
+	stages
+)
+
+// status is the part of a job that other goroutines look at.
+type status struct {
+	reads [stages]atomic.Int32
+
+	mu struct {
+		sync.Mutex
+		// tasks has the first unread key of each shard in hand.
+		tasks map[*task]string
+		// reads has the timestamp of each page that has had a slot, until it is sent.
+		reads      map[*read]uint64
+		shardsDone int
+		// frontier is where the last shard that has had a slot ends.
+		frontier string
+		trouble  string
+	}
+}
+
+// Progress is how far a job has come.
+type Progress struct {
+	// Queued counts the shards before NextKey that are unfinished, and not being read.
+	ShardsDone, Queued, Reading int
+	// NextKey is where the shards begin whose turn has not come.
+	NextKey string
+}
+
+// Progress may be called at any time.
+func (j *Job) Progress() Progress {
+	s := &j.status
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := Progress{ShardsDone: s.mu.shardsDone, Reading: int(s.reads[reading].Load()), NextKey: s.mu.frontier}
+	for _, key := range s.mu.tasks {
+		if key < p.NextKey {
+			p.Queued++
+		}
+	}
+	p.Queued = max(p.Queued-p.Reading, 0)
+	return p
+}
+
+// WaitingFor says what keeps the next page from coming.
+func (j *Job) WaitingFor() string {
+	s := &j.status
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch shortage, _ := j.pool.Gate.Shortage(); {
+	case s.mu.trouble != "":
+		return s.mu.trouble
+	case shortage != "" && s.reads[atGate].Load() > s.reads[atNode].Load():
+		return shortage
+	case s.reads[reading].Load() > 0:
+		return "the store to read its pages"
+	}
+	return "scan slots"
+}
+
+// OldestTS returns the lowest timestamp as of which a page was read that is still to be sent, or the highest there is.
+func (j *Job) OldestTS() uint64 {
+	s := &j.status
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	oldest := uint64(math.MaxUint64)
+	for _, ts := range s.mu.reads {
+		oldest = min(oldest, ts)
+	}
+	return oldest
+}
+
+// count notes that a read is at a stage, until leave is called.
+func (s *status) count(at stage) (leave func()) {
+	s.reads[at].Add(1)
+	return func() { s.reads[at].Add(-1) }
+}
+
+// begin notes that r has a slot. It takes r's timestamp under the mutex, so that OldestTS misses none.
+func (s *status) begin(r *read, ts func() uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.oldest = ts()
+	s.mu.reads[r], s.mu.frontier = r.oldest, max(s.mu.frontier, r.task.span.End)
+}
+
+func (s *status) forget(reads []*read) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range reads {
+		delete(s.mu.reads, r)
+	}
+}
+
+// track notes what is left of t. Nothing is once it is finished, or divided.
+func (s *status) track(t *task, left keys.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if left.Empty() {
+		delete(s.mu.tasks, t)
+	} else {
+		s.mu.tasks[t] = left.Start
+	}
+}
+
+// delivered notes a page, which ends any trouble.
+func (s *status) delivered(lastOfShard bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.trouble = ""
+	if lastOfShard {
+		s.mu.shardsDone++
+	}
+}
+
+func (s *status) setTrouble(waitingFor string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.trouble = waitingFor
+}

@@ -1,0 +1,104 @@
+package leg
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+)
+
+const (
+	// coldStart is about how long keys that nobody follows here take to be fresh.
+	coldStart = 3 * time.Second
+	// storeReadPerShard is about what a shard's history costs in slots when all streams want it at once.
+	storeReadPerShard = time.Millisecond
+	// A puller asks this much for work that is another's. One that is full would pass a brief lag on to all of its own streams.
+	calmDetour, crowdedDetour = 300 * time.Millisecond, 3 * time.Second
+	// These need only be right enough to compare pullers. A feed brings each change's prewrite, old value and commit.
+	nominalShardBytes, feedBytesPerByte = 16 << 10, 3
+	// hopeless is how many seconds each one behind is said to take where a leg's live changes do not fit.
+	hopeless = 30
+	// keepLogFor outlasts the pause between a stream's probes, and most cut-offs.
+	keepLogFor = 20 * time.Second
+)
+
+// Probe says how far this puller could take a leg, and how much longer that would take than from an idle puller's log.
+func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	sub, err := s.admit(ctx, request.Reader)
+	if err != nil {
+		return nil, err
+	}
+	feed, ranges, ts := s.config.Feed, legRanges(sub, request), request.ProgressTs
+	s.keepLog(ts)
+
+	var delay time.Duration
+	since, resolved := feed.Coverage(ranges, sub.PreviousValues)
+	switch {
+	case since == 0: // not followed
+		resolved, delay = tso.Add(feed.Now(), -coldStart), delay+coldStart
+	case resolved <= since:
+		resolved, delay = ts, delay+coldStart
+	}
+	if since > ts {
+		delay += tso.Sub(since, ts) + time.Duration(feed.Count(ranges).Total)*storeReadPerShard
+	}
+	if since > ts || since == 0 || request.Scanning {
+		delay += s.config.PlacementSilence()
+	}
+	detour := calmDetour
+	if room := s.config.Room(); room.Crowded {
+		detour, delay = crowdedDetour, delay+s.timeOnSpareCapacity(room, request, ranges, max(tso.Sub(resolved, ts), calmDetour))
+	}
+	return &pullerv1.ProbeResponse{
+		ResolvedTs: resolved, DelayMs: uint64(delay.Milliseconds()), DetourMs: uint64(detour.Milliseconds()), LayoutVersion: s.config.Layout().Version,
+	}, nil
+}
+
+// timeOnSpareCapacity estimates how long a leg that is so far behind would take to be live here.
+func (s *Service) timeOnSpareCapacity(room headroom.Room, request *pullerv1.Leg, ranges keys.Set, behind time.Duration) time.Duration {
+	feed, rate, rivals := s.config.Feed, room.Sends, max(s.config.Sends.Waiting(), s.config.Backfill.Jobs())
+	switch here := s.find(request); {
+	case here == nil:
+		rivals++
+	case here.established.Load():
+		return 0 // it has its share
+	}
+	var snapshotBytes, changes float64
+	if request.Scanning {
+		rate, snapshotBytes = min(rate, room.Reads), float64(feed.Count(ranges).Total)*nominalShardBytes
+	}
+	for _, sample := range feed.Load(ranges) {
+		changes += sample.ChangesPerSecond
+	}
+	live := room.Inbound / feedBytesPerByte * changes / max(feed.ChangesPerSecond(), 1)
+	gain := max(rate/float64(max(rivals, 1))-live, live/hopeless, 1)
+	return admission.Seconds((snapshotBytes + live*behind.Seconds()) / gain)
+}
+
+// find returns the open leg that a probe is about, or nil.
+func (s *Service) find(probe *pullerv1.Leg) *leg {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if open := s.legs[probe.Reader.Name]; open != nil {
+		for l := range open.all {
+			if proto.Equal(l.request.Leg.Reader, probe.Reader) && proto.Equal(l.request.Leg.Span, probe.Span) {
+				return l
+			}
+		}
+	}
+	return nil
+}
+
+// keepLog keeps the log for a while if a stream at ts is far behind. Should that come
+// here, or come back, it would otherwise read again every shard that it has caught up on.
+func (s *Service) keepLog(ts uint64) {
+	if tso.Sub(s.config.Feed.Now(), ts) > keepLogFor {
+		time.AfterFunc(keepLogFor, s.config.Log.Pin(ts).Close)
+	}
+}

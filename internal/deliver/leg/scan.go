@@ -1,0 +1,105 @@
+package leg
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	// scanWindow is how long after acceptance a snapshot's last shard falls due.
+	// It leaves two of the promised ten minutes for the wait that follows.
+	scanWindow = 8 * time.Minute
+	// rateSteps is how many messages a second a rate-limited scan is cut into.
+	rateSteps = 10
+)
+
+// scan sends the leg's snapshot, each page as of what ts then gives.
+func (l *leg) scan(ctx context.Context, ts func() uint64) error {
+	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
+		turn := snapshotTurn(l.sub.Load())
+		request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
+		if err := l.fetch(ctx, request, &l.status.snapshot); err != nil {
+			return err
+		}
+	}
+	l.status.update(func() { l.status.scanning = false })
+	whole := &pullerv1.Progress{Range: l.request.Leg.Span, Ts: ts()}
+	return l.send(ctx, &pullerv1.ReadResponse{Snapshot: true, Pages: []*pullerv1.Progress{whole}})
+}
+
+// scanClock times the shards of a snapshot. They fall due in key order across all of its legs, so a
+// puller finishes one leg after another, and a later one gets only the slots that would be idle.
+func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
+	sub := l.sub.Load()
+	part := sub.Parts[l.request.Leg.Reader.Part].Ranges.Span()
+	before := sub.Census.Count(keys.Set{{Start: part.Start, End: unscanned[0].Start}})
+	perShard := scanWindow / time.Duration(max(sub.Census.Count(keys.Set{part}), 1))
+	began := sub.StartTime.Add(sub.FirstConsumerWait())
+	waitingSince := began
+	if time.Since(began) > scanWindow { // it is paced, or its consumer has been away
+		waitingSince = time.Now()
+	}
+	var paced atomic.Bool
+	forecasts := rate.Sometimes{Interval: time.Second}
+	return func(n int) (since, due time.Time) {
+		forecasts.Do(func() { paced.Store(paced.Load() || l.service.paced(sub)) })
+		due = began.Add(time.Duration(before+uint64(n)) * perShard)
+		if paced.Load() {
+			return time.Now(), due
+		}
+		return waitingSince.Add(l.status.excused()), due
+	}
+}
+
+func (s *Service) paced(sub *catalog.Subscription) bool {
+	pool := s.config.Backfill
+	return admission.Scan{
+		Census: sub.Census, Left: sub.Census.Shards, Rivals: s.config.Catalog.Rivals(sub.Name, sub.Census), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
+	}.Forecast().Paced
+}
+
+// rowsPerSecond returns this puller's share of sub's rate limit, or 0 if it has none.
+func (s *Service) rowsPerSecond(sub *catalog.Subscription) float64 {
+	if sub.ScanRowsPerSecond == 0 {
+		return 0
+	}
+	var owed keys.Set
+	for _, part := range s.config.Catalog.Progress(sub) {
+		owed = owed.Union(part.Owed)
+	}
+	scanning := make(map[string]bool)
+	for _, slice := range s.config.Layout().Slices {
+		for _, r := range owed.Clip(keys.FromProto(slice.Range)) {
+			if sub.Ranges.Overlaps(r) {
+				scanning[slice.Pullers[0]] = true
+			}
+		}
+	}
+	return float64(sub.ScanRowsPerSecond) / float64(max(len(scanning), 1))
+}
+
+// scanPace spaces the rows of one subscription's legs.
+type scanPace struct {
+	mu   sync.Mutex
+	next time.Time
+}
+
+// reserve books the pace for so long, and returns the wait until that begins.
+func (p *scanPace) reserve(length time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// A late timer is made up for, but not an idle spell.
+	wait := max(time.Until(p.next), -time.Second/rateSteps)
+	p.next = time.Now().Add(wait + length)
+	return wait
+}

@@ -1,0 +1,159 @@
+package leg
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+const (
+	// blockedAfter is how long a send takes before the consumer is named as the cause.
+	blockedAfter = 100 * time.Millisecond
+	// A consumer keeps up if no send has taken slowSend for keptUpAfter.
+	slowSend, keptUpAfter = 5 * time.Millisecond, time.Second
+	// explainAfter is the lag from which a heartbeat names the slowest shard.
+	explainAfter = 1500 * time.Millisecond
+)
+
+// legStatus is the part of a leg that status requests read.
+type legStatus struct {
+	// snapshot stays set once it is, and history only while it is read.
+	snapshot, history atomic.Pointer[backfill.Job]
+
+	mu                  sync.Mutex
+	scanning, behindLog bool
+	snapshotRows        uint64
+	sentTS              uint64
+	// hindrance says what else it waits for than the store or its consumer. hindered sums such waits.
+	hindrance func() string
+	hindered  time.Duration
+	// sendingSince is zero between sends.
+	sendingSince, lastSent, lastSlowSend time.Time
+	// consumerWait is how long the snapshot has waited for sends that are over.
+	consumerWait time.Duration
+}
+
+func (s *legStatus) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+// hinder names what the leg waits for, until over is called.
+func (s *legStatus) hinder(what func() string) (over func()) {
+	began := time.Now()
+	s.update(func() { s.hindrance = what })
+	return func() { s.update(func() { s.hindrance, s.hindered = nil, s.hindered+time.Since(began) }) }
+}
+
+func (s *legStatus) beginSend() { s.update(func() { s.sendingSince = time.Now() }) }
+
+func (s *legStatus) endSend(resolved uint64) {
+	s.update(func() {
+		s.lastSent = time.Now()
+		s.consumerWait = s.consumerWaitLocked()
+		if s.blockedForLocked() > slowSend {
+			s.lastSlowSend = s.lastSent
+		}
+		s.sendingSince, s.sentTS = time.Time{}, max(s.sentTS, resolved)
+	})
+}
+
+func (s *legStatus) isScanning() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.scanning
+}
+
+// excused returns how long the leg has waited for things that are announced apart from the store's slots.
+func (s *legStatus) excused() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.consumerWaitLocked() + s.hindered
+}
+
+func (s *legStatus) quietFor(d time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sendingSince.IsZero() && time.Since(s.lastSent) >= d
+}
+
+func (s *legStatus) blockedForLocked() time.Duration {
+	if s.sendingSince.IsZero() {
+		return 0
+	}
+	return time.Since(s.sendingSince)
+}
+
+func (s *legStatus) consumerWaitLocked() time.Duration {
+	if !s.scanning {
+		return s.consumerWait
+	}
+	return s.consumerWait + s.blockedForLocked()
+}
+
+// obstacle returns what the leg waits for, or "" if that is only its shards.
+func (l *leg) obstacle() string {
+	s := &l.status
+	s.mu.Lock()
+	blocked, hindrance, job := s.blockedForLocked(), s.hindrance, s.history.Load()
+	if s.scanning {
+		job = cmp.Or(job, s.snapshot.Load())
+	}
+	s.mu.Unlock()
+	switch {
+	case l.sub.Load().Paused:
+		return "the subscription to be resumed"
+	case blocked > blockedAfter:
+		return "its consumer"
+	case hindrance != nil:
+		return hindrance()
+	case job != nil:
+		return job.WaitingFor()
+	}
+	return ""
+}
+
+func (l *leg) waitingFor() string {
+	if obstacle := l.obstacle(); obstacle != "" {
+		return obstacle
+	}
+	var sentTS uint64
+	l.status.update(func() { sentTS = l.status.sentTS })
+	// Every quiet leg asks each second, and the feed's mutex is too dear to tell it that all is well.
+	if tso.Sub(l.service.config.Feed.Now(), sentTS) < explainAfter {
+		return "the store's next resolved timestamp"
+	}
+	for _, shard := range l.service.config.Feed.Slowest(l.ranges, 1) {
+		return fmt.Sprintf("%s, in shard %d on node %d", shard.WaitingFor, shard.ShardId, shard.NodeId)
+	}
+	return "its shards"
+}
+
+func (l *leg) report() *peerv1.LegReport {
+	report := &peerv1.LegReport{Part: l.request.Leg.Reader.Part, Span: l.request.Leg.Span, WaitingFor: l.obstacle(), Phase: peerv1.LegReport_LOG}
+	s := &l.status
+	if job := s.snapshot.Load(); job != nil {
+		scan := job.Progress()
+		report.ShardsDone, report.ShardsQueued, report.ShardsScanning = uint64(scan.ShardsDone), uint64(scan.Queued), uint64(scan.Reading)
+		report.NextKey = keys.Range{End: scan.NextKey}.EndBytes()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scanning {
+		report.Phase = peerv1.LegReport_SNAPSHOT
+	} else if s.behindLog {
+		report.Phase = peerv1.LegReport_HISTORY
+	}
+	report.SentTs, report.SnapshotRows, report.SecondsBlocked = s.sentTS, s.snapshotRows, s.blockedForLocked().Seconds()
+	report.SecondsWaitingForConsumer = s.consumerWaitLocked().Seconds()
+	report.ConsumerKeepsUp = s.blockedForLocked() <= slowSend && time.Since(s.lastSlowSend) > keptUpAfter
+	return report
+}

@@ -1,0 +1,129 @@
+package leg
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// turn is where some work of a leg stands at the scheduler.
+type turn struct {
+	lane queue.Lane
+	rank uint64
+}
+
+func (t turn) request(due time.Time, bytes int) headroom.Request {
+	return headroom.Request{Lane: t.lane, Rank: t.rank, Due: due, Cost: queue.Cost{Bytes: int64(bytes)}}
+}
+
+// snapshotTurn is the same for all of a newcomer's legs and on every puller, so that they agree on who goes first. An id is a time of creation.
+func snapshotTurn(sub *catalog.Subscription) turn {
+	return turn{queue.BySize(queue.Page, sub.Census.Shards), sub.ID}
+}
+
+// changesTurn is for the changes that the leg owes in ranges. Repairs of about one size go one
+// after another: by turns they could all take longer than the log lasts, and none would rejoin it.
+func (l *leg) changesTurn(ranges keys.Set) turn {
+	established, newcomer := l.established.Load(), snapshotTurn(l.sub.Load())
+	if !established && l.sub.Load().Snapshot {
+		return newcomer
+	}
+	config := &l.service.config
+	debt := config.Feed.Count(ranges).Total * uint64(max(tso.Sub(config.Feed.Now(), l.ts)/time.Second, 1))
+	if !established {
+		return turn{queue.BySize(queue.Page, debt), newcomer.rank}
+	}
+	return turn{queue.BySize(queue.History, debt), l.ts}
+}
+
+// awaitTurn waits until the puller can spare bytes, or until latest if that is not nil. Due orders a subscription's own work.
+func (l *leg) awaitTurn(ctx context.Context, t turn, due time.Time, bytes int, latest <-chan time.Time) error {
+	if bytes == 0 {
+		return nil
+	}
+	pass := l.service.config.Sends.Ask(t.request(due, bytes))
+	select {
+	case <-pass.Granted():
+		return nil
+	default:
+	}
+	defer pass.Withdraw()
+	defer l.status.hinder(func() string {
+		shortage, _ := l.service.config.Sends.Shortage()
+		return shortage
+	})()
+	_, _, err := awaitUntil(ctx, l, pass.Granted(), latest)
+	return err
+}
+
+// AwaitRelay waits until a gateway can spare its link, in and out, for bytes that a newcomer gets from another puller.
+func (s *Service) AwaitRelay(ctx context.Context, reader *pullerv1.Reader, bytes int) error {
+	sub, err := s.admit(ctx, reader)
+	if err != nil {
+		return err
+	}
+	request := snapshotTurn(sub).request(sub.StartTime, bytes)
+	if err := s.config.Backfill.Gate.Wait(ctx, request); err != nil {
+		return err
+	}
+	return s.config.Sends.Wait(ctx, request)
+}
+
+const (
+	// probation is how long a newcomer must keep up on spare capacity before its changes count as live.
+	probation = 2 * time.Second
+	// An established leg that is behind may send a block in this time without asking. That is
+	// its live share, and a little more, so it gains ground however little there is to spare.
+	freeBlockTime = feed.PublishInterval * 4 / 5
+)
+
+// replayPace decides which of a leg's changes from the log are live, and makes the others wait their turn.
+type replayPace struct {
+	leg *leg
+	// turn is worked out anew now and then, since that takes the feed's mutex.
+	turns  rate.Sometimes
+	turn   turn
+	behind bool
+	// lastSent is when its last batch went, and firstAtEnd when it first had nothing more to send.
+	lastSent, firstAtEnd time.Time
+}
+
+func newReplayPace(l *leg) *replayPace {
+	return &replayPace{leg: l, turns: rate.Sometimes{Interval: probation}}
+}
+
+// await waits until a batch from so many blocks may be sent.
+func (p *replayPace) await(ctx context.Context, bytes int, blocks uint64) error {
+	l := p.leg
+	var latest <-chan time.Time
+	switch established := l.established.Load(); {
+	case bytes == 0, established && !p.behind:
+		return nil
+	case established:
+		latest = time.After(time.Duration(blocks)*freeBlockTime - time.Since(p.lastSent))
+	}
+	p.turns.Do(func() { p.turn = l.changesTurn(l.ranges) })
+	defer func() { p.lastSent = time.Now() }()
+	return l.awaitTurn(ctx, p.turn, time.Time{}, bytes, latest)
+}
+
+// note follows each batch.
+func (p *replayPace) note(behind bool) {
+	p.behind = behind
+	switch l := p.leg; {
+	case behind || l.established.Load() || l.status.isScanning():
+	case p.firstAtEnd.IsZero():
+		p.firstAtEnd = time.Now()
+	case time.Since(p.firstAtEnd) > probation:
+		l.established.Store(true)
+	}
+}

@@ -1,0 +1,65 @@
+package merge
+
+import (
+	"sort"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// scannedPages is one message of a snapshot. A position counts it only from ts on, so
+// that it never rests on a row or a change which its consumer may still forget.
+type scannedPages struct {
+	ranges      []keys.Range
+	ts          uint64
+	rows, bytes uint64
+}
+
+func (m *merger) noteScanned(message *pullerv1.ReadResponse) {
+	pages := scannedPages{rows: uint64(message.Rows), bytes: uint64(len(message.Changes))}
+	for _, page := range message.Pages {
+		pages.ranges, m.snapshotTS = append(pages.ranges, keys.FromProto(page.Range)), max(m.snapshotTS, page.Ts)
+	}
+	pages.ts = m.snapshotTS
+	m.scanned = append(m.scanned, pages)
+}
+
+// moved reports whether a checkpoint would say anything new.
+func (m *merger) moved() bool {
+	ts := m.slowest().merged.ts
+	return ts > m.at.TS || len(m.scanned) > 0 && m.scanned[0].ts <= ts
+}
+
+// checkpoint reports the position. It is the same for every piece, however far
+// ahead some are, so that it promises a consumer no more than its watermark does.
+func (m *merger) checkpoint() error {
+	m.at.TS = m.slowest().merged.ts
+	counted := sort.Search(len(m.scanned), func(i int) bool { return m.scanned[i].ts > m.at.TS })
+	var scanned []keys.Range
+	for _, pages := range m.scanned[:counted] {
+		scanned, m.at.Rows, m.at.Bytes = append(scanned, pages.ranges...), m.at.Rows+pages.rows, m.at.Bytes+pages.bytes
+	}
+	m.scanned = m.scanned[counted:]
+	if len(scanned) > 0 && len(m.at.Unscanned) > 0 {
+		// An outline keeps the position small, however many ranges the subscription has.
+		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(keys.NewSet(scanned...)))
+		if len(m.at.Unscanned) == 0 {
+			finished := &fairfeedv1.SnapshotFinished{SnapshotTs: min(m.snapshotTS, m.at.TS)}
+			if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: finished}}); err != nil {
+				return err
+			}
+		}
+	}
+
+	token, err := position.Encode(m.Plan.Reader, m.at)
+	if err != nil {
+		return err
+	}
+	checkpoint := &fairfeedv1.Checkpoint{Position: token, ResumeTs: m.at.TS}
+	if len(m.at.Unscanned) == 0 && m.at.TS >= m.Plan.WatermarkFloor {
+		checkpoint.Watermark = m.at.TS
+	}
+	return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: checkpoint}})
+}

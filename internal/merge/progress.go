@@ -1,0 +1,50 @@
+package merge
+
+import (
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// progress is what a piece has handed to the merger.
+type progress struct {
+	// Every change at or below ts, and at or below ahead where that is later.
+	ts    uint64
+	ahead keys.Timeline
+	// Every snapshot row but those in unscanned and not in scanned, a timeline that serves as a set.
+	unscanned keys.Set
+	scanned   keys.Timeline
+	// highTS is the latest change. A rolling snapshot's next leg must read no row as of before it.
+	highTS uint64
+	// established says that a leg has found the piece to be live.
+	established bool
+}
+
+func (p *progress) record(message *pullerv1.ReadResponse) {
+	for _, page := range message.Pages {
+		if message.Snapshot {
+			p.scanned.Raise(keys.FromProto(page.Range), 1)
+		} else {
+			p.ahead.Raise(keys.FromProto(page.Range), page.Ts)
+		}
+	}
+	if len(p.scanned) == 1 && len(p.owed()) == 0 {
+		p.unscanned, p.scanned = nil, nil
+	}
+	if message.ResolvedTs > p.ts {
+		p.ts = message.ResolvedTs
+		p.ahead.Forget(p.ts)
+	}
+	p.established = p.established || message.Established
+}
+
+func (p *progress) owed() keys.Set { return p.unscanned.Subtract(p.scanned.Reached(1)) }
+
+// absorb adds the progress of other within r.
+func (p *progress) absorb(other *progress, r keys.Range) {
+	p.ts, p.highTS, p.established = min(p.ts, other.ts), max(p.highTS, other.highTS), p.established || other.established
+	p.ahead.Raise(r, other.ts)
+	for _, step := range other.ahead.Clip(r) {
+		p.ahead.Raise(step.Range, step.TS)
+	}
+	p.unscanned = p.unscanned.Union(other.owed().Clip(r))
+}

@@ -1,0 +1,93 @@
+package headroom
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// step is how often the controllers decide. They judge by the last second.
+	step, window = 100 * time.Millisecond, 10
+	// openingRate, in bytes a second, is the most that is offered to work that has not begun.
+	openingRate = 16 << 20
+	// After a queue has formed, bulk work gets safeShare of what live work leaves.
+	safeShare = 0.8
+	// Each second the share's logarithm grows by creep, and by haste times its size.
+	// So it lingers at what was last left over, and crosses any other ground quickly.
+	creep, haste = 0.02, 0.7
+	// A backlog at the senders is all that a link without a queue causes. It is measured
+	// to tens of milliseconds only, and so may be backlogTargets times the target.
+	backlogTargets = 8
+	// Live streams are in danger once their backlog is overloadedAt times the target, and does not fall for half a window.
+	overloadedAt = 25
+	// scarceFor is how many steps a resource counts as scarce after it was full.
+	scarceFor = 150
+)
+
+// controller finds the rate of bulk work that one resource has room for. It is a pure state machine.
+//
+// While a queue stands, all that passes is the resource's capacity. Bulk work gets a share of what
+// live work leaves of that, so it makes way at once for a rise in live work. Rates are bytes a second.
+type controller struct {
+	// target is the queueing delay that live work is asked to bear. The floor keeps bulk work from starving.
+	target time.Duration
+	floor  float64
+
+	rate, capacity, share float64
+	// These are running means, and totals the latest of their sums.
+	live, bulk float64
+	totals     [window]float64
+
+	delay, backlog time.Duration
+	stepsSinceFull int
+	// overloadedSteps rises while the backlog is high and does not fall, with bulk work at its floor.
+	overloadedSteps int
+}
+
+func newController(target time.Duration, floor float64) *controller {
+	rate := max(openingRate, floor)
+	return &controller{target: target, floor: floor, rate: rate, share: rate / floor, stepsSinceFull: scarceFor}
+}
+
+// step takes the time that live work spends in the resource's queue and behind it, and the rates
+// at which live and bulk work have gone since the last step.
+func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
+	c.live += (live - c.live) / 3
+	c.bulk += (bulk - c.bulk) / 3
+	c.totals = [window]float64(append(c.totals[1:], c.live+c.bulk))
+	delay, draining := max(queue, backlog/backlogTargets), backlog < c.backlog
+	wasQueued := c.delay > c.target
+	c.delay, c.backlog = delay, backlog
+	c.stepsSinceFull++
+	if delay <= c.target {
+		c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
+		c.rate = max(min(c.share*c.spare(), max(2*bulk, 2*c.bulk, openingRate)), c.floor)
+		c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0
+		return
+	}
+
+	if wasQueued { // one burst says nothing of the capacity
+		c.capacity, c.share, c.stepsSinceFull = c.peak(), safeShare, 0
+	}
+	// Until the queue has drained, bulk work gets less still.
+	c.rate = max(min(c.spare()*c.share, c.peak()-c.live)*float64(c.target)/float64(delay), c.floor)
+	switch {
+	case draining:
+		c.overloadedSteps = max(c.overloadedSteps-1, 0)
+	case c.rate == c.floor && backlog > overloadedAt*c.target:
+		c.overloadedSteps++
+	}
+}
+
+func (c *controller) peak() float64 { return slices.Max(c.totals[:]) }
+
+func (c *controller) total() float64 { return c.totals[window-1] }
+
+func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor) }
+
+// scarce reports whether the resource is what limits bulk work.
+func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }
+
+// overloaded reports whether live work alone does not fit.
+func (c *controller) overloaded() bool { return c.overloadedSteps >= window/2 }

@@ -1,0 +1,11 @@
+// Package headroom finds out what a puller's live streams leave of its link and
+// processors, and holds all other work to that.
+//
+// Neither Go nor TCP has priorities, so priority can be enforced only in a queue of
+// our own. Bulk work therefore waits at a Gate, whose rate is cut whenever live
+// work begins to queue in the network or for a processor, and grows while it does not.
+// If live work alone does not fit, standbys are shed.
+//
+// The signals are queueing delays, which need no configured capacity. They are taken
+// where neither a slow consumer nor a long transaction can move them. See journal/headroom.md.
+package headroom

@@ -1,0 +1,154 @@
+package headroom
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// plenty is how many like it a take that does not wait must leave room for.
+const plenty = 16
+
+// Gate runs a queue.Budget by the clock. It is safe for concurrent use.
+type Gate struct {
+	origin time.Time
+	memory int64
+
+	mu     sync.Mutex
+	budget *queue.Budget[*Pass]
+	timer  *time.Timer
+	// wait is what the budget last said of the task in turn.
+	wait time.Duration
+	// shortage says what the rate is short of, in words.
+	shortage, memoryShortage string
+}
+
+// Request asks for a Pass. Due only orders the requests of one Rank.
+type Request struct {
+	queue.Lane
+	Rank uint64
+	Due  time.Time
+	queue.Cost
+}
+
+// Pass is a place in a gate's queue.
+type Pass struct {
+	gate    *Gate
+	task    queue.Task[*Pass]
+	cost    queue.Cost
+	granted chan struct{}
+}
+
+// NewGate returns a gate that keeps to a rate, and lends so much memory.
+func NewGate(bytesPerSecond float64, memory int64) *Gate {
+	g := &Gate{origin: time.Now(), memory: memory, budget: queue.NewBudget[*Pass](bytesPerSecond, memory), shortage: "spare capacity", memoryShortage: "memory"}
+	g.timer = time.AfterFunc(queue.Forever, func() { g.Settle(queue.Cost{}) })
+	return g
+}
+
+// Memory returns how much the gate lends in all.
+func (g *Gate) Memory() int64 { return g.memory }
+
+// Ask queues a request. Once it is granted, the caller owes its memory to Settle.
+func (g *Gate) Ask(r Request) *Pass {
+	p := &Pass{gate: g, cost: r.Cost, granted: make(chan struct{})}
+	p.task = queue.Task[*Pass]{Order: queue.Order{Lane: r.Lane, Rank: r.Rank, Due: r.Due.Sub(g.origin)}, Value: p}
+	g.change(func() { g.budget.Add(&p.task) })
+	return p
+}
+
+// Wait returns nil once r is granted, and takes nothing if ctx ends first.
+func (g *Gate) Wait(ctx context.Context, r Request) error {
+	p := g.Ask(r)
+	select {
+	case <-p.granted:
+	case <-ctx.Done():
+		if p.Withdraw() {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// Cost implements queue.Costly.
+func (p *Pass) Cost() queue.Cost { return p.cost }
+
+// Granted is closed when the work may go.
+func (p *Pass) Granted() <-chan struct{} { return p.granted }
+
+// Withdraw leaves the queue. It reports false if the pass has been granted.
+func (p *Pass) Withdraw() (withdrawn bool) {
+	p.gate.change(func() {
+		withdrawn = p.task.Waiting()
+		p.gate.budget.Remove(&p.task)
+	})
+	return withdrawn
+}
+
+// Settle takes more than was asked for, or gives back what is negative.
+func (g *Gate) Settle(extra queue.Cost) { g.change(func() { g.budget.Settle(extra) }) }
+
+// TryTakeMemory takes more for work that has begun, if plenty is free.
+func (g *Gate) TryTakeMemory(bytes int64) (taken bool) {
+	g.change(func() {
+		taken = g.budget.Used().Memory+plenty*bytes <= g.memory
+		if taken {
+			g.budget.Settle(queue.Cost{Memory: bytes})
+		}
+	})
+	return taken
+}
+
+// Waiting returns how many requests wait.
+func (g *Gate) Waiting() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.budget.Len(queue.History) + g.budget.Len(queue.Page)
+}
+
+// Shortage says what requests wait for, or "" if none waits, and whether that is memory.
+func (g *Gate) Shortage() (waitingFor string, memory bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case g.budget.InTurn() == nil:
+		return "", false
+	case g.wait == queue.Forever:
+		return g.memoryShortage, true
+	}
+	return g.shortage, false
+}
+
+func (g *Gate) setRate(bytesPerSecond float64, shortage string) {
+	g.change(func() {
+		g.budget.SetRate(bytesPerSecond, time.Since(g.origin))
+		g.shortage = shortage
+	})
+}
+
+// Used returns all the bytes let through so far, and the memory that is lent now.
+func (g *Gate) Used() queue.Cost {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.budget.Used()
+}
+
+// change applies an event to the budget, and grants what can then go.
+func (g *Gate) change(event func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	event()
+	for now := time.Since(g.origin); ; {
+		var t *queue.Task[*Pass]
+		t, g.wait = g.budget.Next(now)
+		if t == nil {
+			break
+		}
+		close(t.Value.granted)
+	}
+	if g.wait != queue.Forever {
+		g.timer.Reset(g.wait)
+	}
+}

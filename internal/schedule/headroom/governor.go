@@ -1,0 +1,203 @@
+package headroom
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const (
+	// Live work is asked to bear a queue of linkTarget. It meets the processors' at each of several goroutines.
+	linkTarget, processorTarget = 10 * time.Millisecond, 2 * time.Millisecond
+	// The floors, in bytes a second, are about a fiftieth of a thin link, and of each processor.
+	linkFloor, processorFloor = 512 << 10, 4 << 20
+)
+
+// Config connects a Governor to what it measures.
+type Config struct {
+	// Self is the puller's address, by which a status names it.
+	Self string
+	// Memory is for the pages that are being read, or wait for their consumers.
+	Memory int64
+	Echo   Echo
+	// Inbound returns how late the store's streams arrive, and all the bytes that they have brought.
+	Inbound func() (delay time.Duration, bytes uint64)
+	// Standbys returns how many slices the puller stands by for.
+	Standbys func() int
+	Logger   *slog.Logger
+}
+
+// Governor sets the rates of a puller's gates, and sheds its standbys.
+type Governor struct {
+	// Reads lets pages and history in from the store. Sends lets those, and replays of the log, out to consumers.
+	Reads, Sends *Gate
+	// ShedChanged is raised when Shed has a new answer.
+	ShedChanged wait.Signal
+
+	config   Config
+	echoes   echoes
+	sockets  sockets
+	runQueue runQueue
+
+	mu                            sync.Mutex
+	inbound, outbound, processors resource
+	standbys                      shedder
+}
+
+// resource is a controller with the figures that a status shows.
+type resource struct {
+	*controller
+	name string
+	link bool
+	// use is a running mean of all that is used, live work included. limit is that when it was last too much.
+	use, limit float64
+	// usual is a long mean of the rate.
+	usual float64
+	// These are the totals at the last step.
+	usedSoFar float64
+	bulkBytes int64
+}
+
+// New returns a governor whose gates keep to their opening rate until Run.
+func New(config Config) *Governor {
+	g := &Governor{
+		Reads: NewGate(openingRate, config.Memory), Sends: NewGate(openingRate, 0), ShedChanged: wait.NewSignal(), config: config,
+		inbound:    resource{name: "inbound link", link: true, controller: newController(linkTarget, linkFloor)},
+		outbound:   resource{name: "outbound link", link: true, controller: newController(linkTarget, linkFloor)},
+		processors: resource{name: "CPU", controller: newController(processorTarget, float64(processorFloor*runtime.GOMAXPROCS(0)))},
+	}
+	g.Reads.memoryShortage = "spare capacity in the memory of puller " + config.Self
+	return g
+}
+
+// Sense returns a listener whose connections tell the governor when the outbound link is full.
+func (g *Governor) Sense(listener net.Listener) net.Listener {
+	return sensedListener{listener, &g.sockets}
+}
+
+// Run works until ctx ends.
+func (g *Governor) Run(ctx context.Context) {
+	var sensors sync.WaitGroup
+	defer sensors.Wait()
+	for i := range g.echoes {
+		sensors.Go(func() { timeEchoes(ctx, g.config.Echo, &g.echoes[i]) })
+	}
+	for last := time.Now(); wait.Sleep(ctx, step); last = time.Now() {
+		g.step(time.Since(last))
+	}
+}
+
+func (g *Governor) step(elapsed time.Duration) {
+	inDelay, inBytes := g.config.Inbound()
+	outDelay, outBytes := g.sockets.sense()
+	read, sent, slices := g.Reads.Used().Bytes, g.Sends.Used().Bytes, g.config.Standbys()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// An echo cannot tell the directions apart, but the full one carries more.
+	inQueue, outQueue := g.echoes.delay(), time.Duration(0)
+	if g.outbound.total() > g.inbound.total() {
+		inQueue, outQueue = outQueue, inQueue
+	}
+	g.inbound.step(inQueue, inDelay, read, float64(inBytes)+float64(read), elapsed)
+	g.outbound.step(outQueue, outDelay, sent, float64(outBytes), elapsed)
+	runnable := g.runQueue.delay()
+	g.processors.step(runnable, runnable*backlogTargets, max(read, sent), processorTime().Seconds(), elapsed)
+	g.limitLocked(g.Reads, &g.inbound)
+	g.limitLocked(g.Sends, &g.outbound)
+
+	// A standby's feed takes nothing of the outbound link.
+	before := g.standbys.shed
+	g.standbys.step(g.inbound.overloaded() || g.processors.overloaded(), slices)
+	if g.standbys.shed != before {
+		g.inbound.overloadedSteps, g.processors.overloadedSteps = 0, 0
+		g.config.Logger.Warn("changed how many standby slices are shed for want of capacity", "shed", g.standbys.shed, "of", slices)
+		g.ShedChanged.Raise()
+	}
+}
+
+// step takes the totals so far of the bulk work's bytes and of all use. A link's use is in bytes too.
+func (r *resource) step(queue, backlog time.Duration, bulkBytes int64, total float64, elapsed time.Duration) {
+	bulk, use := max(float64(bulkBytes-r.bulkBytes), 0)/elapsed.Seconds(), (total-r.usedSoFar)/elapsed.Seconds()
+	r.usedSoFar, r.bulkBytes = total, bulkBytes
+	var live float64
+	if r.link {
+		live = use - bulk
+	}
+	r.controller.step(queue, backlog, live, bulk)
+	r.usual += (r.rate - r.usual) / (4 * window)
+	r.use += (use - r.use) / window
+	if r.stepsSinceFull == 0 || r.limit != 0 && r.use > r.limit {
+		r.limit = r.use
+	}
+}
+
+// limitLocked holds a gate to what its link and the processors both have room for.
+func (g *Governor) limitLocked(gate *Gate, link *resource) {
+	tightest := link
+	if g.processors.scarce() && (g.processors.rate < link.rate || !link.scarce()) {
+		tightest = &g.processors
+	}
+	shortage := fmt.Sprintf("spare capacity on the %s of puller %s", tightest.name, g.config.Self)
+	if tightest.overloaded() {
+		shortage = fmt.Sprintf("the %s of puller %s, which is over capacity", tightest.name, g.config.Self)
+	}
+	gate.setRate(min(link.rate, g.processors.rate), shortage)
+}
+
+// Shed returns how many of its standby slices the puller should not follow.
+func (g *Governor) Shed() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.standbys.shed
+}
+
+// Room is what a puller has to offer. Rates are bytes a second.
+type Room struct {
+	// Crowded says that its link or processors have lately been full. If not, it has more room than the rates say.
+	Crowded bool
+	// Reads and Sends are the gates' rates, and Inbound what the feeds bring.
+	Reads, Sends, Inbound float64
+}
+
+// Room may be called at any time.
+func (g *Governor) Room() Room {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Room{
+		Crowded: g.inbound.scarce() || g.outbound.scarce() || g.processors.scarce(),
+		Reads:   min(g.inbound.usual, g.processors.usual), Sends: min(g.outbound.usual, g.processors.usual), Inbound: g.inbound.live,
+	}
+}
+
+// Report describes the puller's headroom.
+func (g *Governor) Report() *fairfeedv1.Headroom {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	inbound, outbound, processors := g.inbound.report(), g.outbound.report(), g.processors.report()
+	// Processor time follows bytes.
+	processors.LiveUse *= (inbound.LiveUse + outbound.LiveUse) / max(inbound.Use+outbound.Use, 1)
+	processors.Limit = cmp.Or(processors.Limit, float64(runtime.GOMAXPROCS(0)))
+	memory := &fairfeedv1.Headroom_Resource{Name: "memory", Use: float64(g.Reads.Used().Memory), Limit: float64(g.Reads.memory)}
+	_, memory.Scarce = g.Reads.Shortage()
+	return &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{inbound, outbound, processors, memory}, StandbysShed: uint32(g.standbys.shed)}
+}
+
+func (r *resource) report() *fairfeedv1.Headroom_Resource {
+	report := &fairfeedv1.Headroom_Resource{
+		Name: r.name, Use: r.use, LiveUse: r.use, Limit: r.limit, BulkBytesPerSecond: r.bulk,
+		DelaySeconds: r.delay.Seconds(), Scarce: r.scarce(), OverCapacity: r.overloaded(),
+	}
+	if r.link {
+		report.LiveUse = min(max(r.live, 0), r.use)
+	}
+	return report
+}

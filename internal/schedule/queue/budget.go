@@ -1,0 +1,104 @@
+package queue
+
+import (
+	"math"
+	"time"
+)
+
+// Forever is the wait of a Budget in which time alone will start nothing.
+const Forever = time.Duration(math.MaxInt64)
+
+// burst is how much unused rate a Budget saves up. It covers a late timer, and fits a link's queue.
+const burst = 20 * time.Millisecond
+
+// Cost is what a task takes from a Budget: bytes of its rate, and memory until it gives that back.
+type Cost struct{ Bytes, Memory int64 }
+
+// Costly is a value that knows its task's cost, which must not change while it waits.
+type Costly interface{ Cost() Cost }
+
+// Budget lets one puller's bulk work go at a rate, and within some memory.
+type Budget[T Costly] struct {
+	Backlog[T]
+
+	bytesPerSecond float64
+	// credit is the bytes that may go, as of creditAt.
+	credit   float64
+	creditAt time.Duration
+	memory   int64
+	used     Cost
+	// served is each class's bytes over its weight.
+	served [Classes]float64
+}
+
+// NewBudget returns an empty budget.
+func NewBudget[T Costly](bytesPerSecond float64, memory int64) *Budget[T] {
+	return &Budget[T]{bytesPerSecond: bytesPerSecond, memory: memory}
+}
+
+// SetRate changes the rate, which must be above 0.
+func (b *Budget[T]) SetRate(bytesPerSecond float64, now time.Duration) {
+	b.accrue(now)
+	b.bytesPerSecond = bytesPerSecond
+}
+
+// Used returns all the bytes spent so far, and the memory that is held now.
+func (b *Budget[T]) Used() Cost { return b.used }
+
+// Settle takes more, or gives back what is negative. It corrects estimates and frees memory.
+func (b *Budget[T]) Settle(extra Cost) {
+	b.credit -= float64(extra.Bytes)
+	b.used.Bytes += extra.Bytes
+	b.used.Memory += extra.Memory
+}
+
+// Next starts the task in turn, and returns it. If that must wait, it says for how long,
+// which is Forever if nothing waits, or memory is short.
+func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
+	b.accrue(now)
+	t, dearest := b.pick()
+	// Tasks are saved up for, since a debt would hold up a repair that comes next.
+	b.credit = min(b.credit, float64(dearest)+b.bytesPerSecond*burst.Seconds())
+	if t == nil {
+		return nil, Forever
+	}
+	cost := t.Value.Cost()
+	switch short := float64(cost.Bytes) - b.credit; {
+	case b.used.Memory+min(cost.Memory, b.memory/2) > b.memory: // a huge row need not wait for all of it
+		return nil, Forever
+	case short > 0:
+		return nil, time.Duration(math.Ceil(short / b.bytesPerSecond * float64(time.Second)))
+	}
+	b.served[t.Class] = b.servedWith(t)
+	for class := range Classes {
+		if b.Len(class) == 0 { // it gets no credit for the time in which it wants nothing
+			b.served[class] = max(b.served[class], b.served[t.Class])
+		}
+	}
+	b.Take(t)
+	b.Settle(cost)
+	return t, 0
+}
+
+// pick is the whole ordering rule for a budget: the lane in turn of the class that would
+// then have had the least for its weight. It also returns the most bytes that any class asks for next.
+func (b *Budget[T]) pick() (best *Task[T], dearest int64) {
+	for class := range Classes {
+		if t := b.inTurnOf(class); t != nil {
+			dearest = max(dearest, t.Value.Cost().Bytes)
+			if best == nil || b.servedWith(t) < b.servedWith(best) {
+				best = t
+			}
+		}
+	}
+	return best, dearest
+}
+
+func (b *Budget[T]) servedWith(t *Task[T]) float64 {
+	return b.served[t.Class] + float64(t.Value.Cost().Bytes)/float64(t.Class.weight(false))
+}
+
+func (b *Budget[T]) accrue(now time.Duration) {
+	b.credit += b.bytesPerSecond * (now - b.creditAt).Seconds()
+	b.creditAt = now
+}

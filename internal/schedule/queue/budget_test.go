@@ -1,0 +1,96 @@
+package queue_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// spender always has one more task for a budget, until it has had all that it wants.
+type spender struct {
+	task        queue.Task[*spender]
+	cost        queue.Cost
+	got, wanted int64
+	doneAt      time.Duration
+}
+
+func (s *spender) Cost() queue.Cost { return s.cost }
+
+func newSpender(lane queue.Lane, rank uint64, messageBytes, wanted int64) *spender {
+	s := &spender{cost: queue.Cost{Bytes: messageBytes}, wanted: wanted}
+	s.task.Order, s.task.Value = queue.Order{Lane: lane, Rank: rank}, s
+	return s
+}
+
+const mb = 1_000_000
+
+// spend runs a budget of a megabyte a second until every spender is done, and checks that it keeps to that rate, and uses it all.
+func spend(t *testing.T, spenders ...*spender) {
+	t.Helper()
+	budget := queue.NewBudget[*spender](mb, 0)
+	for _, s := range spenders {
+		budget.Add(&s.task)
+	}
+	for now := time.Duration(0); ; {
+		task, wait := budget.Next(now)
+		switch allowed := int64(now.Seconds() * mb); {
+		case budget.Used().Bytes > allowed+1:
+			t.Fatalf("%d bytes went in %v", budget.Used().Bytes, now)
+		case wait == queue.Forever && budget.Used().Bytes < allowed*99/100:
+			t.Fatalf("only %d bytes went in %v", budget.Used().Bytes, now)
+		case wait == queue.Forever:
+			return
+		case task == nil:
+			now += wait
+			continue
+		}
+		s := task.Value
+		s.got, s.doneAt = s.got+s.cost.Bytes, now
+		if s.got < s.wanted {
+			budget.Add(task)
+		}
+	}
+}
+
+func TestABudgetServesTheOldestAndLetsASmallOnePass(t *testing.T) {
+	large, small := queue.BySize(queue.Page, 450_000), queue.BySize(queue.Page, 10)
+	second, first, third := newSpender(large, 2, 1000, 10*mb), newSpender(large, 1, 1000, 10*mb), newSpender(small, 3, 1000, mb)
+	spend(t, second, first, third)
+	if third.doneAt > 2*time.Second || first.doneAt > 11*time.Second {
+		t.Errorf("the small one took %v, and the oldest %v", third.doneAt, first.doneAt)
+	}
+}
+
+// Whatever the sizes of their messages, repairs get most of the rate, and newcomers some.
+func TestABudgetSharesBytesByWeight(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		size := func() int64 { return 1000 << random.IntN(10) }
+		repair, page := newSpender(queue.Lane{Class: queue.History}, 0, size(), 400*mb), newSpender(queue.Lane{Class: queue.Page}, 0, size(), 25*mb)
+		spend(t, page, repair)
+		if page.doneAt < 215*time.Second || page.doneAt > 235*time.Second {
+			t.Fatalf("seed %d: with a ninth of the rate, the newcomer took %v", seed, page.doneAt)
+		}
+	}
+}
+
+func TestABudgetLendsOnlyTheMemoryItHas(t *testing.T) {
+	budget := queue.NewBudget[*spender](mb, 100)
+	starts := func(memory int64) bool {
+		s := &spender{cost: queue.Cost{Memory: memory}}
+		s.task.Value = s
+		budget.Add(&s.task)
+		defer budget.Remove(&s.task)
+		task, _ := budget.Next(0)
+		return task != nil
+	}
+	if !starts(40) || !starts(40) || starts(40) || starts(500) {
+		t.Errorf("it has lent %d of 100", budget.Used().Memory)
+	}
+	budget.Settle(queue.Cost{Memory: -40})
+	if !starts(500) || starts(1) {
+		t.Errorf("with half free, a row larger than the budget goes, and nothing after it; it has lent %d", budget.Used().Memory)
+	}
+}

@@ -1,0 +1,136 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Node is one storage node's slots. There is one for each, so a full or hung node blocks no other.
+// Time changes the order of claims but never whether one may start, so there is no wake-up to lose.
+type Node[T any] struct {
+	cap int
+	// excess is how many tasks run beyond the cap because it was lowered or
+	// they were adopted. Running() <= cap + excess.
+	excess int
+	all    Holder
+	// claims is in order of arrival. There are few: at most one for each puller and lane.
+	claims []*Claim[T]
+	// starts counts them, and the others say at which each last had its turn.
+	starts     uint64
+	classTurns [Classes]uint64
+	laneTurns  map[Lane]uint64
+}
+
+// Holder counts the slots that one puller holds on one node.
+type Holder struct{ running [Classes]int }
+
+// Held returns the number of slots.
+func (h *Holder) Held() (slots int) {
+	for _, n := range h.running {
+		slots += n
+	}
+	return slots
+}
+
+// Claim stands for all of a puller's waiting tasks in one lane, with the order of the first.
+// Its rank and due time may change while it waits.
+type Claim[T any] struct {
+	Order
+	Holder *Holder
+	Value  T
+
+	waiting bool
+}
+
+// Waiting reports whether the claim is in a queue.
+func (c *Claim[T]) Waiting() bool { return c.waiting }
+
+// NewNode returns an empty queue with the given number of slots.
+func NewNode[T any](slots int) *Node[T] {
+	return &Node[T]{cap: slots, laneTurns: make(map[Lane]uint64)}
+}
+
+// SetCap changes the number of slots. Running tasks are never interrupted: after
+// a cut, nothing starts until enough of them have finished.
+func (n *Node[T]) SetCap(slots int) {
+	n.cap = slots
+	n.excess = max(0, n.Running()-n.cap)
+}
+
+// Running returns the number of slots in use.
+func (n *Node[T]) Running() int { return n.all.Held() }
+
+// Add makes a claim wait, unless it does.
+func (n *Node[T]) Add(c *Claim[T]) {
+	if !c.waiting {
+		n.claims, c.waiting = append(n.claims, c), true
+	}
+}
+
+// Remove cancels a claim, if it waits.
+func (n *Node[T]) Remove(c *Claim[T]) {
+	if c.waiting {
+		i := slices.Index(n.claims, c)
+		n.claims, c.waiting = slices.Delete(n.claims, i, i+1), false
+	}
+}
+
+// Next gives a free slot to a claim, which it removes and returns. It returns nil if no slot is free or nothing waits.
+func (n *Node[T]) Next(now time.Duration) *Claim[T] {
+	if n.Running() >= n.cap || len(n.claims) == 0 {
+		return nil
+	}
+	c := n.pick(now)
+	n.Remove(c)
+	n.starts++
+	n.classTurns[c.Class], n.laneTurns[c.Lane] = n.starts, n.starts
+	n.count(c.Holder, c.Class, 1)
+	return c
+}
+
+// pick is the whole ordering rule for slots.
+//
+// Strict priority would let endless errors starve a scan, and plain aging would let a
+// scan's pages all grow old together and pass every recovery. With shares, a class that
+// holds nothing gets the next slot, and the weights divide the rest.
+func (n *Node[T]) pick(now time.Duration) *Claim[T] {
+	var overdue [Classes]bool
+	for _, c := range n.claims {
+		overdue[c.Class] = overdue[c.Class] || c.Due <= now
+	}
+	share := func(class Class) float64 {
+		return float64(n.all.running[class]) / float64(class.weight(overdue[class]))
+	}
+	return slices.MinFunc(n.claims, func(a, b *Claim[T]) int {
+		return cmp.Or(
+			cmp.Compare(share(a.Class), share(b.Class)),
+			cmp.Compare(n.classTurns[a.Class], n.classTurns[b.Class]),
+			cmp.Compare(a.Class, b.Class),
+			cmp.Compare(n.laneTurns[a.Lane], n.laneTurns[b.Lane]),
+			cmp.Compare(a.Rank, b.Rank),
+			// A puller that is slow, or cut off from the node, gives its slots back late. By turns it would soon have them all.
+			cmp.Compare(a.Holder.running[a.Class], b.Holder.running[b.Class]),
+		)
+	})
+}
+
+// Adopt counts tasks that already run, such as those started by the node's previous scheduler.
+func (n *Node[T]) Adopt(h *Holder, class Class, tasks int) {
+	n.count(h, class, tasks)
+	n.excess = min(n.excess+tasks, max(0, n.Running()-n.cap))
+}
+
+// Finish frees the slots of running tasks.
+func (n *Node[T]) Finish(h *Holder, class Class, tasks int) {
+	if tasks > h.running[class] {
+		panic("queue: more tasks finished than started")
+	}
+	n.count(h, class, -tasks)
+	n.excess = max(0, n.excess-tasks)
+}
+
+func (n *Node[T]) count(h *Holder, class Class, tasks int) {
+	h.running[class] += tasks
+	n.all.running[class] += tasks
+}
