@@ -28,19 +28,23 @@ func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
 	return export, running
 }
 
+func wantSameButForSessions(t *testing.T, got, want *fairfeedv1.Export) {
+	t.Helper()
+	for i, sub := range got.Subscriptions {
+		for j, part := range sub.Parts {
+			part.Session = want.Subscriptions[i].Parts[j].Session
+		}
+	}
+	if !proto.Equal(got, want) {
+		t.Fatalf("after the import, the export is %.2000s", got)
+	}
+}
+
 func TestImportRestoresEverything(t *testing.T) {
 	w := newWorld(t)
 	export, running := w.exportAndEmpty()
 	must(w.Import(w.ctx, export, noCensus))
-	again := must(w.deaf().Export(w.ctx))
-	for i, sub := range again.Subscriptions {
-		for j, part := range sub.Parts {
-			part.Session = export.Subscriptions[i].Parts[j].Session
-		}
-	}
-	if !proto.Equal(again, export) {
-		t.Fatal("the export differs after the import, and not only in its sessions")
-	}
+	wantSameButForSessions(t, must(w.deaf().Export(w.ctx)), export)
 	// Releasing the deleted subscriptions' holds once more leaves the new one.
 	w.lead(newKeeper(w.Catalog), 2*retireGrace)
 	w.wantHeld(export.Subscriptions[1].StartTs)
