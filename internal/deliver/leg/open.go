@@ -124,7 +124,9 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		WatermarkFloor: floor, Layout: s.config.Layout(),
-		Rolling: sub.Rolling, Established: len(at.Unscanned) == 0 && at.TS > sub.StartTS,
+		Rolling: start.Rolling, MinPageTs: start.MinPageTS,
+		// A scan that a change in place has added does not make a newcomer of a standing stream.
+		Established: at.TS > sub.StartTS && (len(at.Unscanned) == 0 || sub.Edition != 0),
 	}, nil
 }
 
