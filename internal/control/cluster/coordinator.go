@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,13 +21,15 @@ type coordinator struct {
 	cfg    Config
 	census censusTaker
 
-	began        time.Time
-	revision     int64 // of the layout last seen
-	revisionSeen time.Time
-	absentSince  map[string]time.Time // of the pullers in the state that are not serving
-	loadChecked  time.Time
-	drift        layout.Drift
-	guessed      bool // it has cut the plan by the census, and not yet by load
+	began         time.Time
+	revision      int64 // of the layout last seen
+	revisionSeen  time.Time
+	absentSince   map[string]time.Time // of the pullers in the state that are not serving
+	loadChecked   time.Time
+	drift         layout.Drift
+	strain        map[string]int // of the pullers that were short of capacity at the last check
+	sharesChanged time.Time      // or when there was last strain
+	guessed       bool           // it has cut the plan by the census, and not yet by load
 }
 
 // pass is one look at the cluster, and the state that should follow.
@@ -41,7 +44,7 @@ type pass struct {
 }
 
 func newCoordinator(m *Member) *coordinator {
-	return &coordinator{member: m, cfg: m.cfg, census: censusTaker{cfg: m.cfg}, began: time.Now(), loadChecked: time.Now()}
+	return &coordinator{member: m, cfg: m.cfg, census: censusTaker{cfg: m.cfg}, began: time.Now(), loadChecked: time.Now(), sharesChanged: time.Now()}
 }
 
 func (c *coordinator) run(ctx context.Context) {
@@ -76,8 +79,11 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	if p.next.plan == nil {
 		return nil
 	}
-	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(puller, owner string) bool { return c.ready(p, puller, owner) })
-	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) {
+	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(puller, owner string, succeeds bool) bool {
+		return c.ready(p, puller, owner, succeeds)
+	})
+	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) &&
+		maps.Equal(p.next.shares, p.state.shares) {
 		return nil
 	}
 	return c.write(ctx, snap, p.next)
@@ -129,10 +135,18 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 // ready is the layout.Ready of the stored layout. A long transaction can hold
 // a puller's resolved timestamp back on shards that have nothing to do with a
 // hand-over, so that test is dropped after a while.
-func (c *coordinator) ready(p *pass, puller, owner string) bool {
+func (c *coordinator) ready(p *pass, puller, owner string, succeeds bool) bool {
 	age := time.Since(c.revisionSeen)
-	return age >= c.cfg.timing.settle && p.survey().following(puller, p.view.Layout.GetVersion()) &&
-		(age >= c.cfg.timing.heldBack || p.survey().abreast(puller, owner))
+	if age < c.cfg.timing.settle {
+		return false
+	}
+	survey := p.survey()
+	if !succeeds && survey[puller].strain() > 0 {
+		return true // It has no room to become a better standby than it is.
+	}
+	// One that sheds standbys may not be following this slice. That is worth waiting out, unless another puller must be rid of work.
+	doubtful := survey[puller].shedding && !survey[owner].overloaded && len(p.roster.Draining) == 0
+	return survey.following(puller, p.view.Layout.GetVersion()) && (age >= c.cfg.timing.heldBack || survey.abreast(puller, owner) && !doubtful)
 }
 
 // write stores next unless the layout or this member's registration has

@@ -113,7 +113,10 @@ type puller struct {
 	addr string
 	stop func()
 
-	filling, lagging    atomic.Bool
+	filling, lagging atomic.Bool
+	// capacity, unless 0, is how many shards it can own. Past that it is over capacity, and never fills.
+	capacity            atomic.Int64
+	shedding            atomic.Bool
 	inspections, gauged atomic.Int64 // calls of Inspect and Load
 
 	link struct {
@@ -201,10 +204,19 @@ func (p *puller) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*puller
 func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {
 	p.inspections.Add(1)
 	status := &fairfeedv1.PullerStatus{Shards: &fairfeedv1.ShardCounts{Total: 1000, Live: 998}, ResolvedTs: tso.FromTime(time.Unix(1000, 0))}
+	link := &fairfeedv1.Headroom_Resource{Limit: float64(p.capacity.Load())}
+	if link.Limit > 0 {
+		link.LiveUse = float64(p.owns(shardCount))
+		link.OverCapacity = link.LiveUse > link.Limit
+	}
+	status.Headroom = &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{link}}
+	if p.shedding.Load() {
+		status.Headroom.StandbysShed = 1
+	}
 	switch {
 	case p.f.idle.Load():
 		status = nil
-	case p.filling.Load():
+	case p.filling.Load() || link.OverCapacity:
 		status.Shards.Live = 500
 	case p.lagging.Load():
 		status.ResolvedTs = tso.Add(status.ResolvedTs, -time.Minute)

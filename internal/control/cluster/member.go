@@ -9,6 +9,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
@@ -79,8 +80,13 @@ var defaultTiming = timing{
 
 // Member is this puller's place in the cluster. It is safe for concurrent use.
 type Member struct {
-	cfg   Config
-	lease clientv3.LeaseID // used by Join, then by Run alone
+	cfg     Config
+	process string // tells this process from any other at its address
+
+	// These are used by Join, then by Run alone.
+	lease      clientv3.LeaseID
+	evicts     string // the process last found in this one's place
+	defendedAt int64  // the revision of that process's registration
 
 	startDrain func()
 	draining   <-chan struct{}
@@ -101,7 +107,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.timing = cmp.Or(cfg.timing, defaultTiming)
 	draining := make(chan struct{})
-	m := &Member{cfg: cfg, draining: draining, startDrain: sync.OnceFunc(func() { close(draining) })}
+	m := &Member{cfg: cfg, process: rand.Text(), draining: draining, startDrain: sync.OnceFunc(func() { close(draining) })}
 	alone := layout.Layout{{Pullers: []string{cfg.Self}}}
 	m.mu.snapshot = &snapshot{view: &View{Layout: layoutProto(alone, 0), Provisional: true}}
 	m.mu.changed = make(chan struct{})
@@ -125,13 +131,16 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 
 // Run keeps the membership and the view, through any outage of etcd, and
 // coordinates when it is this member's turn. When ctx ends it leaves the
-// cluster and returns nil.
+// cluster and returns nil. It fails only if a running puller has its address.
 func (m *Member) Run(ctx context.Context) error {
 	defer m.leave(context.WithoutCancel(ctx))
 	for {
 		err := m.session(ctx)
 		if ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, errAddressTaken) {
+			return err
 		}
 		m.cfg.Logger.Warn("lost touch with etcd; working from the last known layout", "error", err)
 		for err != nil {

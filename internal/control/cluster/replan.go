@@ -21,15 +21,22 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 	}
 	absent, newcomers := layout.Except(p.next.seats, p.roster.Serving), layout.Except(p.roster.Serving, p.next.seats)
 	forgotten := func(addr string) bool { return time.Since(c.absentSince[addr]) >= c.cfg.timing.forget }
+	checkLoad := len(p.roster.Serving) > 1 && time.Since(c.loadChecked) >= c.cfg.timing.loadCheck
+	if checkLoad {
+		c.loadChecked = time.Now()
+	}
 	switch {
 	case len(absent) > 0 && len(newcomers) > 0:
 		p.next.plan = p.next.plan.Replace(absent[0], newcomers[0])
 		p.next.seats = append(layout.Except(p.next.seats, absent[:1]), newcomers[0])
 	case len(newcomers) > 0 || slices.ContainsFunc(absent, forgotten):
 		c.reseat(ctx, p)
+	case checkLoad && c.relieve(ctx, p):
 	case len(absent) == 0:
 		c.growWithStore(ctx, p)
-		c.followLoad(ctx, p)
+		if checkLoad {
+			c.followLoad(ctx, p)
+		}
 	}
 }
 
@@ -64,7 +71,7 @@ func (c *coordinator) reseat(ctx context.Context, p *pass) {
 	if samples, ok := c.completeLoad(ctx, p); ok {
 		weights = weights.WithLoad(samples, p.state.live)
 	}
-	p.next.plan = layout.Rebalance(current, weights, p.next.seats)
+	p.next.plan = layout.Rebalance(current, weights, p.next.seats, p.next.shares)
 }
 
 // growWithStore adds the slices that a small store had too few shards for.
@@ -73,34 +80,36 @@ func (c *coordinator) growWithStore(ctx context.Context, p *pass) {
 		return
 	}
 	if weights := c.census.get(ctx); weights != nil && weights.Runs() > len(p.next.plan) {
-		p.next.plan = layout.Rebalance(p.next.plan, weights, p.next.seats)
+		p.next.plan = layout.Rebalance(p.next.plan, weights, p.next.seats, p.next.shares)
 	}
 }
 
 // followLoad recuts when the work has been badly spread for a while.
 func (c *coordinator) followLoad(ctx context.Context, p *pass) {
-	if len(p.next.seats) == 1 || time.Since(c.loadChecked) < c.cfg.timing.loadCheck || !p.next.plan.Equal(p.state.live) {
+	if !p.next.plan.Equal(p.state.live) {
 		return
 	}
-	c.loadChecked = time.Now()
 	samples, ok := c.completeLoad(ctx, p)
 	if !ok {
 		c.drift = layout.Drift{}
 		return
 	}
-	if !c.drift.Observe(p.next.plan, samples, len(p.next.seats), c.guessed) {
+	if !c.drift.Observe(p.next.plan, samples, p.next.seats, p.next.shares, c.guessed) {
 		return
 	}
 	if weights := c.census.get(ctx); weights != nil {
 		c.guessed = false
-		p.next.plan = layout.Relieve(p.next.plan, weights.WithLoad(samples, p.next.plan), p.next.seats)
+		p.next.plan = layout.Relieve(p.next.plan, weights.WithLoad(samples, p.next.plan), p.next.seats, p.next.shares)
 	}
 }
 
-// completeLoad measures the work, unless an owner is silent or still filling.
+// completeLoad measures the work, unless an owner is silent or still filling. One that
+// is over capacity may never finish, and is measured as it is.
 func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
 	owners := p.state.live.Pullers()
-	filling := func(addr string) bool { return !p.survey().following(addr, p.view.Layout.GetVersion()) }
+	filling := func(addr string) bool {
+		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded
+	}
 	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(owners, filling) {
 		return nil, false
 	}

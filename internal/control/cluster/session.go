@@ -18,7 +18,10 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
-var errLeaseLost = errors.New("this puller's lease lapsed")
+var (
+	errLeaseLost    = errors.New("this puller's lease lapsed")
+	errAddressTaken = errors.New("another running puller advertises the address")
+)
 
 // mirror is a copy of the keys under rootPrefix.
 type mirror map[string]*mvccpb.KeyValue
@@ -52,6 +55,9 @@ func (m *Member) session(ctx context.Context) error {
 	coordinating.Go(func() { newCoordinator(m).run(ctx) })
 
 	for draining := m.draining; stored[m.key()] != nil; {
+		if err := m.defendAddress(ctx, stored[m.key()]); err != nil {
+			return err
+		}
 		select {
 		case _, ok := <-renewals:
 			if !ok {
@@ -71,6 +77,21 @@ func (m *Member) session(ctx context.Context) error {
 		}
 	}
 	return errLeaseLost
+}
+
+// defendAddress answers another process that has registered under this member's address. That is how a
+// restart replaces a dead predecessor, so only a live one objects: it takes the address back, and names the other.
+func (m *Member) defendAddress(ctx context.Context, registration *mvccpb.KeyValue) error {
+	var record memberRecord
+	if json.Unmarshal(registration.Value, &record) != nil || record.Process == m.process || registration.ModRevision == m.defendedAt {
+		return nil
+	}
+	if record.Evicts == m.process {
+		return fmt.Errorf("%w %s; give each puller an --advertise-addr of its own", errAddressTaken, m.cfg.Self)
+	}
+	m.cfg.Logger.Error("another puller advertises this one's address; give each an --advertise-addr of its own", "address", m.cfg.Self)
+	m.evicts, m.defendedAt = record.Process, registration.ModRevision
+	return m.announce(ctx)
 }
 
 func (stored mirror) apply(events []*clientv3.Event) {
@@ -101,7 +122,9 @@ func (m *Member) register(ctx context.Context) error {
 func (m *Member) announce(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, m.cfg.timing.etcdCall)
 	defer cancel()
-	value, err := json.Marshal(memberRecord{Format: format, Version: m.cfg.Version, Draining: m.info().Draining, Protocol: version.Protocol})
+	value, err := json.Marshal(memberRecord{
+		Format: format, Version: m.cfg.Version, Draining: m.info().Draining, Protocol: version.Protocol, Process: m.process, Evicts: m.evicts,
+	})
 	if err != nil {
 		return err
 	}

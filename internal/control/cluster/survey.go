@@ -9,6 +9,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -25,6 +26,34 @@ type report struct {
 	layoutVersion uint64
 	shards, live  uint64
 	resolvedTS    uint64
+	// fullness is the largest share that its live work takes of a resource whose limit is known.
+	fullness             float64
+	overloaded, shedding bool
+}
+
+func newReport(layoutVersion uint64, status *fairfeedv1.PullerStatus) report {
+	r := report{
+		layoutVersion: layoutVersion, shards: status.GetShards().GetTotal(), live: status.GetShards().GetLive(),
+		resolvedTS: status.GetResolvedTs(), shedding: status.GetHeadroom().GetStandbysShed() > 0,
+	}
+	for _, resource := range status.GetHeadroom().GetResources() {
+		r.overloaded = r.overloaded || resource.OverCapacity
+		if resource.Limit > 0 {
+			r.fullness = max(r.fullness, resource.LiveUse/resource.Limit)
+		}
+	}
+	return r
+}
+
+// strain weighs how short of capacity the puller is.
+func (r report) strain() int {
+	switch {
+	case r.overloaded:
+		return overloadedStrain
+	case r.shedding:
+		return shedStrain
+	}
+	return 0
 }
 
 // survey holds the reports of the pullers that answered.
@@ -38,8 +67,7 @@ func takeSurvey(ctx context.Context, cfg Config, addrs []string) survey {
 			return report{}, err
 		}
 		response, err := peerv1.NewPeerClient(conn).Inspect(ctx, &peerv1.InspectRequest{})
-		status := response.GetPuller()
-		return report{seen.GetVersion(), status.GetShards().GetTotal(), status.GetShards().GetLive(), status.GetResolvedTs()}, err
+		return newReport(seen.GetVersion(), response.GetPuller()), err
 	})
 }
 
@@ -58,6 +86,12 @@ func (s survey) following(puller string, version uint64) bool {
 	r, ok := s[puller]
 	return ok && r.layoutVersion >= version &&
 		(r.shards == 0 || r.resolvedTS > 0 && float64(r.live) >= minLiveShare*float64(r.shards))
+}
+
+// hasRoom reports whether puller answered, and is neither strained nor as full as that.
+func (s survey) hasRoom(puller string, fullness float64) bool {
+	r, ok := s[puller]
+	return ok && r.strain() == 0 && r.fullness < fullness
 }
 
 // abreast reports whether puller is about as far as owner. Comparing the two

@@ -50,6 +50,34 @@ func (v *View) keysWhere(match func(pullers []string) bool) keys.Set {
 	return keys.NewSet(ranges...)
 }
 
+// Bequest is the share of an owner's slices that one standby would inherit. Heir is empty for those that have none.
+type Bequest struct {
+	Owner, Heir string
+	Share       float64
+}
+
+// Inheritance returns what would go to whom at the loss of each puller, taking its slices to be of equal weight.
+func (v *View) Inheritance() []Bequest {
+	var bequests []Bequest
+	owned := map[string]float64{}
+	for _, s := range v.Layout.GetSlices() {
+		bequest := Bequest{Owner: s.Pullers[0]}
+		if len(s.Pullers) > 1 {
+			bequest.Heir = s.Pullers[1]
+		}
+		at := slices.IndexFunc(bequests, func(b Bequest) bool { return b.Owner == bequest.Owner && b.Heir == bequest.Heir })
+		if at < 0 {
+			at, bequests = len(bequests), append(bequests, bequest)
+		}
+		bequests[at].Share++
+		owned[bequest.Owner]++
+	}
+	for i := range bequests {
+		bequests[i].Share /= owned[bequests[i].Owner]
+	}
+	return bequests
+}
+
 // Serving returns the members that are not draining, oldest first.
 func (v *View) Serving() []string {
 	var addrs []string

@@ -29,14 +29,14 @@ type Drift struct {
 
 // Observe takes the next complete measurement of the work under plan, and
 // reports whether one of its pullers has been overloaded for long enough.
-func (d *Drift) Observe(plan Layout, samples []Sample, pullers int, guessed bool) bool {
+func (d *Drift) Observe(plan Layout, samples []Sample, pullers []string, shares Shares, guessed bool) bool {
 	var shards float64
 	for _, s := range samples {
 		shards += float64(s.Shards)
 	}
 	work := new(Profile).WithLoad(samples, plan)
-	busiest, peak := plan.Peak(work)
-	if mean := work.Total() / float64(pullers); peak < max(overloadShare*mean, mean+minExcess) {
+	busiest, peak := plan.Peak(work, shares)
+	if mean := work.Total() / shares.sum(pullers); peak < max(overloadShare*mean, mean+minExcess) {
 		*d = Drift{}
 		return false
 	}
@@ -49,10 +49,10 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers int, guessed bool
 }
 
 // Relieve returns a rebalanced plan, or plan itself if that would gain little.
-func Relieve(plan Layout, weights *Profile, pullers []string) Layout {
-	next := Rebalance(plan, weights, pullers)
-	_, before := plan.Peak(weights)
-	if _, after := next.Peak(weights); after > maxPeakAfter*before {
+func Relieve(plan Layout, weights *Profile, pullers []string, shares Shares) Layout {
+	next := Rebalance(plan, weights, pullers, shares)
+	_, before := plan.Peak(weights, shares)
+	if _, after := next.Peak(weights, shares); after > maxPeakAfter*before {
 		return plan
 	}
 	return next

@@ -38,12 +38,17 @@ func Cut(weights *Profile, pullers []string) Layout {
 	return plan
 }
 
-// Rebalance adapts a plan to new weights or pullers, moving few keys.
-func Rebalance(plan Layout, weights *Profile, pullers []string) Layout {
-	d := draft{Layout: slices.Clone(plan), weights: weights, pullers: pullers}
+// Rebalance adapts a plan to new weights, pullers or shares, moving few keys.
+func Rebalance(plan Layout, weights *Profile, pullers []string, shares Shares) Layout {
+	return Unburden(plan, weights, pullers, shares, pullers)
+}
+
+// Unburden is a Rebalance in which only takers may come to own more.
+func Unburden(plan Layout, weights *Profile, pullers []string, shares Shares, takers []string) Layout {
+	d := draft{Layout: slices.Clone(plan), weights: weights, pullers: pullers, shares: shares}
 	d.dropStrangers()
 	d.mergeSlivers()
-	d.levelOwners()
+	d.levelOwners(takers)
 	d.splitHeavySlices()
 	d.spreadStandbys()
 	return d.Layout
@@ -55,6 +60,7 @@ type draft struct {
 	Layout
 	weights *Profile
 	pullers []string
+	shares  Shares
 }
 
 func (d *draft) weight(i int) float64 { return d.weights.Weight(d.Range(i)) }
@@ -104,23 +110,27 @@ func (d *draft) mergeSlivers() {
 	}
 }
 
-// levelOwners moves weight from the heaviest owner to the lightest until all
-// are near the mean. It ends because every move narrows the gap between the
+// levelOwners moves weight from the fullest owner to the emptiest taker until all
+// are near their due. It ends because every move narrows the gap between the
 // two, and an owner that has nothing such to give is not asked again.
-func (d *draft) levelOwners() {
-	mean := d.mean()
-	for donors := d.pullers; len(donors) > 0; {
+func (d *draft) levelOwners(takers []string) {
+	mean, perShare := d.mean(), d.weights.Total()/d.shares.sum(d.pullers)
+	due := func(p string) float64 { return perShare * d.shares.Of(p) }
+	for donors := d.pullers; len(donors) > 0 && mean > 0; {
 		owned := d.owned(d.weights)
-		donor := least(donors, func(p string) float64 { return -owned[p] })
-		taker := least(d.pullers, func(p string) float64 { return owned[p] })
-		if owned[donor] <= mean || owned[donor] <= highShare*mean && owned[taker] >= lowShare*mean {
+		fullness := func(p string) float64 { return owned[p] / due(p) }
+		donor := least(donors, func(p string) float64 { return -fullness(p) })
+		taker := least(takers, fullness)
+		if fullness(donor) <= 1 || fullness(taker) >= 1 || fullness(donor) <= highShare && fullness(taker) >= lowShare {
 			return
 		}
-		amount := min(mean-owned[taker], max(owned[donor]-mean, minGiftShare*mean))
+		amount := min(due(taker)-owned[taker], max(owned[donor]-due(donor), minGiftShare*due(donor)))
 		if usual := mean / slicesPerPuller; amount > 1.5*usual {
 			amount = usual // Several gifts interleave better than a large one.
 		}
-		if !d.give(donor, taker, amount, owned[donor]-owned[taker]) {
+		// A gift of half the gap would make the two equally full.
+		gap := 2 * (fullness(donor) - fullness(taker)) / (1/due(donor) + 1/due(taker))
+		if !d.give(donor, taker, amount, gap) {
 			donors = Except(donors, []string{donor})
 		}
 	}
@@ -202,8 +212,8 @@ func (d *draft) splitHeavySlices() {
 }
 
 // spreadStandbys gives every slice a standby. A candidate costs what it
-// follows already, plus what it would inherit from the same owner. Each change
-// lowers the sum of the squares of these terms, so the search ends.
+// follows already, plus what it would inherit from the same owner, over its share.
+// Each change lowers the sum of the squares of these terms, so the search ends.
 func (d *draft) spreadStandbys() {
 	if len(d.pullers) < copies {
 		return
@@ -223,7 +233,9 @@ func (d *draft) spreadStandbys() {
 		for i, s := range d.Layout {
 			count(i, -1)
 			owner := s.Pullers[0]
-			cost := func(p string) float64 { return follows[p] + inherits[[copies]string{owner, p}] }
+			cost := func(p string) float64 {
+				return (follows[p] + inherits[[copies]string{owner, p}] + d.weight(i)) / d.shares.Of(p)
+			}
 			best := least(Except(d.pullers, s.Pullers[:1]), cost)
 			if len(s.Pullers) < copies || cost(s.Pullers[1])-cost(best) > (1-lowShare)*d.mean() {
 				d.Layout[i].Pullers, changed = []string{owner, best}, true

@@ -13,8 +13,8 @@ type Roster struct {
 	Expected []string
 }
 
-// Ready reports whether puller has caught up well enough to stand in for owner.
-type Ready func(puller, owner string) bool
+// Ready reports whether puller has caught up well enough for its place: as the successor of owner, or else as a standby.
+type Ready func(puller, owner string, succeeds bool) bool
 
 // Step returns the live layout one move closer to plan. Pullers that are gone
 // drop out at once. Those that should have a slice are first added to the end
@@ -34,7 +34,7 @@ func Step(live, plan Layout, roster Roster, ready Ready) Layout {
 
 // Target returns where Step leads once every puller is ready.
 func Target(live, plan Layout, roster Roster) Layout {
-	always := func(string, string) bool { return true }
+	always := func(string, string, bool) bool { return true }
 	return Step(Step(live, plan, roster, always), plan, roster, always)
 }
 
@@ -86,7 +86,9 @@ func chooseSubstitutes(pieces []piece, serving []string) {
 
 func (p piece) nextList(ready Ready) []string {
 	holders := p.listed[:min(len(p.listed), copies)]
-	unready := func(puller string) bool { return !slices.Contains(p.listed, puller) || !ready(puller, holders[0]) }
+	unready := func(puller string) bool {
+		return !slices.Contains(p.listed, puller) || !ready(puller, holders[0], puller == p.wanted[0] && puller != holders[0])
+	}
 	if slices.Equal(holders, p.wanted) || !slices.ContainsFunc(p.wanted, unready) {
 		return p.wanted
 	}

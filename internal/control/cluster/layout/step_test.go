@@ -25,7 +25,7 @@ func TestStep(t *testing.T) {
 		letters := func(s string) []string { return strings.Split(s, "") }
 		got := Step(Layout{{Pullers: letters(test.live)}}, Layout{{Pullers: letters(test.plan)}},
 			Roster{Serving: letters(test.serving), Draining: letters(test.draining)},
-			func(puller, _ string) bool { return strings.Contains(test.ready, puller) })
+			func(puller, _ string, _ bool) bool { return strings.Contains(test.ready, puller) })
 		if !got.Equal(Layout{{Pullers: letters(test.want)}}) {
 			t.Errorf("%s: got %v, want %s", test.name, got, test.want)
 		}
@@ -46,7 +46,7 @@ func TestARestartRegistersNothingElsewhere(t *testing.T) {
 	} {
 		letters := func(s string) []string { return strings.Split(s, "") }
 		roster := Roster{Serving: letters(step.serving), Draining: letters(step.draining), Expected: letters(step.expected)}
-		live = Step(live, plan, roster, func(puller, _ string) bool { return strings.Contains(step.ready, puller) })
+		live = Step(live, plan, roster, func(puller, _ string, _ bool) bool { return strings.Contains(step.ready, puller) })
 		if got := strings.Join(live[0].Pullers, "") + " " + strings.Join(live[1].Pullers, ""); got != step.want {
 			t.Fatalf("%s: got %s, want %s", step.name, got, step.want)
 		}
@@ -67,9 +67,9 @@ func TestStepMakesBeforeItBreaksAndReachesThePlan(t *testing.T) {
 			roster := Roster{Serving: serving, Draining: Except(some(0.5), serving)}
 			roster.Expected = Except(some(0.5), serving)
 			if rng.IntN(8) == 0 {
-				plan = Rebalance(plan, weights, serving)
+				plan = Rebalance(plan, weights, serving, nil)
 			}
-			next := Step(live, plan, roster, func(puller, _ string) bool { return slices.Contains(fresh, puller) })
+			next := Step(live, plan, roster, func(puller, _ string, _ bool) bool { return slices.Contains(fresh, puller) })
 			for _, start := range weights.starts {
 				checkHandOver(t, live[live.find(start)].Pullers, next[next.find(start)].Pullers, slices.Concat(serving, roster.Draining), fresh)
 			}
