@@ -26,12 +26,19 @@ groups:
         annotations:
           summary: "The watermark of {{ $labels.subscription }} is over five minutes old."
 
+      - alert: FairfeedConsumerStalled
+        expr: min without (instance) (fairfeed_consumer_delay_seconds) > 120
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "A consumer of {{ $labels.subscription }} is connected, but does not read or does not acknowledge."
+
       - alert: FairfeedNoConsumer
-        expr: max without (instance) (fairfeed_connected_consumers unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}) == 0
-        for: 15m
+        expr: min without (instance) ((fairfeed_parts - fairfeed_connected_consumers) unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}) > 0
+        for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Nobody reads {{ $labels.subscription }}, and the store keeps history for it."
+          summary: "Nobody reads {{ $value }} of the parts of {{ $labels.subscription }}, and the store keeps history for them."
 
       - alert: FairfeedSinkFailing
         expr: sum without (state) (max without (instance) (fairfeed_sink_parts{state!="delivering"})) > 0 unless ignoring (state) max without (instance) (fairfeed_subscription_state{state="paused"})
@@ -82,6 +89,27 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A puller cannot reach another. `fairfeed cluster status` says which."
+
+      - alert: FairfeedOverCapacity
+        expr: max without (instance) (fairfeed_over_capacity) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Live changes alone fill the {{ $labels.resource }} of {{ $labels.puller }}. Add a puller. `fairfeed cluster status` says who is held back."
+
+      - alert: FairfeedNoRoomForALoss
+        expr: max without (instance) (fairfeed_puller_loss_fits) == 0 and ignoring (state) max without (instance) (fairfeed_pullers{state="serving"}) > 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The other pullers could not carry the live changes if one were lost. `fairfeed cluster status` says what would run out."
+
+      - alert: FairfeedDiskFailing
+        expr: max without (instance) (fairfeed_disk_failing) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.puller }} is full or failing, so consumers that fall behind read from the store. `fairfeed cluster status` has the error."
 
       - alert: FairfeedStorageNodeUnreachable
         expr: max without (instance) (fairfeed_storage_nodes{state="unreachable"}) > 0

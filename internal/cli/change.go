@@ -52,7 +52,7 @@ A change of parts ends their streams. Each flag for keys may be repeated.`,
 			p.linef("Subscription %s is %s, and keeps its position.", args[0], state(sub))
 			p.keys(sub.GetSpec().GetRanges())
 			p.row("Parts:", len(sub.GetParts()))
-			p.forecast(sub.GetScan())
+			p.forecast(sub)
 		})
 	})
 }

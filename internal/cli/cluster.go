@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -35,7 +36,9 @@ func newClusterStatusCommand() *cobra.Command {
 			p.row("GC safepoint:", notation.Timestamp(cluster.GetGcSafepoint()))
 			p.row("Storage nodes:", len(cluster.GetNodes()))
 			p.row("Scan cap:", fmt.Sprint(cluster.GetScanCap(), " per storage node"))
+			p.row("Losing a puller:", cluster.GetLossForecast().GetReason())
 			p.pullers(cluster)
+			p.headroom(cluster.GetPullers())
 			p.queues(cluster.GetQueues())
 			p.nodes(slices.DeleteFunc(cluster.GetNodes(), func(node *fairfeedv1.NodeStatus) bool {
 				return !*allNodes && len(node.GetUnreachableFrom()) == 0
@@ -78,16 +81,25 @@ func (p page) pullers(cluster *fairfeedv1.ClusterStatus) {
 	p.row()
 	p.row("PULLER", "VERSION", "SLICES", "STANDBY", "LIVE SHARDS", "LAG", "CHANGES/S", "LOG MEMORY", "LOG DISK", "STATE")
 	for _, puller := range cluster.GetPullers() {
-		address, state := puller.GetAddress(), "serving"
-		if puller.GetError() != "" {
-			state = "no answer: " + puller.GetError()
-		} else if puller.GetDraining() {
-			state = "draining"
+		address, state := puller.GetAddress(), monitor.PullerState(puller)
+		if trouble := monitor.PullerTrouble(puller); trouble != "" {
+			state += ": " + trouble
 		}
 		p.row(address, puller.GetVersion(), owned[address], standby[address],
 			count(puller.GetShards().GetLive())+"/"+count(puller.GetShards().GetTotal()),
 			notation.Lag(cluster.GetNowTs(), puller.GetResolvedTs()), count(uint64(puller.GetChangesPerSecond())),
 			humanize.IBytes(puller.GetLogMemoryBytes()), humanize.IBytes(puller.GetLogDiskBytes()), state)
+	}
+}
+
+func (p page) headroom(pullers []*fairfeedv1.PullerStatus) {
+	p.row()
+	p.row("PULLER", "RESOURCE", "LIVE USE", "ALL USE", "LIMIT", "HEADROOM", "STATE")
+	for _, puller := range pullers {
+		for _, resource := range puller.GetHeadroom().GetResources() {
+			r := monitor.Resource{Headroom_Resource: resource}
+			p.row(puller.GetAddress(), r.GetName(), r.Format(r.GetLiveUse()), r.Format(r.GetUse()), r.LimitText(), r.HeadroomText(), r.State())
+		}
 	}
 }
 

@@ -56,7 +56,7 @@ func (s *session) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error {
 		p.linef("Subscription %s is %s, from %s.", spec.GetName(), state(sub), notation.Timestamp(sub.GetStartTs()))
 		p.keys(sub.GetSpec().GetRanges())
 		p.row("Snapshot:", snapshotPromises[spec.GetStart()])
-		p.forecast(sub.GetScan())
+		p.forecast(sub)
 		if spec.GetSink() != "" {
 			p.row("Sink:", spec.GetSink())
 		} else if !wait {
@@ -74,10 +74,20 @@ var snapshotPromises = map[fairfeedv1.SubscriptionSpec_Start]string{
 	fairfeedv1.SubscriptionSpec_TIMESTAMP: noSnapshotComes,
 }
 
-// forecast says what is known of a snapshot that has just been accepted.
-func (p page) forecast(scan *fairfeedv1.ScanStatus) {
+// forecast says what is known of a generation that has just been accepted.
+func (p page) forecast(sub *fairfeedv1.Subscription) {
+	scan := sub.GetScan()
+	if scan.GetRowsEstimate() > 0 {
+		p.row("Size:", "about "+amount(scan.GetRowsEstimate(), scan.GetBytesEstimate())+" in the shards that hold these keys")
+	}
 	if pacing := scan.GetPacing(); pacing != nil {
-		p.linef("Its scan is paced: %s", pacing.GetReason())
+		p.row("Scan:", pacing.GetReason())
+	}
+	if advice := scan.GetAdvice(); advice != "" {
+		p.row("Advice:", advice+". Ask for it with --snapshot=rolling")
+	}
+	if shortage := sub.GetOverCapacity(); shortage != "" {
+		p.row("Warning:", shortage)
 	}
 }
 

@@ -67,7 +67,7 @@ func (p page) subscriptions(subs []*fairfeedv1.Subscription) {
 	for _, sub := range subs {
 		now, note := sub.GetNowTs(), sub.GetStateReason()
 		if sub.GetState() == fairfeedv1.Subscription_SCANNING {
-			note = scanProgress(sub.GetScan())
+			note = scanProgress(sub.GetScan()) + "; " + note
 		}
 		p.row(sub.GetSpec().GetName(), state(sub), count(sub.GetShards().GetTotal()), consumers(sub),
 			notation.Lag(now, sub.GetResolvedTs()), notation.Lag(now, sub.GetWatermarkTs()), notation.Lag(now, sub.GetCheckpointTs()), note)
@@ -118,6 +118,8 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 	p.row("Acknowledged:", lagged(sub.GetCheckpointTs()))
 	if expiry := sub.GetHoldExpireTime(); expiry != nil {
 		p.row("History held until:", expiry.AsTime().Format(notation.TimeLayout))
+	} else {
+		p.row("History:", "no longer held, so the store may collect it at any time")
 	}
 	p.row("Consumers:", consumers(sub))
 	shards := sub.GetShards()
@@ -128,7 +130,8 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 		return
 	}
 	p.row("Scan:", progressBar(scan))
-	p.row("Scan tasks:", fmt.Sprintf("%s running, %s queued", count(scan.GetShardsScanning()), count(scan.GetShardsQueued())))
+	p.row("Snapshot:", fmt.Sprintf("%s, in %s shards: %s done, %s being read, %s queued", map[bool]string{true: "rolling", false: "exact"}[scan.GetRolling()],
+		count(scan.GetShardsTotal()), count(scan.GetShardsDone()), count(scan.GetShardsScanning()), count(scan.GetShardsQueued())))
 	p.row("Scan time:", fmt.Sprintf("%s since acceptance, %s of it waiting for the consumer",
 		notation.Seconds(scan.GetSecondsSinceAccepted()), notation.Seconds(scan.GetSecondsWaitingForConsumer())))
 	p.row("Scan rate:", scanRate(sub.GetSpec()))

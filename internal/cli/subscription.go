@@ -92,7 +92,7 @@ func newSeekCommand() *cobra.Command {
 		}
 		return s.show(sub, func(p page) {
 			p.linef("Subscription %s starts generation %d at %s.", args[0], sub.GetGeneration(), notation.Timestamp(sub.GetStartTs()))
-			p.forecast(sub.GetScan())
+			p.forecast(sub)
 		})
 	})
 }

@@ -55,6 +55,8 @@ func obstacle(sub *fairfeedv1.Subscription) string {
 		return fmt.Sprintf("The scan advances only while a consumer reads it. Start one, such as: fairfeed consume %s --ack", name)
 	case sub.GetState() == fairfeedv1.Subscription_PAUSED:
 		return fmt.Sprintf("The subscription is paused. Resume it with: fairfeed subscription resume %s", name)
+	case sub.GetOverCapacity() != "":
+		return "The cluster is " + notation.Message(sub.GetOverCapacity()) + "."
 	case sub.GetScan().GetPacing() != nil:
 		return fmt.Sprintf("The scan is paced. See why with: fairfeed subscription describe %s", name)
 	}
@@ -62,21 +64,27 @@ func obstacle(sub *fairfeedv1.Subscription) string {
 }
 
 func progressBar(scan *fairfeedv1.ScanStatus) string {
-	filled := int(barWidth * scanShare(scan))
+	filled := int(barWidth * scan.GetShareDone())
 	return "[" + strings.Repeat("#", filled) + strings.Repeat("-", barWidth-filled) + "] " + scanProgress(scan)
 }
 
-func scanShare(scan *fairfeedv1.ScanStatus) float64 {
-	return min(1, float64(scan.GetShardsDone())/float64(max(1, scan.GetShardsTotal())))
-}
-
 func scanProgress(scan *fairfeedv1.ScanStatus) string {
-	text := fmt.Sprintf("%d%%, %s/%s shards, %s rows",
-		int(100*scanShare(scan)), count(scan.GetShardsDone()), count(scan.GetShardsTotal()), count(scan.GetRows()))
+	text := fmt.Sprintf("%d%%, %s", int(100*scan.GetShareDone()), amount(scan.GetRows(), scan.GetBytes()))
+	if scan.GetRowsEstimate() > 0 {
+		text += " of about " + amount(scan.GetRowsEstimate(), scan.GetBytesEstimate())
+	}
 	if left := scan.GetSecondsLeftEstimate(); left > 0 {
 		text += ", " + notation.Seconds(left) + " left"
 	}
 	return text
+}
+
+// amount leaves out bytes that are unknown.
+func amount(rows, bytes uint64) string {
+	if bytes == 0 {
+		return count(rows) + " rows"
+	}
+	return fmt.Sprintf("%s rows (%s)", count(rows), humanize.IBytes(bytes))
 }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }

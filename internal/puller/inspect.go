@@ -2,6 +2,7 @@ package puller
 
 import (
 	"context"
+	"slices"
 	"sort"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
@@ -51,10 +52,12 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 	response := &peerv1.InspectResponse{
 		Puller: p.status(), Queues: queues, Nodes: append(nodes, p.feed.Nodes(p.config.Advertise)...), ScanCosts: p.backfill.Costs.Report(),
 	}
-	owned := p.member.View().Owned(p.config.Advertise)
+	view := p.member.View()
+	owned := view.Owned(p.config.Advertise)
+	listed := slices.DeleteFunc(slices.Clone(view.Layout.Slices), func(s *fairfeedv1.Slice) bool { return !slices.Contains(s.Pullers, p.config.Advertise) })
 	for _, name := range request.Subscriptions {
 		if sub, err := p.catalog.Get(ctx, name); err == nil {
-			response.Subscriptions = append(response.Subscriptions, p.report(sub, owned, int(request.Slowest)))
+			response.Subscriptions = append(response.Subscriptions, p.report(sub, owned, listed, int(request.Slowest)))
 		}
 	}
 	return response, nil
@@ -64,20 +67,31 @@ func (p *Puller) status() *fairfeedv1.PullerStatus {
 	memory, disk := p.log.Size()
 	headroom := p.headroom.Report()
 	headroom.HeldBack = p.legs.HeldBack()
-	return &fairfeedv1.PullerStatus{
+	status := &fairfeedv1.PullerStatus{
 		Headroom: headroom,
 		Address:  p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
 		Shards: p.feed.Count(keys.Set{keys.Everything}), ResolvedTs: p.feed.Resolved(), ChangesPerSecond: p.feed.ChangesPerSecond(),
 		LogMemoryBytes: uint64(memory), LogDiskBytes: uint64(disk),
 	}
+	if err := p.log.DiskError(); err != nil {
+		status.DiskError = err.Error()
+	}
+	return status
 }
 
-func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, slowest int) *peerv1.SubscriptionReport {
+func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, listed []*fairfeedv1.Slice, slowest int) *peerv1.SubscriptionReport {
 	ranges := sub.Ranges.Intersect(owned)
 	report := &peerv1.SubscriptionReport{Name: sub.Name, Shards: p.feed.Count(ranges), Legs: p.legs.Reports(sub.Name)}
-	report.ResolvedTs = p.feed.Checkpoint(ranges)
-	if tso.Sub(p.feed.Now(), report.ResolvedTs) > admin.HeldAfter {
-		slowest = max(slowest, 1)
+	for _, slice := range listed {
+		within := sub.Ranges.Clip(keys.FromProto(slice.Range))
+		if len(within) == 0 {
+			continue
+		}
+		resolved := p.feed.Checkpoint(within)
+		report.Resolved = append(report.Resolved, &peerv1.Resolved{Slice: slice.Range, Ts: resolved})
+		if tso.Sub(p.feed.Now(), resolved) > admin.HeldAfter {
+			slowest = max(slowest, 1)
+		}
 	}
 	report.SlowestShards = p.feed.Slowest(ranges, slowest)
 	return report

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 	pd "github.com/tikv/pd/client"
+	pdhttp "github.com/tikv/pd/client/http"
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -27,6 +29,8 @@ import (
 const (
 	placementTimeout = 2 * time.Second
 	connectAttempts  = 2
+	// statisticsConnections bounds what a burst of creates asks of the placement server at once.
+	statisticsConnections = 16
 )
 
 // Reconnect replaces gRPC's default, which backs off for up to two minutes.
@@ -60,6 +64,7 @@ type Config struct {
 type Store struct {
 	config      Config
 	pd          pd.Client
+	statistics  pdhttp.Client
 	clusterID   uint64
 	credentials credentials.TransportCredentials
 	safepoints  safepointReader
@@ -101,6 +106,9 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot reach the store's placement server at %s: %w", strings.Join(cfg.PD, ","), err)
 	}
 	s.stop = stop
+	s.statistics = pdhttp.NewClientWithServiceDiscovery("fairfeed", s.pd.GetServiceDiscovery(), pdhttp.WithHTTPClient(&http.Client{
+		Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: statisticsConnections, MaxIdleConnsPerHost: statisticsConnections},
+	}))
 	s.clusterID = s.pd.GetClusterID(ctx)
 	s.mu.nodes = make(map[uint64]*nodeClient)
 	s.safepoints.read = func() (uint64, error) { return s.readSafepoint(life) }
@@ -115,6 +123,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 func (s *Store) Close() {
 	s.stop()
 	defer s.pd.Close()
+	s.statistics.Close()
 	s.locks.Lock()
 	if s.locks.client != nil {
 		_ = s.locks.client.Close()

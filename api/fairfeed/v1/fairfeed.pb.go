@@ -785,8 +785,10 @@ type Part struct {
 	Sink *SinkStatus `protobuf:"bytes,4,opt,name=sink,proto3" json:"sink,omitempty"`
 	// How long its consumer has left what was sent unread or unacknowledged.
 	ConsumerDelaySeconds float64 `protobuf:"fixed64,10,opt,name=consumer_delay_seconds,json=consumerDelaySeconds,proto3" json:"consumer_delay_seconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// That is longer than a consumer that works would take.
+	Stalled       bool `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -859,6 +861,13 @@ func (x *Part) GetConsumerDelaySeconds() float64 {
 		return x.ConsumerDelaySeconds
 	}
 	return 0
+}
+
+func (x *Part) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // How one part's delivery to the sink fares. Its lag is that of the part's checkpoint_ts.
@@ -3841,7 +3850,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PAUSED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\"\x97\x02\n" +
+	"\x06FAILED\x10\x05\"\xb1\x02\n" +
 	"\x04Part\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
 	"\rhashed_ranges\x18\v \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12#\n" +
@@ -3849,7 +3858,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12+\n" +
 	"\x04sink\x18\x04 \x01(\v2\x17.fairfeed.v1.SinkStatusR\x04sink\x124\n" +
 	"\x16consumer_delay_seconds\x18\n" +
-	" \x01(\x01R\x14consumerDelaySeconds\"\x94\x02\n" +
+	" \x01(\x01R\x14consumerDelaySeconds\x12\x18\n" +
+	"\astalled\x18\f \x01(\bR\astalled\"\x94\x02\n" +
 	"\n" +
 	"SinkStatus\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.fairfeed.v1.SinkStatus.StateR\x05state\x12\x16\n" +

@@ -3,8 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"maps"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,33 +18,88 @@ const (
 	concurrentLookups = 16
 	// lookupPatience is how long a census may go without a new route.
 	lookupPatience = 5 * time.Second
-	// A snapshot of up to tinyShards is admitted on the costs last heard, and so
-	// never waits for a frozen puller. A larger one wants costs within costsMaxAge.
-	tinyShards  = 32
-	costsMaxAge = time.Second
+	// sizingPerShard allows for the placement server visiting each shard that it sizes.
+	sizingPerShard = 10 * time.Microsecond
+	// A snapshot of over tinyShards is worth waiting to hear of every puller's costs.
+	tinyShards = 32
+	// briefPatience is all that a frozen puller adds to any other create.
+	briefPatience = 200 * time.Millisecond
 )
 
-// admit counts a snapshot's shards, and refuses it if it would take too long.
-func (s *Service) admit(ctx context.Context, name string, ranges keys.Set) (admission.Census, error) {
-	census, err := s.countShards(ctx, ranges)
+// snapshotRequest is a snapshot that asks to be admitted.
+type snapshotRequest struct {
+	ranges        keys.Set
+	rolling       bool
+	rowsPerSecond uint64
+}
+
+// admit takes a snapshot's census. It refuses an exact one that would outlast its GC hold; a rolling one's moves along.
+func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission.Census, error) {
+	census, err := s.takeCensus(ctx, request.ranges)
 	if err != nil {
 		return census, err
 	}
-	if _, heard := s.costs.read(); census.Shards > tinyShards && time.Since(heard) > costsMaxAge {
-		s.inspect(ctx, nil, 0)
+	s.listen(ctx, census)
+	if request.rolling {
+		return census, nil
 	}
-	if err := s.forecast(name, census, census.Shards, 0).Admit(s.cfg.Catalog.HoldTTL()); err != nil {
+	last := admission.Ticket{Shards: census.Shards, Nodes: len(census.ByNode)}
+	holdTTL := s.cfg.Catalog.HoldTTL()
+	err = cmp.Or(s.scanPlan(last, census, float64(census.Shards), 0).Forecast().Admit(holdTTL),
+		census.AdmitRate(len(request.ranges), request.rowsPerSecond, holdTTL))
+	if err != nil {
 		return census, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return census, nil
 }
 
-func (s *Service) forecast(name string, census admission.Census, left uint64, spent time.Duration) admission.Forecast {
-	costs, _ := s.costs.read()
+// listen refreshes what the pullers say of their costs and capacity, unless that is recent.
+func (s *Service) listen(ctx context.Context, census admission.Census) {
+	if s.heard.lately() != nil {
+		return
+	}
+	if census.Shards <= tinyShards {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, briefPatience)
+		defer cancel()
+	}
+	s.inspect(ctx, nil, 0)
+}
+
+func (s *Service) scanPlan(ticket admission.Ticket, census admission.Census, left float64, spent time.Duration) admission.Scan {
 	return admission.Scan{
-		Census: census, Left: left, Spent: spent,
-		Rivals: s.cfg.Catalog.Rivals(name, census), Costs: costs, Cap: s.scanCap(),
-	}.Forecast()
+		Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Costs: s.heard.scanCosts(), Cap: s.scanCap(),
+	}
+}
+
+// takeCensus counts the shards of ranges, and sizes them. Sizes serve only
+// estimates, so it does without them if the placement server gives none in time.
+func (s *Service) takeCensus(ctx context.Context, ranges keys.Set) (admission.Census, error) {
+	census, err := s.countShards(ctx, ranges)
+	if err != nil {
+		return census, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout+time.Duration(census.Shards)*sizingPerShard)
+	defer cancel()
+	runs := census.Runs(ranges)
+	sections := make([]admission.Section, len(runs))
+	group, asking := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentLookups)
+	for i, run := range runs {
+		group.Go(func() error {
+			size, err := s.cfg.Store.Size(asking, run.Range)
+			// The run's keys may span shards that are not subscribed to.
+			share := float64(run.Shards) / float64(max(size.Shards, run.Shards))
+			sections[i] = admission.Section{Shards: run.Shards, Rows: uint64(share * float64(size.Rows)), Bytes: uint64(share * float64(size.Bytes))}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		s.cfg.Logger.Warn("a snapshot's progress will be counted in shards alone", "error", err)
+		return census, nil
+	}
+	census.Sections = sections
+	return census, nil
 }
 
 // countShards looks up the routes of ranges, several slices at a time.
@@ -88,40 +141,4 @@ func (s *Service) tally(ctx context.Context, piece keys.Set, tally *admission.Ta
 		}
 	}
 	return nil
-}
-
-// costBook remembers each node's last measured cost, even after the puller
-// that measured it has gone.
-type costBook struct {
-	mu sync.Mutex
-	// costs is replaced, never modified.
-	costs admission.Costs
-	heard time.Time
-}
-
-func (b *costBook) read() (admission.Costs, time.Time) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.costs, b.heard
-}
-
-// learn averages the members' measurements, weighted by the shards behind them.
-func (b *costBook) learn(members []member) {
-	seconds, shards := map[uint64]float64{}, map[uint64]float64{}
-	for _, m := range members {
-		for _, cost := range m.report.GetScanCosts() {
-			if cost.ShardsMeasured > 0 {
-				seconds[cost.NodeId] += cost.SlotSecondsPerShard * float64(cost.ShardsMeasured)
-				shards[cost.NodeId] += float64(cost.ShardsMeasured)
-			}
-		}
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	costs := admission.Costs{}
-	maps.Copy(costs, b.costs)
-	for node := range shards {
-		costs[node] = seconds[node] / shards[node]
-	}
-	b.costs, b.heard = costs, time.Now()
 }

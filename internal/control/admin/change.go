@@ -16,7 +16,7 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 	if err != nil {
 		return nil, s.refuse(err)
 	}
-	sub, err := s.cfg.Catalog.Change(ctx, change, s.countShards)
+	sub, err := s.cfg.Catalog.Change(ctx, change, s.takeCensus)
 	if err != nil {
 		return nil, s.refuse(err)
 	}

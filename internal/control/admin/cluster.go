@@ -49,6 +49,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *fairfeedv1.GetCluster
 		}
 		out.Pullers = append(out.Pullers, puller)
 	}
+	out.LossForecast = forecastLoss(out.Pullers, in.view.Inheritance())
 	return out, nil
 }
 

@@ -60,8 +60,10 @@ func (s *Service) describe(ctx context.Context, sub *catalog.Subscription, slowe
 }
 
 // describeAccepted describes a generation that no consumer can have opened yet.
-func (s *Service) describeAccepted(sub *catalog.Subscription) *fairfeedv1.Subscription {
-	return withRanges(s.status(sub, &inspection{now: max(sub.StartTS, tso.FromTime(sub.StartTime))}, 0), sub)
+func (s *Service) describeAccepted(ctx context.Context, sub *catalog.Subscription) *fairfeedv1.Subscription {
+	s.listen(ctx, sub.Census)
+	in := &inspection{now: max(sub.StartTS, tso.FromTime(sub.StartTime)), members: s.heard.lately()}
+	return withRanges(s.status(sub, in, 0), sub)
 }
 
 func withRanges(out *fairfeedv1.Subscription, sub *catalog.Subscription) *fairfeedv1.Subscription {

@@ -27,8 +27,9 @@ import (
 )
 
 const (
-	storeShards = 500_000
-	storeNodes  = 60
+	storeShards  = 500_000
+	storeNodes   = 60
+	rowsPerShard = 10
 	// Puller a owns the shards before boundary, and b the rest.
 	boundary = 300
 )
@@ -81,6 +82,13 @@ func (w *world) Routes(ctx context.Context, set keys.Set) iter.Seq2[tikv.Route, 
 
 func (w *world) CheckKeys(context.Context, keys.Set) error { return nil }
 
+func (w *world) Size(ctx context.Context, span keys.Range) (tikv.Size, error) {
+	before := func(end string) int { return sort.Search(storeShards, func(i int) bool { return key(i) >= end }) }
+	count := uint64(before(span.End) - before(span.Start))
+	_, err := w.Now(ctx)
+	return tikv.Size{Shards: count, Rows: count * rowsPerShard}, err
+}
+
 func (w *world) Nodes(context.Context) ([]tikv.Node, error) {
 	return []tikv.Node{{ID: 2, Address: "node2"}, {ID: 1, Address: "node1"}}, nil
 }
@@ -130,7 +138,7 @@ func (w *world) show(name string) *fairfeedv1.Subscription {
 // measure makes a puller report that a shard's snapshot takes this long.
 func (w *world) measure(seconds float64) {
 	w.reports["a"].ScanCosts = []*peerv1.ScanCost{{NodeId: 1, SlotSecondsPerShard: seconds, ShardsMeasured: 100}}
-	w.costs.heard = time.Time{}
+	w.heard.at = time.Time{}
 }
 
 func (w *world) report(puller string, report *peerv1.SubscriptionReport) {
@@ -139,9 +147,13 @@ func (w *world) report(puller string, report *peerv1.SubscriptionReport) {
 
 // consume takes over part 0 and acknowledges a position.
 func (w *world) consume(name string, ts uint64, unscanned ...*fairfeedv1.KeyRange) {
+	w.acknowledge(name, position.Position{TS: ts, Unscanned: keys.SetFromProto(unscanned)})
+}
+
+func (w *world) acknowledge(name string, at position.Position) {
 	sub := must(w.cfg.Catalog.TakeOver(w.ctx, name, 0, nil))
 	reader := &pullerv1.Reader{Name: name, SubscriptionId: sub.ID, Generation: sub.Generation, Session: sub.Parts[0].Session}
-	token := must(position.Encode(reader, position.Position{TS: ts, Unscanned: keys.SetFromProto(unscanned)}))
+	token := must(position.Encode(reader, at))
 	must(w.Ack(w.ctx, &fairfeedv1.AckRequest{Name: name, Position: token}))
 }
 

@@ -34,7 +34,7 @@ type member struct {
 	subscriptions map[string]*peerv1.SubscriptionReport
 }
 
-// inspect asks every puller at once, and learns the scan costs in passing.
+// inspect asks every puller at once, and notes what admission needs in passing.
 func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *inspection {
 	in := &inspection{view: s.cfg.Member.View()}
 	in.members = roll(in.view)
@@ -52,7 +52,7 @@ func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *
 		in.now = tso.FromTime(time.Now())
 	}
 	group.Wait()
-	s.costs.learn(in.members)
+	s.heard.learn(in.members)
 	return in
 }
 

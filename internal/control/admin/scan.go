@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -14,19 +13,17 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// scanProgress sums the acknowledged positions and the open legs of a snapshot.
-type scanProgress struct {
-	// heldBack covers the keys that are neither acknowledged nor queued by a leg.
+// scanActivity is what a snapshot's open legs are doing, which is ahead of what is acknowledged.
+type scanActivity struct {
+	// heldBack covers the keys that are neither acknowledged nor begun by a leg.
 	heldBack keys.Set
 	// legs is those in the SNAPSHOT phase.
 	legs             []*peerv1.LegReport
 	queued, scanning uint64
-	// rows came from sampled shards, on the legs still open.
-	rows, sampled uint64
 }
 
-func (o *observation) scanProgress() scanProgress {
-	var p scanProgress
+func (o *observation) scanActivity() scanActivity {
+	var a scanActivity
 	for i, legs := range o.legs {
 		owed := o.progress[i].Owed
 		if len(owed) == 0 {
@@ -35,29 +32,27 @@ func (o *observation) scanProgress() scanProgress {
 		var released []keys.Range
 		for _, leg := range legs {
 			released = append(released, releasedSpan(leg))
-			p.rows += leg.SnapshotRows
-			p.sampled += leg.ShardsDone
 			if leg.Phase == peerv1.LegReport_SNAPSHOT {
-				p.legs = append(p.legs, leg)
-				p.queued += leg.ShardsQueued
-				p.scanning += leg.ShardsScanning
+				a.legs = append(a.legs, leg)
+				a.queued += leg.ShardsQueued
+				a.scanning += leg.ShardsScanning
 			}
 		}
 		for _, span := range owed.Subtract(keys.NewSet(released...)) {
 			if o.sub.Parts[i].Ranges.Overlaps(span) {
-				p.heldBack = append(p.heldBack, span)
+				a.heldBack = append(a.heldBack, span)
 			}
 		}
 	}
-	p.heldBack = keys.NewSet(p.heldBack...)
-	return p
+	a.heldBack = keys.NewSet(a.heldBack...)
+	return a
 }
 
-// releasedSpan returns the keys that leg has queued or read.
+// releasedSpan returns the keys that leg has begun or read.
 func releasedSpan(leg *peerv1.LegReport) keys.Range {
 	span := keys.FromProto(leg.Span)
 	// An empty next_key is the first key of all, or an unbounded end once the leg has begun.
-	begun := leg.ShardsDone+leg.ShardsQueued+leg.ShardsScanning > 0
+	begun := leg.ShardsDone+leg.ShardsScanning > 0
 	if leg.Phase == peerv1.LegReport_SNAPSHOT && (len(leg.NextKey) > 0 || !begun) {
 		span.End = min(span.End, string(leg.NextKey))
 	}
@@ -66,70 +61,112 @@ func releasedSpan(leg *peerv1.LegReport) keys.Range {
 
 // scanStatus describes the snapshot and what it waits for. It returns nil once that is finished.
 func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
-	p := o.scanProgress()
-	if len(p.heldBack) == 0 && len(p.legs) == 0 {
+	activity := o.scanActivity()
+	if len(activity.heldBack) == 0 && len(activity.legs) == 0 {
 		return nil, ""
 	}
-	census := o.sub.Census
-	// A census is coarse, and may see no shard in a short span.
-	held := max(census.Count(p.heldBack), min(uint64(len(p.heldBack)), 1))
-	left := held + p.queued + p.scanning
-	total := max(census.Shards, p.queued+p.scanning, 1)
-	left = min(left, total)
+	census, acked := o.sub.Census, o.progress.Snapshot()
+	progress := census.Progress(acked.Unscanned, acked.Rows)
 	elapsed := max(tso.Time(o.now).Sub(o.sub.StartTime), 0)
 	consumerWait := min(o.sub.FirstConsumerWait()+admission.Seconds(o.consumerWait), elapsed)
 	var spent time.Duration
 	switch {
 	case o.connected():
 		spent = elapsed - consumerWait
-	case left == total:
+	case progress.Share == 0:
 		consumerWait = elapsed
 	}
 	scan := &fairfeedv1.ScanStatus{
-		ShardsTotal: total, ShardsDone: total - left, ShardsQueued: p.queued, ShardsScanning: p.scanning, Rows: p.rows,
+		Rolling: o.sub.Rolling, ShareDone: progress.Share, Rows: acked.Rows, Bytes: acked.Bytes,
+		ShardsTotal: max(census.Shards, 1), ShardsDone: progress.ShardsDone, ShardsQueued: activity.queued, ShardsScanning: activity.scanning,
 		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
-	forecast := s.forecast(o.sub.Name, census, left, spent)
-	scan.SecondsLeftEstimate = forecast.Left.Seconds()
-	if own, reason := p.ownLimit(o.sub.ScanRowsPerSecond, left); own > forecast.Left {
-		scan.SecondsLeftEstimate = own.Seconds()
-		return scan, reason
+	estimateTotals(scan, census.Total(), progress.Left)
+
+	// A census is coarse, and may see no shard in a short span.
+	held := max(census.Count(activity.heldBack), min(uint64(len(activity.heldBack)), 1))
+	// The legs know better than the acknowledgements of a consumer that seldom sends any.
+	left := min(progress.Left.Shards, float64(held+max(activity.queued+activity.scanning, 1)))
+	plan := s.scanPlan(o.sub.Ticket(), census, left, spent)
+	forecast := plan.Forecast()
+	limit := o.tightestLimit(activity, progress, elapsed-o.sub.FirstConsumerWait())
+	scan.SecondsLeftEstimate = max(forecast.Left, limit.left).Seconds()
+	if !o.sub.Rolling && progress.Share == 0 {
+		scan.Advice = plan.RollingAdvice(max(forecast.Left, limit.left))
 	}
+
 	var pacing string
-	if forecast.Paced && !o.sub.Paused && o.sub.Failure == "" {
+	switch {
+	case o.sub.Paused || o.sub.Failure != "":
+	case limit.own && (limit.left > forecast.Left || limit.left == 0):
+		if o.connected() {
+			return scan, limit.reason
+		}
+	case forecast.Paced && forecast.Behind != "":
+		pacing = fmt.Sprintf("paced, since it is queued behind the snapshot of %s, and cannot start every shard within ten minutes of acceptance: %s", forecast.Behind, forecast)
+	case forecast.Paced:
 		pacing = fmt.Sprintf("paced, since the store cannot start every shard within ten minutes of acceptance: %s", forecast)
-		scan.Pacing = &fairfeedv1.Pacing{Reason: pacing, ShardsHeldBack: min(held, left), HeldBack: p.heldBack.Proto()}
+	case !limit.own && limit.reason != "" && spent+limit.left > admission.StartWithin:
+		pacing = "paced, since the pullers cannot take every shard within ten minutes of acceptance: " + limit.reason
+	}
+	if pacing != "" {
+		scan.Pacing = &fairfeedv1.Pacing{Reason: pacing, ShardsHeldBack: min(held, scan.ShardsTotal), HeldBack: activity.heldBack.Proto()}
 	}
 	if !o.connected() {
 		return scan, join("waiting for a consumer to read the snapshot", pacing)
 	}
-	return scan, cmp.Or(pacing, p.reason())
+	return scan, cmp.Or(pacing, activity.reason())
 }
 
-// ownLimit returns how long the subscription's own rate limit or consumer,
-// whichever is slower, needs for left shards, judging by those read so far.
-func (p scanProgress) ownLimit(rowsPerSecond, left uint64) (time.Duration, string) {
-	var byRate, consumerPace float64
-	if rowsPerSecond > 0 && p.sampled > 0 {
-		byRate = float64(p.rows) / float64(p.sampled) * float64(left) / float64(rowsPerSecond)
+// estimateTotals adds what is left to what is done.
+func estimateTotals(scan *fairfeedv1.ScanStatus, total, left admission.Amount) {
+	if total.Rows == 0 {
+		return
 	}
-	for _, leg := range p.legs {
-		if leg.ConsumerKeepsUp || leg.SecondsWaitingForConsumer < 1 {
-			consumerPace = math.Inf(1)
-			break
-		}
-		consumerPace += float64(max(leg.ShardsDone, 1)) / leg.SecondsWaitingForConsumer
+	scan.RowsEstimate = scan.Rows + uint64(max(left.Rows, 1))
+	// The store gives small shards no size in bytes, so the rows so far stand in.
+	if total.Bytes == 0 && scan.Rows > 0 {
+		left.Bytes = left.Rows * float64(scan.Bytes) / float64(scan.Rows)
 	}
-	if consumerPace > 0 && float64(left)/consumerPace > byRate {
-		return admission.Seconds(float64(left) / consumerPace), "waiting for its consumer, which reads more slowly than the store can scan"
+	scan.BytesEstimate = scan.Bytes + uint64(max(left.Bytes, 0))
+}
+
+// scanLimit is something other than the store that bounds a snapshot's speed.
+type scanLimit struct {
+	// left is 0 if it is unknown.
+	left   time.Duration
+	reason string
+	// own says that the limit is the subscription's: its rate or its consumer.
+	own bool
+}
+
+// tightestLimit weighs the rate limit against the pace of a snapshot that has been open for
+// so long. Only its past tells what a slow consumer, or a puller with no room, will allow.
+func (o *observation) tightestLimit(activity scanActivity, progress admission.Progress, open time.Duration) scanLimit {
+	var byPast, byRate time.Duration
+	if progress.Share > 0 {
+		byPast = admission.Seconds(max(open, 0).Seconds() * (1 - progress.Share) / progress.Share)
 	}
-	return admission.Seconds(byRate), fmt.Sprintf("waiting for its own rate limit of %d rows a second", rowsPerSecond)
+	rate := o.sub.ScanRowsPerSecond
+	if rate > 0 {
+		byRate = admission.Seconds(progress.Left.Rows / float64(rate))
+	}
+	keepsUp := func(leg *peerv1.LegReport) bool { return leg.ConsumerKeepsUp || leg.SecondsWaitingForConsumer < 1 }
+	switch {
+	case len(activity.legs) > 0 && !slices.ContainsFunc(activity.legs, keepsUp):
+		return scanLimit{max(byPast, byRate), "waiting for its consumer, which reads more slowly than the store can scan", true}
+	case o.shortage != "" && byPast > byRate:
+		return scanLimit{byPast, o.shortage, false}
+	case rate > 0:
+		return scanLimit{byRate, fmt.Sprintf("waiting for its own rate limit of %d rows a second", rate), true}
+	}
+	return scanLimit{}
 }
 
 // reason says what a scan that is on time waits for.
-func (p scanProgress) reason() string {
-	if i := slices.IndexFunc(p.legs, func(leg *peerv1.LegReport) bool { return leg.WaitingFor != "" }); i >= 0 {
-		return waitingFor(p.legs[i].WaitingFor)
+func (a scanActivity) reason() string {
+	if i := slices.IndexFunc(a.legs, func(leg *peerv1.LegReport) bool { return leg.WaitingFor != "" }); i >= 0 {
+		return waitingFor(a.legs[i].WaitingFor)
 	}
-	return fmt.Sprintf("waiting for the store: %d shards are being scanned, and %d are queued for a scan slot", p.scanning, p.queued)
+	return fmt.Sprintf("waiting for the store: %d shards are being scanned, and %d are queued for a scan slot", a.scanning, a.queued)
 }

@@ -33,6 +33,7 @@ type Store interface {
 	Now(ctx context.Context) (uint64, error)
 	Safepoint(ctx context.Context) (uint64, error)
 	Routes(ctx context.Context, set keys.Set) iter.Seq2[tikv.Route, error]
+	Size(ctx context.Context, span keys.Range) (tikv.Size, error)
 	CheckKeys(ctx context.Context, set keys.Set) error
 	Nodes(ctx context.Context) ([]tikv.Node, error)
 }
@@ -57,7 +58,7 @@ type Config struct {
 type Service struct {
 	fairfeedv1.UnimplementedFairfeedServer
 	cfg     Config
-	costs   costBook
+	heard   hearsay
 	refused *prometheus.CounterVec
 }
 

@@ -12,6 +12,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -21,6 +22,9 @@ import (
 // then reports that shard even if it was asked for none.
 const HeldAfter = 2 * time.Second
 
+// stalledAfter is the consumer delay from which a status blames the consumer.
+const stalledAfter = 30 * time.Second
+
 // observation is one subscription as the catalog and the pullers see it.
 type observation struct {
 	sub      *catalog.Subscription
@@ -28,11 +32,13 @@ type observation struct {
 	now      uint64
 	// legs is by part.
 	legs [][]*peerv1.LegReport
-	// consumerWait is how long the snapshot has waited for a consumer at any one puller, in seconds.
+	// consumerWait is how long the snapshot has waited for a consumer on any one leg, in seconds.
 	consumerWait float64
 	// silent is the pullers that own some of its keys and did not answer.
 	silent []string
-	// resolved is 0 unless every owner has a figure: the minimum of some would flatter.
+	// overCapacity says what its pullers' live work has run out of, and shortage what its own bulk work waits for.
+	overCapacity, shortage string
+	// resolved takes each slice at its fresher copy. It is 0 unless every slice has a figure: the minimum of some would flatter.
 	resolved uint64
 	shards   *fairfeedv1.ShardCounts
 	slowest  []*fairfeedv1.ShardStatus
@@ -43,15 +49,19 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 		sub: sub, progress: progress, now: in.now,
 		legs: make([][]*peerv1.LegReport, len(sub.Parts)), shards: &fairfeedv1.ShardCounts{},
 	}
-	var resolved []uint64
+	var resolved keys.Timeline
+	var exhausted, scarce []string
 	for _, m := range in.members {
 		report := m.subscriptions[sub.Name]
 		owner := overlap(m.owned, sub.Ranges)
-		if owner || report.GetResolvedTs() != 0 {
-			resolved = append(resolved, report.GetResolvedTs())
+		for _, slice := range report.GetResolved() {
+			resolved.Raise(keys.FromProto(slice.Slice), slice.Ts)
 		}
 		if owner && m.err != nil {
 			o.silent = append(o.silent, m.Address)
+		}
+		if owner || len(report.GetLegs()) > 0 {
+			exhausted, scarce = append(exhausted, m.exhausted()), append(scarce, m.holdsBack(sub.Name))
 		}
 		counts := report.GetShards()
 		o.shards.Total += counts.GetTotal()
@@ -63,18 +73,15 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 			shard.Puller = m.Address
 			o.slowest = append(o.slowest, shard)
 		}
-		waits := make(map[uint32]float64) // by part; a puller scans one leg after another
 		for _, leg := range report.GetLegs() {
-			waits[leg.Part] += leg.SecondsWaitingForConsumer
-			o.consumerWait = max(o.consumerWait, waits[leg.Part])
+			o.consumerWait = max(o.consumerWait, leg.SecondsWaitingForConsumer)
 			if int(leg.Part) < len(o.legs) {
 				o.legs[leg.Part] = append(o.legs[leg.Part], leg)
 			}
 		}
 	}
-	if len(resolved) > 0 {
-		o.resolved = slices.Min(resolved)
-	}
+	o.overCapacity, o.shortage = phrase(overCapacityIntroduction, exhausted), phrase("waiting for spare capacity on ", scarce)
+	o.resolved = resolved.Min(sub.Ranges)
 	slices.SortStableFunc(o.slowest, func(a, b *fairfeedv1.ShardStatus) int { return cmp.Compare(a.ResolvedTs, b.ResolvedTs) })
 	return o
 }
@@ -93,7 +100,10 @@ func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint
 	// The reports may be a moment newer than the clock, and no lag is negative.
 	out.NowTs = max(o.now, out.ResolvedTs, out.WatermarkTs, out.CheckpointTs)
 	for i, progress := range o.progress {
-		out.Parts = append(out.Parts, &fairfeedv1.Part{CheckpointTs: progress.TS, Connected: len(o.legs[i]) > 0})
+		delay := o.consumerDelay(i)
+		out.Parts = append(out.Parts, &fairfeedv1.Part{
+			CheckpointTs: progress.TS, Connected: len(o.legs[i]) > 0, ConsumerDelaySeconds: delay.Seconds(), Stalled: delay > stalledAfter,
+		})
 	}
 	var scanReason string
 	out.Scan, scanReason = s.scanStatus(o)
@@ -103,16 +113,17 @@ func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint
 	case sub.Paused:
 		out.State, out.StateReason = fairfeedv1.Subscription_PAUSED, "paused; waiting to be resumed"
 	case out.Scan == nil:
-		out.State, out.StateReason = fairfeedv1.Subscription_RUNNING, join(o.missingConsumers(), o.streamReason())
+		out.State, out.StateReason = fairfeedv1.Subscription_RUNNING, cmp.Or(join(o.consumerReason(), o.streamReason()), "waiting for the store's next resolved timestamp")
 	case !o.connected():
 		out.State, out.StateReason = fairfeedv1.Subscription_PENDING, scanReason
 	default:
-		out.State, out.StateReason = fairfeedv1.Subscription_SCANNING, join(scanReason, o.missingConsumers())
+		out.State, out.StateReason = fairfeedv1.Subscription_SCANNING, join(o.consumerReason(), scanReason)
 	}
 	s.addSinkStatus(out, sub)
+	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity)
 	if len(o.silent) > 0 {
 		out.StateReason = join(out.StateReason,
-			fmt.Sprintf("no answer from puller %s, whose share is missing from these figures", strings.Join(o.silent, ", ")))
+			fmt.Sprintf("no answer from puller %s, whose shards and streams are missing from these counts", strings.Join(o.silent, ", ")))
 	}
 	if in.placementErr != nil {
 		out.StateReason = join(out.StateReason, "no answer from "+catalog.Placement)
@@ -146,42 +157,73 @@ func (o *observation) watermark() uint64 {
 	return lowest
 }
 
-func (o *observation) missingConsumers() string {
-	var missing []int
-	for i, legs := range o.legs {
-		if len(legs) == 0 {
-			missing = append(missing, i)
-		}
+// consumerDelay returns how long a part's consumer has left what was sent unread or unacknowledged.
+// A stuck consumer shows in its acknowledgements first: buffers on the way take minutes of a quiet stream.
+func (o *observation) consumerDelay(part int) time.Duration {
+	legs := o.legs[part]
+	if len(legs) == 0 || o.sub.Paused {
+		return 0
 	}
-	switch len(missing) {
-	case 0:
-		return ""
-	case len(o.legs):
-		return "waiting for a consumer to connect"
+	delay := tso.Sub(slices.MinFunc(legs, bySent).SentTs, o.progress[part].TS)
+	for _, leg := range legs {
+		delay = max(delay, admission.Seconds(leg.SecondsBlocked))
 	}
-	return fmt.Sprintf("waiting for a consumer to connect to parts %v", missing)
+	return max(delay, 0)
 }
 
-// streamReason says what holds the watermark where it is.
+func bySent(a, b *peerv1.LegReport) int { return cmp.Compare(a.SentTs, b.SentTs) }
+
+// consumerReason names the parts that have no consumer, or a stalled one.
+func (o *observation) consumerReason() string {
+	var missing, stalled []int
+	var longest time.Duration
+	for i, legs := range o.legs {
+		switch delay := o.consumerDelay(i); {
+		case len(legs) == 0:
+			missing = append(missing, i)
+		case delay > stalledAfter:
+			stalled, longest = append(stalled, i), max(longest, delay)
+		}
+	}
+	var reasons []string
+	if len(missing) > 0 {
+		reasons = append(reasons, "waiting for a consumer to connect"+o.someParts(" to", missing))
+	}
+	if len(stalled) > 0 {
+		reasons = append(reasons, fmt.Sprintf("waiting for its consumer%s, which is connected but has left %s of the stream unacknowledged",
+			o.someParts(" of", stalled), longest.Round(time.Second)))
+	}
+	return join(reasons...)
+}
+
+// someParts lists parts after a preposition, unless they are all there are.
+func (o *observation) someParts(preposition string, parts []int) string {
+	if len(parts) == len(o.legs) {
+		return ""
+	}
+	return fmt.Sprintf("%s parts %v", preposition, parts)
+}
+
+// streamReason says what holds the watermark where it is, if anything does.
 func (o *observation) streamReason() string {
 	var shards string
 	if c := o.shards; c.Live < c.Total {
 		shards = fmt.Sprintf("waiting for %d of %d shards: %d queued for a scan slot, %d catching up, %d retrying",
 			c.Total-c.Live, c.Total, c.Queued, c.CatchingUp, c.Retrying)
 	}
-	if len(o.slowest) > 0 && tso.Sub(o.now, o.slowest[0].ResolvedTs) > HeldAfter {
+	if len(o.slowest) > 0 && tso.Sub(o.now, max(o.resolved, o.slowest[0].ResolvedTs)) > HeldAfter {
 		shard := o.slowest[0]
 		shards = join(shards, fmt.Sprintf("shard %d on node %d is waiting for %s", shard.ShardId, shard.NodeId, shard.WaitingFor))
 	}
 	if !o.connected() {
 		return shards
 	}
-	last := slices.MinFunc(slices.Concat(o.legs...), func(a, b *peerv1.LegReport) int { return cmp.Compare(a.SentTs, b.SentTs) })
+	last := slices.MinFunc(slices.Concat(o.legs...), bySent)
 	reason := waitingFor(last.WaitingFor)
 	if last.Phase == peerv1.LegReport_HISTORY {
 		reason = join("reading old changes from the store", reason)
 	}
-	return cmp.Or(join(reason, shards), "waiting for the store's next resolved timestamp")
+	return join(reason, shards)
 }
 
 func waitingFor(what string) string {

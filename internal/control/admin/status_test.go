@@ -9,6 +9,9 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 func wantProto(t *testing.T, got, want proto.Message) {
@@ -27,19 +30,20 @@ func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
 		t.Errorf("with no consumer, the scan is %v", scan)
 	}
 
-	w.consume("orders", start, shards(100, 1000))
+	w.acknowledge("orders", position.Position{TS: start, Unscanned: keys.Set{keys.FromProto(shards(100, 1000))}, Rows: 1000, Bytes: 5000})
 	w.report("a", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{
-		{Span: shards(0, 300), Phase: peerv1.LegReport_LOG, SnapshotRows: 2000, ShardsDone: 200},
+		{Span: shards(0, 300), Phase: peerv1.LegReport_LOG},
 	}})
 	leg := &peerv1.LegReport{
 		Span: shards(300, 1000), Phase: peerv1.LegReport_SNAPSHOT, NextKey: []byte(key(500)),
-		SnapshotRows: 1000, ShardsDone: 100, ShardsQueued: 94, ShardsScanning: 6,
+		ShardsQueued: 94, ShardsScanning: 6,
 	}
 	w.report("b", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{leg}})
 	sub := w.show("orders")
 	wantState(t, sub, fairfeedv1.Subscription_SCANNING, "paced")
 	scan := sub.Scan
-	if scan.ShardsDone != 400 || scan.ShardsQueued != 94 || scan.Rows != 3000 || scan.SecondsLeftEstimate != 1400 ||
+	if scan.ShardsDone != 100 || int(1000*scan.ShareDone+0.5) != 100 || scan.ShardsQueued != 94 || int(scan.SecondsLeftEstimate+0.5) != 1260 ||
+		scan.Rows != 1000 || scan.RowsEstimate/10 != 1000 || scan.Bytes != 5000 || scan.BytesEstimate/10 != 5000 ||
 		scan.Pacing.ShardsHeldBack != 500 || sub.WatermarkTs != 0 {
 		t.Errorf("the scan is %v, at watermark %d", scan, sub.WatermarkTs)
 	}
@@ -48,13 +52,21 @@ func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
 	must(w.UpdateSubscription(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: proto.Uint64(2)}))
 	sub = w.show("orders")
 	wantState(t, sub, fairfeedv1.Subscription_SCANNING, "its own rate limit of 2 rows")
-	if sub.Scan.Pacing != nil || sub.Scan.SecondsLeftEstimate != 3000 {
+	if sub.Scan.Pacing != nil || int(sub.Scan.SecondsLeftEstimate+0.5) != 4500 {
 		t.Errorf("under its own limit, the scan is %v", sub.Scan)
 	}
+	w.Advance(1000 * time.Second)
 	leg.SecondsWaitingForConsumer = 1000
 	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "its consumer")
 	leg.ConsumerKeepsUp = true // so that wait was a pause
 	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "its own rate limit")
+
+	legs := w.reports["b"].Subscriptions
+	w.reports["b"].Subscriptions = nil // as when that puller restarts
+	if after := w.show("orders").Scan; after.ShareDone != scan.ShareDone || after.Rows != scan.Rows || after.ShardsDone != scan.ShardsDone {
+		t.Errorf("with a leg gone, %v became %v", scan, after)
+	}
+	w.reports["b"].Subscriptions = legs
 
 	leg.Phase = peerv1.LegReport_HISTORY
 	if sub = w.show("orders"); sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {
@@ -73,7 +85,7 @@ func TestSilentPullerNeverFlattersTheFigures(t *testing.T) {
 		ts   uint64
 	}{"a": {shards(0, 300), start + 20}, "b": {shards(300, 1000), start + 10}} {
 		w.report(puller, &peerv1.SubscriptionReport{
-			Name: "orders", ResolvedTs: share.ts, Shards: &fairfeedv1.ShardCounts{Total: 5, Live: 4, Retrying: 1},
+			Name: "orders", Resolved: []*peerv1.Resolved{{Slice: share.span, Ts: share.ts}}, Shards: &fairfeedv1.ShardCounts{Total: 5, Live: 4, Retrying: 1},
 			SlowestShards: []*fairfeedv1.ShardStatus{{ResolvedTs: share.ts}},
 			Legs:          []*peerv1.LegReport{{Span: share.span, Phase: peerv1.LegReport_LOG, SentTs: share.ts - 1, WaitingFor: "node " + puller}},
 		})
@@ -94,6 +106,12 @@ func TestSilentPullerNeverFlattersTheFigures(t *testing.T) {
 	if reason := list[1].StateReason; reason != "waiting for a consumer to read the snapshot" {
 		t.Errorf("a subscription with no keys on the silent puller says %q", reason)
 	}
+
+	standby := w.reports["a"].Subscriptions[0]
+	standby.Resolved = append(standby.Resolved, &peerv1.Resolved{Slice: shards(300, 1000), Ts: start + 15})
+	if resolved := w.show("orders").ResolvedTs; resolved != start+15 {
+		t.Errorf("while a standby serves, the subscription is resolved to %d past its start", resolved-start)
+	}
 }
 
 func TestReasonNamesTheShardThatHoldsTheWatermark(t *testing.T) {
@@ -101,13 +119,55 @@ func TestReasonNamesTheShardThatHoldsTheWatermark(t *testing.T) {
 	start := must(w.create(snapshotOf("held", 10))).StartTs
 	w.consume("held", start)
 	w.report("a", &peerv1.SubscriptionReport{
-		Name: "held", ResolvedTs: start,
+		Name: "held", Resolved: []*peerv1.Resolved{{Slice: shards(0, 300), Ts: start}},
 		SlowestShards: []*fairfeedv1.ShardStatus{{ShardId: 3, NodeId: 4, ResolvedTs: start, WaitingFor: "transaction 5"}},
 		Legs:          []*peerv1.LegReport{{Span: shards(0, 10), Phase: peerv1.LegReport_LOG, SentTs: start}},
 	})
 	wantState(t, w.show("held"), fairfeedv1.Subscription_RUNNING, "the store's next resolved timestamp")
 	w.Advance(2 * HeldAfter)
 	wantState(t, must(w.ListSubscriptions(w.ctx, nil)).Subscriptions[0], fairfeedv1.Subscription_RUNNING, "shard 3 on node 4 is waiting for transaction 5")
+}
+
+func TestReasonBlamesAStuckOrMissingConsumerAndNotTheStore(t *testing.T) {
+	w := newWorld(t)
+	request := snapshotOf("orders", 10)
+	request.Start, request.Parts = fairfeedv1.SubscriptionSpec_NOW, 2
+	start := must(w.create(request)).StartTs
+	leg := &peerv1.LegReport{Span: shards(0, 10), Phase: peerv1.LegReport_LOG, SentTs: start}
+	w.report("a", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{leg}})
+	const missing = "waiting for a consumer to connect to parts [1]"
+	if sub := w.show("orders"); sub.StateReason != missing {
+		t.Errorf("with one part unread, the reason is %q", sub.StateReason)
+	}
+
+	w.Advance(time.Minute)
+	leg.SentTs = tso.Add(start, time.Minute)
+	sub := w.show("orders")
+	if want := missing + "; waiting for its consumer of parts [0], which is connected but has left 1m0s of the stream unacknowledged"; sub.StateReason != want {
+		t.Errorf("with the other stuck, the reason is %q", sub.StateReason)
+	}
+	if sub.Parts[0].ConsumerDelaySeconds != 60 || sub.Parts[1].ConsumerDelaySeconds != 0 {
+		t.Errorf("the parts are %v", sub.Parts)
+	}
+}
+
+func TestOverCapacityIsSaidToThoseWhoseKeysAreThere(t *testing.T) {
+	w := newWorld(t)
+	must(w.create(snapshotOf("elsewhere", 10)))
+	w.reports["b"].Puller = &fairfeedv1.PullerStatus{Headroom: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{
+		{Name: "inbound link", Scarce: true}, {Name: "outbound link", Scarce: true, OverCapacity: true},
+	}}}
+	w.measure(0.1)
+	const want = "over capacity: live changes alone fill the outbound link of puller b"
+	created := must(w.create(snapshotOf("orders", 1000)))
+	for _, sub := range []*fairfeedv1.Subscription{created, w.show("orders")} {
+		if wantState(t, sub, fairfeedv1.Subscription_PENDING, want); sub.OverCapacity != want {
+			t.Errorf("over_capacity is %q", sub.OverCapacity)
+		}
+	}
+	if said := w.show("elsewhere").OverCapacity; said != "" {
+		t.Errorf("a subscription with no keys there is told %q", said)
+	}
 }
 
 func TestStatusOutlivesThePlacementServer(t *testing.T) {

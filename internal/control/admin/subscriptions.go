@@ -8,7 +8,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
-// CreateSubscription replies with what is known at acceptance, without waiting for other pullers.
+// CreateSubscription replies with what is known at acceptance.
 func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	spec, err := catalog.ParseSpec(req.GetSpec())
 	if err != nil {
@@ -30,7 +30,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	var census admission.Census
 	switch {
 	case spec.Snapshot():
-		census, err = s.admit(ctx, spec.Name, spec.Ranges)
+		census, err = s.admit(ctx, snapshotRequest{spec.Ranges, spec.Rolling(), spec.Options.ScanRowsPerSecond})
 	case spec.Options.Parts > 1:
 		census, err = s.countShards(ctx, spec.Ranges)
 	}
@@ -41,7 +41,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("created a subscription", "subscription", sub.Name, "ranges", len(sub.Ranges), "start_ts", sub.StartTS)
-	return s.describeAccepted(sub), nil
+	return s.describeAccepted(ctx, sub), nil
 }
 
 // SeekSubscription admits a new snapshot as a create does.
@@ -49,7 +49,7 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	sub, err := s.cfg.Catalog.Refresh(ctx, req.GetName())
 	var census admission.Census
 	if err == nil && (req.Snapshot || req.Rolling) {
-		census, err = s.admit(ctx, sub.Name, sub.Ranges)
+		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, req.Rolling, sub.ScanRowsPerSecond})
 	}
 	if err == nil && req.Rolling {
 		sub, err = s.cfg.Catalog.SeekRolling(ctx, sub, req.Ts, census)
@@ -60,7 +60,7 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("started a new generation", "subscription", sub.Name, "generation", sub.Generation, "start_ts", sub.StartTS)
-	return s.describeAccepted(sub), nil
+	return s.describeAccepted(ctx, sub), nil
 }
 
 // UpdateSubscription pauses, resumes, or changes the sink or the scan's rate limit.
@@ -104,7 +104,7 @@ func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Ex
 	if err := s.validateSinks(export); err != nil {
 		return nil, s.refuse(err)
 	}
-	subs, err := s.cfg.Catalog.Import(ctx, export, s.countShards)
+	subs, err := s.cfg.Catalog.Import(ctx, export, s.takeCensus)
 	if err != nil {
 		return nil, s.refuse(err)
 	}

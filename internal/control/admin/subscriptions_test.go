@@ -47,6 +47,7 @@ func TestBadCreateNamesTheCauseAndChangesNothing(t *testing.T) {
 		{codes.ResourceExhausted, "parts is over the limit of 100", func(s *spec) { s.Parts = 101 }},
 		{codes.ResourceExhausted, "limit of 1000000", func(s *spec) { s.Prefixes = make([][]byte, catalog.MaxRanges) }},
 		{codes.ResourceExhausted, "limit of 24h0m0s for a GC hold", func(s *spec) { s.Ranges[0] = shards(0, 3600); w.measure(9000) }},
+		{codes.ResourceExhausted, "rows at 1 a second", func(s *spec) { s.Ranges[0], s.ScanRowsPerSecond = shards(0, 9000), 1; w.measure(0.1) }},
 		{codes.Unavailable, "placement server did not answer", func(*spec) { w.SetDown(true) }},
 	} {
 		request := snapshotOf("orders", 10)
@@ -102,11 +103,11 @@ func TestOtherSnapshotsCountUntilPausedOrDeleted(t *testing.T) {
 		t.Fatal("a scan of 400 s is paced")
 	}
 	pacing := must(w.create(snapshotOf("second", 3600))).Scan.GetPacing()
-	if pacing.GetShardsHeldBack() != 3600 || !strings.Contains(pacing.GetReason(), "60 of other snapshots") {
+	if pacing.GetShardsHeldBack() != 3600 || !strings.Contains(pacing.GetReason(), "queued behind the snapshot of first") {
 		t.Fatalf("the reply's pacing is %v", pacing)
 	}
-	if must(w.create(snapshotOf("tiny", 10))); paced("tiny") {
-		t.Error("a tiny scan is paced")
+	if must(w.create(snapshotOf("tiny", 10))); paced("tiny") || paced("first") {
+		t.Error("a tiny scan, or the oldest, is paced")
 	}
 	pause := func(paused bool) *fairfeedv1.Subscription {
 		return must(w.UpdateSubscription(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "first", Paused: &paused}))
@@ -120,6 +121,21 @@ func TestOtherSnapshotsCountUntilPausedOrDeleted(t *testing.T) {
 	if must(w.DeleteSubscription(w.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: "first"})); paced("second") {
 		t.Error("a deleted scan paces another")
 	}
+}
+
+func TestALongScanIsAdvisedToRollAndIsThenNeverRefused(t *testing.T) {
+	w := newWorld(t)
+	w.measure(40)
+	if short, long := must(w.create(snapshotOf("short", 10))), must(w.create(snapshotOf("long", 3600))); short.Scan.Advice != "" || !strings.Contains(long.Scan.Advice, "rolling") {
+		t.Errorf("the advice is %q for 40 s and %q for 400 s", short.Scan.Advice, long.Scan.Advice)
+	}
+	w.measure(1e6)
+	request := snapshotOf("rolling", 3600)
+	request.Start, request.ScanRowsPerSecond = fairfeedv1.SubscriptionSpec_ROLLING, 1
+	if scan := must(w.create(request)).Scan; !scan.Rolling || scan.Advice != "" || scan.Pacing == nil {
+		t.Errorf("the scan is %v", scan)
+	}
+	must(w.SeekSubscription(w.ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "long", Rolling: true}))
 }
 
 func TestSeekAndImportTakeANewCensus(t *testing.T) {

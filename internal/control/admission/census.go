@@ -46,15 +46,6 @@ func (c Census) before(key string) uint64 {
 	return c.Marks[i].Before
 }
 
-// Share returns how many of the last left shards are on node, taking them to
-// be spread like the whole.
-func (c Census) Share(node, left uint64) uint64 {
-	if c.Shards == 0 {
-		return 0
-	}
-	return (c.ByNode[node]*min(left, c.Shards) + c.Shards - 1) / c.Shards
-}
-
 // Tally counts one ascending run of shards. The zero value is ready to use.
 type Tally struct {
 	census Census

@@ -5,44 +5,30 @@ package admission
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
-// StartWithin is how soon after acceptance every shard's scan must start,
-// unless the subscription is announced as paced.
-const StartWithin = 10 * time.Minute
+const (
+	// StartWithin is how soon after acceptance every shard's scan must start,
+	// unless the subscription is announced as paced.
+	StartWithin = 10 * time.Minute
+	// rollingFrom is the length from which an exact snapshot is the worse choice: about
+	// then a busy store's changes outgrow the log, and are read from the store again.
+	rollingFrom = time.Minute
+	// usualSlotBytesPerSecond stands in for a measured cost, in advice alone.
+	usualSlotBytesPerSecond = 20 << 20
+)
 
 // Costs is the measured slot time of one shard's snapshot, in seconds, by node.
 type Costs map[uint64]float64
-
-// Backlog is the work of unfinished snapshots, by node.
-type Backlog map[uint64]Queue
-
-// Queue is the work of unfinished snapshots on one node.
-type Queue struct{ Snapshots, Shards int64 }
-
-// Add counts a snapshot with left shards to go, or with sign -1 takes it away.
-func (b Backlog) Add(census Census, left uint64, sign int64) {
-	if left == 0 {
-		return
-	}
-	for node := range census.ByNode {
-		queue := b[node]
-		queue.Snapshots += sign
-		queue.Shards += sign * int64(census.Share(node, left))
-		b[node] = queue
-		if queue.Snapshots == 0 {
-			delete(b, node)
-		}
-	}
-}
 
 // Scan is what a forecast is made from.
 type Scan struct {
 	Census Census
 	// Left is how many of the shards are still to be read.
-	Left   uint64
-	Rivals Backlog
+	Left   float64
+	Rivals Rivals
 	Costs  Costs
 	// Cap is the number of scan slots on each node.
 	Cap int
@@ -57,57 +43,97 @@ type Forecast struct {
 	Left time.Duration
 	// Paced is whether some shard will start later than StartWithin.
 	Paced bool
+	// Behind names an older snapshot that this one is queued behind, if there is one.
+	Behind string
 
-	node, own, rival uint64
-	cost             time.Duration
-	slots            int
+	node               uint64
+	own, ahead, beside float64
+	cost               time.Duration
+	slots              int
 }
 
-// Forecast finds the scan's busiest node.
+// Forecast finds the scan's busiest node. The shards that are left are taken to be spread like the whole.
 func (s Scan) Forecast() Forecast {
 	var worst Forecast
 	var mean float64
 	for _, cost := range s.Costs {
 		mean += cost / float64(len(s.Costs))
 	}
-	slots := uint64(max(s.Cap, 1))
-	for node := range s.Census.ByNode {
+	slots, shareLeft := float64(max(s.Cap, 1)), min(s.Left/float64(max(s.Census.Shards, 1)), 1)
+	for node, shards := range s.Census.ByNode {
 		cost, measured := s.Costs[node]
 		if !measured {
 			cost = mean
 		}
-		own := s.Census.Share(node, s.Left)
-		// Snapshots take turns, so each rival gets at most one shard ahead of each of ours.
-		queue := s.Rivals[node]
-		rival := min(uint64(queue.Shards), own*uint64(queue.Snapshots))
-		rounds := (own + rival + slots - 1) / slots
-		left := Seconds(float64(rounds) * cost)
-		if left > worst.Left || left == worst.Left && node < worst.node {
-			worst = Forecast{Left: left, node: node, own: own, rival: rival, cost: Seconds(cost), slots: int(slots)}
+		f := Forecast{Behind: s.Rivals.Behind, node: node, own: float64(shards) * shareLeft, ahead: s.Rivals.Ahead, cost: Seconds(cost), slots: int(slots)}
+		for _, lane := range s.Rivals.Beside {
+			f.beside += min(lane, f.own+f.ahead)
+		}
+		// One shard is read by one slot, however many are idle.
+		rounds := max(math.Ceil(float64(shards)/slots)*shareLeft, (f.own+f.ahead+f.beside)/slots)
+		f.Left = Seconds(rounds * cost)
+		if f.Left > worst.Left || f.Left == worst.Left && node < worst.node {
+			worst = f
 		}
 	}
-	// The last round starts one shard's time before the end.
-	worst.Paced = worst.Left > 0 && s.Spent+worst.Left-worst.cost > StartWithin
+	roundsBeforeLast := math.Ceil((worst.own+worst.ahead+worst.beside)/slots) - 1
+	worst.Paced = worst.Left > 0 && s.Spent+Seconds(roundsBeforeLast*worst.cost.Seconds()) > StartWithin
 	return worst
 }
 
-// Admit returns an error if the scan would outlast the GC hold.
+// RollingAdvice says why a rolling snapshot would be better than this exact one, which
+// is expected to take so long. It returns "" if there is little between them.
+func (s Scan) RollingAdvice(expected time.Duration) string {
+	if total := s.Census.Total(); len(s.Costs) == 0 && total.Shards > 0 {
+		s.Costs = Costs{0: total.Bytes / total.Shards / usualSlotBytesPerSecond}
+		expected = max(expected, s.Forecast().Left)
+	}
+	if expected < rollingFrom {
+		return ""
+	}
+	return fmt.Sprintf("this exact snapshot should take about %s. Meanwhile the store keeps every old version, and each restart of the consumer "+
+		"owes every change since the start. A rolling snapshot has neither cost, and suits any consumer that upserts", expected.Round(time.Second))
+}
+
+// Admit returns an error if an exact snapshot would outlast its GC hold.
 func (f Forecast) Admit(holdTTL time.Duration) error {
 	if f.Left <= holdTTL {
 		return nil
 	}
-	return fmt.Errorf("the snapshot would outlast the limit of %s for a GC hold (--hold-ttl): %s; "+
-		"subscribe to fewer keys, raise the scan cap, or wait for other snapshots", holdTTL, f)
+	return outlasts(holdTTL, f.String(), "subscribe to fewer keys, raise the scan cap, or wait for other snapshots")
+}
+
+// AdmitRate returns an error if an exact snapshot of so many ranges would, at its own rate limit, outlast its GC hold.
+func (c Census) AdmitRate(ranges int, rowsPerSecond uint64, holdTTL time.Duration) error {
+	total := c.Total()
+	// A range may want few rows of the shards at its two ends.
+	whole := total.Shards - 2*float64(ranges)
+	if rowsPerSecond == 0 || whole <= 0 {
+		return nil
+	}
+	rows := total.Rows * whole / total.Shards
+	if takes := Seconds(rows / float64(rowsPerSecond)); takes > holdTTL {
+		return outlasts(holdTTL, fmt.Sprintf("about %.0f rows at %d a second take %s", rows, rowsPerSecond, takes.Round(time.Second)), "raise the scan rate")
+	}
+	return nil
+}
+
+func outlasts(holdTTL time.Duration, arithmetic, remedies string) error {
+	return fmt.Errorf("an exact snapshot would outlast the limit of %s for a GC hold (--hold-ttl): %s; "+
+		"ask for a rolling snapshot, which has no such limit, or %s", holdTTL, arithmetic, remedies)
 }
 
 // String gives the forecast's arithmetic in words.
 func (f Forecast) String() string {
 	rivals := ""
-	if f.rival > 0 {
-		rivals = fmt.Sprintf(" in turn with %d of other snapshots", f.rival)
+	if f.Behind != "" {
+		rivals = fmt.Sprintf(" after %.0f of older snapshots", f.ahead)
 	}
-	return fmt.Sprintf("node %d has %d shards to scan%s, at %s each and %d at a time, which takes about %s",
-		f.node, f.own, rivals, f.cost.Round(time.Millisecond), f.slots, f.Left.Round(time.Second))
+	if f.beside >= 1 {
+		rivals += fmt.Sprintf(" in turn with %.0f of other snapshots", f.beside)
+	}
+	return fmt.Sprintf("node %d has %.0f shards to scan%s, at %s each and %d at a time, which takes about %s",
+		f.node, math.Ceil(f.own), rivals, f.cost.Round(time.Millisecond), f.slots, f.Left.Round(time.Second))
 }
 
 // Seconds converts an estimate, stopping at a century so that sums cannot overflow.

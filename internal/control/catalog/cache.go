@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -32,17 +31,14 @@ type cache struct {
 	// budget is charged for every puller's writes, as the cache learns of them.
 	budget *writeBudget
 
-	// Sums over entries, so that admitting one subscription does not visit them all.
+	// keyBytes sums over entries, so that admitting one subscription does not visit them all.
 	keyBytes int
-	backlog  admission.Backlog
 }
 
 type entry struct {
 	sub *Subscription
 	// progress is replaced, never modified, so it may be shared.
 	progress Progress
-	// shardsLeft is this entry's term in the backlog.
-	shardsLeft uint64
 }
 
 // update is one record's state at a revision. At most one of its cases is set.
@@ -63,7 +59,6 @@ func newCache() *cache {
 		entries: map[string]*entry{},
 		deleted: map[string]int64{},
 		changed: make(chan struct{}),
-		backlog: admission.Backlog{},
 		hold:    &catalogv1.Hold{},
 		budget:  newWriteBudget(),
 	}
@@ -113,22 +108,6 @@ func (c *cache) Progress(sub *Subscription) Progress {
 // Acked returns the cached position of one part, which must exist.
 func (c *cache) Acked(sub *Subscription, part uint32) position.Position {
 	return c.Progress(sub)[part].position(sub.Parts[part].Ranges)
-}
-
-// Rivals returns, for the nodes of census, the unfinished snapshots of all
-// subscriptions but the one named. Paused and failed ones take no turns.
-func (c *cache) Rivals(name string, census admission.Census) admission.Backlog {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	rivals := make(admission.Backlog, len(census.ByNode))
-	for node := range census.ByNode {
-		rivals[node] = c.backlog[node]
-	}
-	if e := c.entries[name]; e != nil {
-		rivals.Add(e.sub.Census, e.shardsLeft, -1)
-		maps.DeleteFunc(rivals, func(_ uint64, queue admission.Queue) bool { return queue.Snapshots <= 0 })
-	}
-	return rivals
 }
 
 // entry returns a copy of name's entry, whose sub is nil if there is none.
@@ -254,7 +233,6 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	c.entries[sub.Name] = next
 	c.latestHead = max(c.latestHead, sub.revision)
 	c.keyBytes += sub.shape.keyBytes
-	c.recountLocked(next)
 	return true
 }
 
@@ -273,7 +251,6 @@ func (c *cache) deleteLocked(name string, revision int64) {
 func (c *cache) removeLocked(e *entry) {
 	delete(c.entries, e.sub.Name)
 	c.keyBytes -= e.sub.shape.keyBytes
-	c.backlog.Add(e.sub.Census, e.shardsLeft, -1)
 	close(e.sub.outdated)
 }
 
@@ -285,23 +262,7 @@ func (c *cache) ackLocked(u update) (news bool) {
 	}
 	e.progress = slices.Clone(e.progress)
 	e.progress[u.part] = decodeProgress(u.progress, u.revision)
-	c.recountLocked(e)
 	return true
-}
-
-// recountLocked brings e's term in the backlog up to date.
-func (c *cache) recountLocked(e *entry) {
-	var left uint64
-	if !e.sub.Paused && e.sub.Failure == "" {
-		for _, part := range e.progress {
-			left += e.sub.Census.Count(part.Owed)
-		}
-	}
-	if left != e.shardsLeft {
-		c.backlog.Add(e.sub.Census, e.shardsLeft, -1)
-		c.backlog.Add(e.sub.Census, left, 1)
-		e.shardsLeft = left
-	}
 }
 
 func (c *cache) notifyLocked() {

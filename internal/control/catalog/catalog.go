@@ -60,6 +60,7 @@ type Config struct {
 // ScanCap and a Get that hits) work while etcd is unreachable.
 type Catalog struct {
 	*cache
+	line    snapshotLine
 	etcd    *clientv3.Client
 	store   Store
 	holdTTL time.Duration

@@ -64,7 +64,7 @@ func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
 func (s *Service) paced(sub *catalog.Subscription) bool {
 	pool := s.config.Backfill
 	return admission.Scan{
-		Census: sub.Census, Left: sub.Census.Shards, Rivals: s.config.Catalog.Rivals(sub.Name, sub.Census), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
+		Census: sub.Census, Left: float64(sub.Census.Shards), Rivals: s.config.Catalog.Rivals(sub.Ticket()), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
 	}.Forecast().Paced
 }
 

@@ -50,7 +50,7 @@ type Catalog interface {
 	CheckPast(ctx context.Context, ts uint64) error
 	NoteReturn(sub *catalog.Subscription, part uint32, now uint64)
 	Progress(sub *catalog.Subscription) catalog.Progress
-	Rivals(name string, census admission.Census) admission.Backlog
+	Rivals(ticket admission.Ticket) admission.Rivals
 }
 
 // Config connects the service to the rest of a puller.

@@ -36,8 +36,8 @@ func (c clock) Now(ctx context.Context) (uint64, error) { return c.fake.Now(ctx)
 // emptyCatalog knows of no other subscription, and of no acknowledgement.
 type emptyCatalog struct{ Catalog }
 
-func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress   { return nil }
-func (emptyCatalog) Rivals(string, admission.Census) admission.Backlog { return nil }
+func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress { return nil }
+func (emptyCatalog) Rivals(admission.Ticket) admission.Rivals        { return admission.Rivals{} }
 
 func newService(c Catalog, store backfill.Store) *Service {
 	return NewService(Config{

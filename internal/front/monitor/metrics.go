@@ -3,7 +3,6 @@ package monitor
 import (
 	"regexp"
 	"runtime"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -22,17 +21,26 @@ var (
 	pullers       = describe("pullers", "Pullers in the cluster.", "state")
 	storageNodes  = describe("storage_nodes", "Storage nodes, by whether every puller reaches them.", "state")
 	subscriptions = describe("subscriptions", "Subscriptions in the cluster.", "state")
+	lossFits      = describe("puller_loss_fits", "Whether the live work would fit after the loss of any one puller. Absent while unknown.")
+	diskFailing   = describe("disk_failing", "1 while a puller's log cannot use its disk.", "puller")
+	standbysShed  = describe("standbys_shed", "Slices that a puller has stopped standing by for, to make room.", "puller")
+	resourceFull  = describe("over_capacity", "1 while a puller's live work alone does not fit in a resource.", "puller", "resource")
+	headroom      = describe("headroom_ratio", "The share of a resource that live work leaves free. Absent until its limit is known.", "puller", "resource")
 	unlabelled    = describe("subscriptions_unlabelled", "Subscriptions past the limit of those with series of their own.")
 
 	subscriptionState  = describe("subscription_state", "1 for the state that it is in.", "subscription", "state")
 	consumers          = describe("connected_consumers", "Parts that have a consumer.", "subscription")
+	parts              = describe("parts", "Its parts, each of which needs a consumer.", "subscription")
+	consumerDelay      = describe("consumer_delay_seconds", "The longest that a connected consumer has left what was sent unread or unacknowledged.", "subscription")
+	overCapacity       = describe("subscription_over_capacity", "1 while a puller of its keys is over capacity.", "subscription")
 	watermarkTimestamp = describe("watermark_timestamp_seconds", "The lowest watermark on its open streams.", "subscription")
 	watermarkLag       = describe("watermark_lag_seconds", "The age of that watermark, by the store's clock.", "subscription")
 	resolvedLag        = describe("resolved_lag_seconds", "How far the pullers are behind on its shards.", "subscription")
 	checkpointLag      = describe("checkpoint_lag_seconds", "The age of its lowest acknowledged position.", "subscription")
-	holdExpiry         = describe("hold_expiry_timestamp_seconds", "When its history stops being held, unless it acknowledges.", "subscription")
+	holdExpiry         = describe("hold_expiry_timestamp_seconds", "When its history stops being held, unless it acknowledges. 0 once it is no longer held.", "subscription")
 	shards             = describe("shards", "The shards that it follows.", "subscription", "state")
 	scanShards         = describe("scan_shards", "The shards of its unfinished snapshot.", "subscription", "state")
+	scanDone           = describe("scan_done_ratio", "The acknowledged share of its unfinished snapshot.", "subscription")
 	scanRemaining      = describe("scan_remaining_seconds", "The estimated time until its snapshot is finished.", "subscription")
 )
 
@@ -77,34 +85,18 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	g.set(unlabelled, float64(max(0, len(sample.Subscriptions)-MaxLabelledSubscriptions)))
 }
 
-// StateName returns the state as it is shown to people.
-func (s Subscription) StateName() string { return strings.ToLower(s.GetState().String()) }
-
-// Consumers counts the parts that have one.
-func (s Subscription) Consumers() (n int) {
-	for _, part := range s.GetParts() {
-		if part.GetConnected() {
-			n++
-		}
-	}
-	return n
-}
-
-// PullerState returns serving, draining or unreachable.
-func PullerState(p *fairfeedv1.PullerStatus) string {
-	switch {
-	case p.GetError() != "":
-		return "unreachable"
-	case p.GetDraining():
-		return "draining"
-	}
-	return "serving"
-}
-
 type gauges chan<- prometheus.Metric
 
 func (g gauges) set(desc *prometheus.Desc, value float64, labels ...string) {
 	g <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+}
+
+func (g gauges) flag(desc *prometheus.Desc, set bool, labels ...string) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	g.set(desc, value, labels...)
 }
 
 func (g gauges) byState(desc *prometheus.Desc, counts map[string]int) {
@@ -117,6 +109,12 @@ func (g gauges) cluster(cluster *fairfeedv1.ClusterStatus) {
 	states := map[string]int{"serving": 0, "draining": 0, "unreachable": 0}
 	for _, p := range cluster.GetPullers() {
 		states[PullerState(p)]++
+		if p.GetError() == "" {
+			g.puller(p)
+		}
+	}
+	if verdict := cluster.GetLossForecast().GetVerdict(); verdict != fairfeedv1.LossForecast_UNKNOWN {
+		g.flag(lossFits, verdict == fairfeedv1.LossForecast_FITS)
 	}
 	g.byState(pullers, states)
 
@@ -129,12 +127,26 @@ func (g gauges) cluster(cluster *fairfeedv1.ClusterStatus) {
 	g.byState(storageNodes, map[string]int{"reachable": len(cluster.GetNodes()) - unreachable, "unreachable": unreachable})
 }
 
+func (g gauges) puller(p *fairfeedv1.PullerStatus) {
+	g.flag(diskFailing, p.GetDiskError() != "", p.GetAddress())
+	g.set(standbysShed, float64(p.GetHeadroom().GetStandbysShed()), p.GetAddress())
+	for _, resource := range p.GetHeadroom().GetResources() {
+		g.flag(resourceFull, resource.GetOverCapacity(), p.GetAddress(), resource.GetName())
+		if free, known := (Resource{resource}).Headroom(); known {
+			g.set(headroom, free, p.GetAddress(), resource.GetName())
+		}
+	}
+}
+
 // subscription leaves out what is unknown, because a zero would read as healthy.
 func (g gauges) subscription(s Subscription) {
 	name := s.GetSpec().GetName()
 	g.set(subscriptionState, 1, name, s.StateName())
 	g.sink(s)
 	g.set(consumers, float64(s.Consumers()), name)
+	g.set(parts, float64(len(s.GetParts())), name)
+	g.set(consumerDelay, s.ConsumerDelay(), name)
+	g.flag(overCapacity, s.GetOverCapacity() != "", name)
 	for desc, ts := range map[*prometheus.Desc]uint64{
 		watermarkLag: s.GetWatermarkTs(), resolvedLag: s.GetResolvedTs(), checkpointLag: s.GetCheckpointTs(),
 	} {
@@ -145,9 +157,7 @@ func (g gauges) subscription(s Subscription) {
 	if ts := s.GetWatermarkTs(); ts != 0 {
 		g.set(watermarkTimestamp, float64(tso.Time(ts).UnixMilli())/1000, name)
 	}
-	if expiry := s.GetHoldExpireTime(); expiry != nil {
-		g.set(holdExpiry, float64(expiry.GetSeconds()), name)
-	}
+	g.set(holdExpiry, float64(s.GetHoldExpireTime().GetSeconds()), name)
 	g.set(shards, float64(s.GetShards().GetLive()), name, "live")
 	g.set(shards, float64(s.GetShards().GetQueued()), name, "queued")
 	g.set(shards, float64(s.GetShards().GetCatchingUp()), name, "catching_up")
@@ -155,6 +165,7 @@ func (g gauges) subscription(s Subscription) {
 	if scan := s.GetScan(); scan != nil {
 		g.set(scanShards, float64(scan.GetShardsDone()), name, "done")
 		g.set(scanShards, float64(scan.GetShardsTotal()-min(scan.GetShardsDone(), scan.GetShardsTotal())), name, "remaining")
+		g.set(scanDone, scan.GetShareDone(), name)
 		if left := scan.GetSecondsLeftEstimate(); left > 0 {
 			g.set(scanRemaining, left, name)
 		}

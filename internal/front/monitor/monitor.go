@@ -3,7 +3,6 @@
 package monitor
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -143,37 +142,4 @@ func Lag(now, ts uint64) float64 {
 		return -1
 	}
 	return max(0, tso.Sub(now, ts).Seconds())
-}
-
-// Late reports whether a running subscription lags by more than is promised.
-func (s Subscription) Late() bool {
-	return s.GetState() == fairfeedv1.Subscription_RUNNING && s.WorstLag() > PromisedLag.Seconds()
-}
-
-// WorstLag returns the greater of the watermark and resolved lags, or -1 if neither is known.
-func (s Subscription) WorstLag() float64 {
-	return max(Lag(s.GetNowTs(), s.GetWatermarkTs()), Lag(s.GetNowTs(), s.GetResolvedTs()))
-}
-
-// compareUrgency orders equals by name, so that they keep their places between samples.
-func compareUrgency(a, b Subscription) int {
-	if order := cmp.Compare(b.urgency(), a.urgency()); order != 0 {
-		return order
-	}
-	if order := cmp.Compare(int(b.WorstLag()), int(a.WorstLag())); a.Late() && order != 0 {
-		return order
-	}
-	return cmp.Compare(a.GetSpec().GetName(), b.GetSpec().GetName())
-}
-
-func (s Subscription) urgency() int {
-	switch {
-	case s.GetState() == fairfeedv1.Subscription_FAILED:
-		return 3
-	case s.Late():
-		return 2
-	case s.GetState() == fairfeedv1.Subscription_SCANNING:
-		return 1
-	}
-	return 0
 }

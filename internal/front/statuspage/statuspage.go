@@ -97,7 +97,7 @@ type overview struct {
 	Rows                 []monitor.Subscription
 	Matches, Page, Pages int
 
-	Late, Failed, Scanning int
+	Late, Unread, Failed, Scanning int
 	// WorstLag is over running subscriptions, and negative if unknown.
 	WorstLag         float64
 	ChangesPerSecond float64
@@ -110,7 +110,7 @@ func newOverview(sample monitor.Sample, filter string, page int) *overview {
 	wanted := strings.ToLower(o.Filter)
 	for _, s := range sample.Subscriptions {
 		o.count(s)
-		if strings.Contains(strings.ToLower(s.GetSpec().GetName()), wanted) || s.StateName() == wanted {
+		if strings.Contains(strings.ToLower(s.GetSpec().GetName()), wanted) || s.StateName() == wanted || s.Trouble() == wanted {
 			o.Rows = append(o.Rows, s)
 		}
 	}
@@ -139,6 +139,9 @@ func (o *overview) count(s monitor.Subscription) {
 	}
 	if s.Late() {
 		o.Late++
+	}
+	if s.Stalled() || s.Unread() {
+		o.Unread++
 	}
 }
 

@@ -42,7 +42,7 @@ func scanning() *fairfeedv1.Subscription {
 	return &fairfeedv1.Subscription{
 		Spec: &fairfeedv1.SubscriptionSpec{Name: "the-analyst"}, State: fairfeedv1.Subscription_SCANNING, StateReason: markup,
 		NowTs: now, HoldExpireTime: timestamppb.New(tso.Time(now)), Shards: &fairfeedv1.ShardCounts{Total: 450_000, Live: 449_000},
-		Scan: &fairfeedv1.ScanStatus{ShardsTotal: 450_000, ShardsDone: 90_000, SecondsLeftEstimate: 80, Pacing: &fairfeedv1.Pacing{Reason: "node 7 is slow"}},
+		Scan: &fairfeedv1.ScanStatus{ShardsTotal: 450_000, ShardsDone: 90_000, ShareDone: 0.2, Rows: 9_000_000, RowsEstimate: 45_000_000, SecondsLeftEstimate: 80, Pacing: &fairfeedv1.Pacing{Reason: "node 7 is slow"}},
 		SlowestShards: []*fairfeedv1.ShardStatus{
 			{ShardId: 12345, WaitingFor: "a transaction", Range: &fairfeedv1.KeyRange{Start: []byte("\xff" + markup)}},
 		},
@@ -75,7 +75,7 @@ func TestPagesOfALargeCluster(t *testing.T) {
 		want       []string
 	}{
 		{"/", 200, rowsPerPage, []string{
-			"90,000 of 450,000 shards, about 80 s left", "Paced: node 7 is slow", "0.75 s", "Page 1 of 101",
+			"20%: 9,000,000 of about 45,000,000 rows, about 80 s left", "Paced: node 7 is slow", "0.75 s", "Page 1 of 101",
 			"recovery", "2,000", "64 MiB", "timed out", "5/6 scans", "unreachable from feed1:7480",
 		}},
 		{"/?page=999", 200, 1, []string{"s4999"}},

@@ -74,7 +74,7 @@ func (x LegReport_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LegReport_Phase.Descriptor instead.
 func (LegReport_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3, 0}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type InspectRequest struct {
@@ -209,8 +209,8 @@ func (x *InspectResponse) GetScanCosts() []*ScanCost {
 type SubscriptionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// 0 if this puller owns none of its keys.
-	ResolvedTs    uint64            `protobuf:"varint,2,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
+	// How far this puller has received its keys, in each slice that it owns or stands by for.
+	Resolved      []*Resolved       `protobuf:"bytes,6,rep,name=resolved,proto3" json:"resolved,omitempty"`
 	Shards        *v1.ShardCounts   `protobuf:"bytes,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	SlowestShards []*v1.ShardStatus `protobuf:"bytes,4,rep,name=slowest_shards,json=slowestShards,proto3" json:"slowest_shards,omitempty"`
 	// The legs that its consumers, peeks aside, have open here.
@@ -256,11 +256,11 @@ func (x *SubscriptionReport) GetName() string {
 	return ""
 }
 
-func (x *SubscriptionReport) GetResolvedTs() uint64 {
+func (x *SubscriptionReport) GetResolved() []*Resolved {
 	if x != nil {
-		return x.ResolvedTs
+		return x.Resolved
 	}
-	return 0
+	return nil
 }
 
 func (x *SubscriptionReport) GetShards() *v1.ShardCounts {
@@ -282,6 +282,58 @@ func (x *SubscriptionReport) GetLegs() []*LegReport {
 		return x.Legs
 	}
 	return nil
+}
+
+type Resolved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slice         *v1.KeyRange           `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
+	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolved) Reset() {
+	*x = Resolved{}
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolved) ProtoMessage() {}
+
+func (x *Resolved) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolved.ProtoReflect.Descriptor instead.
+func (*Resolved) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Resolved) GetSlice() *v1.KeyRange {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *Resolved) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
 }
 
 type LegReport struct {
@@ -310,7 +362,7 @@ type LegReport struct {
 
 func (x *LegReport) Reset() {
 	*x = LegReport{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +374,7 @@ func (x *LegReport) String() string {
 func (*LegReport) ProtoMessage() {}
 
 func (x *LegReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +387,7 @@ func (x *LegReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegReport.ProtoReflect.Descriptor instead.
 func (*LegReport) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LegReport) GetPart() uint32 {
@@ -441,7 +493,7 @@ type ScanCost struct {
 
 func (x *ScanCost) Reset() {
 	*x = ScanCost{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +505,7 @@ func (x *ScanCost) String() string {
 func (*ScanCost) ProtoMessage() {}
 
 func (x *ScanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +518,7 @@ func (x *ScanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCost.ProtoReflect.Descriptor instead.
 func (*ScanCost) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanCost) GetNodeId() uint64 {
@@ -498,7 +550,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +562,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +575,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 type LoadResponse struct {
@@ -536,7 +588,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +600,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +613,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LoadResponse) GetSamples() []*LoadSample {
@@ -584,7 +636,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +648,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +661,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadSample) GetStart() []byte {
@@ -654,14 +706,16 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.fairfeed.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06queues\x18\x04 \x03(\v2\x18.fairfeed.v1.QueueStatusR\x06queues\x129\n" +
 	"\n" +
-	"scan_costs\x18\x05 \x03(\v2\x1a.fairfeed.peer.v1.ScanCostR\tscanCosts\"\xed\x01\n" +
+	"scan_costs\x18\x05 \x03(\v2\x1a.fairfeed.peer.v1.ScanCostR\tscanCosts\"\x8a\x02\n" +
 	"\x12SubscriptionReport\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
-	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
-	"resolvedTs\x120\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
+	"\bresolved\x18\x06 \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\bresolved\x120\n" +
 	"\x06shards\x18\x03 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12?\n" +
 	"\x0eslowest_shards\x18\x04 \x03(\v2\x18.fairfeed.v1.ShardStatusR\rslowestShards\x12/\n" +
-	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legs\"\xc6\x04\n" +
+	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legsJ\x04\b\x02\x10\x03\"G\n" +
+	"\bResolved\x12+\n" +
+	"\x05slice\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05slice\x12\x0e\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xc6\x04\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
@@ -714,45 +768,48 @@ func file_fairfeed_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_peer_v1_peer_proto_goTypes = []any{
 	(LegReport_Phase)(0),       // 0: fairfeed.peer.v1.LegReport.Phase
 	(*InspectRequest)(nil),     // 1: fairfeed.peer.v1.InspectRequest
 	(*InspectResponse)(nil),    // 2: fairfeed.peer.v1.InspectResponse
 	(*SubscriptionReport)(nil), // 3: fairfeed.peer.v1.SubscriptionReport
-	(*LegReport)(nil),          // 4: fairfeed.peer.v1.LegReport
-	(*ScanCost)(nil),           // 5: fairfeed.peer.v1.ScanCost
-	(*LoadRequest)(nil),        // 6: fairfeed.peer.v1.LoadRequest
-	(*LoadResponse)(nil),       // 7: fairfeed.peer.v1.LoadResponse
-	(*LoadSample)(nil),         // 8: fairfeed.peer.v1.LoadSample
-	(*v1.PullerStatus)(nil),    // 9: fairfeed.v1.PullerStatus
-	(*v1.NodeStatus)(nil),      // 10: fairfeed.v1.NodeStatus
-	(*v1.QueueStatus)(nil),     // 11: fairfeed.v1.QueueStatus
-	(*v1.ShardCounts)(nil),     // 12: fairfeed.v1.ShardCounts
-	(*v1.ShardStatus)(nil),     // 13: fairfeed.v1.ShardStatus
-	(*v1.KeyRange)(nil),        // 14: fairfeed.v1.KeyRange
+	(*Resolved)(nil),           // 4: fairfeed.peer.v1.Resolved
+	(*LegReport)(nil),          // 5: fairfeed.peer.v1.LegReport
+	(*ScanCost)(nil),           // 6: fairfeed.peer.v1.ScanCost
+	(*LoadRequest)(nil),        // 7: fairfeed.peer.v1.LoadRequest
+	(*LoadResponse)(nil),       // 8: fairfeed.peer.v1.LoadResponse
+	(*LoadSample)(nil),         // 9: fairfeed.peer.v1.LoadSample
+	(*v1.PullerStatus)(nil),    // 10: fairfeed.v1.PullerStatus
+	(*v1.NodeStatus)(nil),      // 11: fairfeed.v1.NodeStatus
+	(*v1.QueueStatus)(nil),     // 12: fairfeed.v1.QueueStatus
+	(*v1.ShardCounts)(nil),     // 13: fairfeed.v1.ShardCounts
+	(*v1.ShardStatus)(nil),     // 14: fairfeed.v1.ShardStatus
+	(*v1.KeyRange)(nil),        // 15: fairfeed.v1.KeyRange
 }
 var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
-	9,  // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
+	10, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
 	3,  // 1: fairfeed.peer.v1.InspectResponse.subscriptions:type_name -> fairfeed.peer.v1.SubscriptionReport
-	10, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
-	11, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
-	5,  // 4: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
-	12, // 5: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
-	13, // 6: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	4,  // 7: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
-	14, // 8: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
-	0,  // 9: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	8,  // 10: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	1,  // 11: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	6,  // 12: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	2,  // 13: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	7,  // 14: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
+	12, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
+	6,  // 4: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
+	4,  // 5: fairfeed.peer.v1.SubscriptionReport.resolved:type_name -> fairfeed.peer.v1.Resolved
+	13, // 6: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
+	14, // 7: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	5,  // 8: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
+	15, // 9: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
+	15, // 10: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
+	0,  // 11: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
+	9,  // 12: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	1,  // 13: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	7,  // 14: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	2,  // 15: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	8,  // 16: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_peer_proto_init() }
@@ -766,7 +823,7 @@ func file_fairfeed_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_peer_proto_rawDesc), len(file_fairfeed_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,17 @@ tests:
       - { series: 'fairfeed_connected_consumers{instance="a",subscription="forgotten"}', values: 0x20 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="forgotten"}', values: 3600x20 }
 
+      - { series: 'fairfeed_parts{instance="a",subscription="forgotten"}', values: 1x20 }
+      - { series: 'fairfeed_parts{instance="a",subscription="paused"}', values: 1x20 }
+      - { series: 'fairfeed_parts{instance="a",subscription="healthy"}', values: 1x20 }
+      - { series: 'fairfeed_consumer_delay_seconds{instance="a",subscription="healthy"}', values: 1x18 200 200 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="short-handed",state="running"}', values: 1x20 }
+      - { series: 'fairfeed_parts{instance="a",subscription="short-handed"}', values: 4x20 }
+      - { series: 'fairfeed_connected_consumers{instance="a",subscription="short-handed"}', values: 3x20 }
+
+      - { series: 'fairfeed_consumer_delay_seconds{instance="a",subscription="stuck"}', values: 0x12 60+60x7 }
+
       - { series: 'fairfeed_subscription_state{instance="a",subscription="lost",state="failed"}', values: 1x20 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="lost"}', values: 0x20 }
     promql_expr_test:
@@ -41,6 +52,8 @@ tests:
           - { labels: '{alertname="FairfeedWatermarkStuck",subscription="held"}', value: 1 }
           - { labels: '{alertname="FairfeedConsumerLags",subscription="slow"}', value: 1 }
           - { labels: '{alertname="FairfeedNoConsumer",subscription="forgotten"}', value: 1 }
+          - { labels: '{alertname="FairfeedNoConsumer",subscription="short-handed"}', value: 1 }
+          - { labels: '{alertname="FairfeedConsumerStalled",subscription="stuck"}', value: 1 }
           - { labels: '{alertname="FairfeedHoldExpiring",subscription="forgotten"}', value: 1 }
           - { labels: '{alertname="FairfeedSubscriptionFailed",subscription="lost"}', value: 1 }
 
@@ -98,3 +111,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="FairfeedSinkFailing",subscription="ill"}', value: 1 }
           - { labels: '{alertname="FairfeedSinkLags",subscription="ill"}', value: 1 }
+
+  - name: capacity and disks, seen by two pullers
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_pullers{instance="a",state="serving"}', values: 2x40 }
+      - { series: 'fairfeed_puller_loss_fits{instance="a"}', values: 0x40 }
+      - { series: 'fairfeed_over_capacity{instance="a",puller="a",resource="CPU"}', values: 0x39 1 }
+      - { series: 'fairfeed_over_capacity{instance="a",puller="b",resource="CPU"}', values: 1x40 }
+      - { series: 'fairfeed_over_capacity{instance="b",puller="b",resource="CPU"}', values: 1x40 }
+      - { series: 'fairfeed_disk_failing{instance="a",puller="a"}', values: 1x40 }
+      - { series: 'fairfeed_disk_failing{instance="a",puller="b"}', values: 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname, puller) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="FairfeedOverCapacity",puller="b"}', value: 1 }
+          - { labels: '{alertname="FairfeedNoRoomForALoss"}', value: 1 }
+          - { labels: '{alertname="FairfeedDiskFailing",puller="a"}', value: 1 }

@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// Ticket is a snapshot's place in the Line.
+type Ticket struct {
+	Name string
+	// Accepted is zero for a snapshot that has yet to join, and so is the youngest.
+	Accepted time.Time
+	// ID orders those accepted at once.
+	ID uint64
+	// Shards is its size at acceptance, Left how many it has to go, and Nodes how many hold them.
+	Shards, Left uint64
+	Nodes        int
+}
+
+// lane mirrors the scheduler: snapshots within a factor of about eight in size go oldest first, and lanes take turns.
+func (t Ticket) lane() int { return bits.Len64(t.Shards) / 3 }
+
+func compareAge(a, b Ticket) int {
+	return cmp.Or(a.Accepted.Compare(b.Accepted), cmp.Compare(a.ID, b.ID))
+}
+
+// Line is the unfinished snapshots, in the order that the scheduler serves them. The zero value is empty.
+type Line struct {
+	lanes map[int][]place
+	// nodes is about how many the snapshots are spread over.
+	nodes int
+}
+
+type place struct {
+	Ticket
+	// through is the shards left of this snapshot and of the older ones in its lane.
+	through uint64
+}
+
+// NewLine sorts tickets in place.
+func NewLine(tickets []Ticket) Line {
+	slices.SortFunc(tickets, compareAge)
+	line, left := Line{lanes: map[int][]place{}}, map[int]uint64{}
+	for _, ticket := range tickets {
+		lane := ticket.lane()
+		left[lane] += ticket.Left
+		line.lanes[lane], line.nodes = append(line.lanes[lane], place{ticket, left[lane]}), max(line.nodes, ticket.Nodes)
+	}
+	return line
+}
+
+// Rivals is the other snapshots' work, in shards on each node.
+type Rivals struct {
+	// Ahead goes before any of ours. Behind names the last snapshot of it.
+	Ahead  float64
+	Behind string
+	// Beside takes turns with ours, and has an entry for each other lane.
+	Beside []float64
+}
+
+// Rivals returns what the holder of ticket has to share the store with, whether or not it is in the line yet.
+func (l Line) Rivals(ticket Ticket) Rivals {
+	var rivals Rivals
+	nodes := float64(max(l.nodes, ticket.Nodes, 1))
+	for lane, places := range l.lanes {
+		if lane != ticket.lane() {
+			rivals.Beside = append(rivals.Beside, float64(places[len(places)-1].through)/nodes)
+			continue
+		}
+		older, _ := slices.BinarySearchFunc(places, ticket, func(p place, t Ticket) int { return compareAge(p.Ticket, t) })
+		if ticket.Accepted.IsZero() {
+			older = len(places)
+		}
+		if older > 0 {
+			rivals.Ahead, rivals.Behind = float64(places[older-1].through)/nodes, places[older-1].Name
+		}
+	}
+	return rivals
+}

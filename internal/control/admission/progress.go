@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"sort"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	maxSections = 32
+	// shardsPerSection keeps a small subscription to one question for the placement server.
+	shardsPerSection = 8
+	// shardOverheadBytes is what a shard weighs beside its rows, so that nearly empty ones count.
+	shardOverheadBytes = 1 << 20
+	// unfinishedShare is the most that a snapshot can show while any key is owed.
+	unfinishedShare = 0.999
+)
+
+// Run is consecutive shards of a census, and the keys that they span.
+type Run struct {
+	keys.Range
+	Shards uint64
+}
+
+// Runs divides the shards of set, whose census c is, into those that each Section is to describe.
+func (c Census) Runs(set keys.Set) []Run {
+	starts := thin(c.Marks, max(shardsPerSection, (c.Shards+maxSections-1)/maxSections))
+	runs := make([]Run, len(starts))
+	for i, start := range starts {
+		end := Mark{Key: set.Span().End, Before: c.Shards}
+		if i+1 < len(starts) {
+			end = starts[i+1]
+		}
+		runs[i] = Run{keys.Range{Start: start.Key, End: end.Key}, end.Before - start.Before}
+	}
+	return runs
+}
+
+// Amount is an estimate of some of a snapshot.
+type Amount struct{ Shards, Rows, Bytes float64 }
+
+// plus returns a with so many times other added.
+func (a Amount) plus(times float64, other Amount) Amount {
+	return Amount{a.Shards + times*other.Shards, a.Rows + times*other.Rows, a.Bytes + times*other.Bytes}
+}
+
+func (a Amount) weight() float64 { return a.Bytes + shardOverheadBytes*a.Shards }
+
+// Total returns the size of the whole snapshot. Its rows and bytes are 0 if they are unknown.
+func (c Census) Total() Amount { return c.amount(0, c.Shards) }
+
+// amount returns the size of the shards numbered from up to to.
+func (c Census) amount(from, to uint64) Amount {
+	sum := Amount{Shards: float64(to - from)}
+	var first uint64
+	for _, section := range c.Sections {
+		if low, high := max(from, first), min(to, first+section.Shards); low < high {
+			sum = sum.plus(float64(high-low)/float64(section.Shards), Amount{Rows: float64(section.Rows), Bytes: float64(section.Bytes)})
+		}
+		first += section.Shards
+	}
+	return sum
+}
+
+// Progress is how far a snapshot has come.
+type Progress struct {
+	// Share is the part of the bytes that is done.
+	Share float64
+	// ShardsDone counts those of which no key is owed.
+	ShardsDone uint64
+	Left       Amount
+}
+
+// Progress places a snapshot that has delivered so many rows, and still owes some keys. The
+// keys bound it, between the shards that are finished and those that are begun, and the rows
+// place it within those bounds. All three only rise, so Share does too.
+func (c Census) Progress(owed keys.Set, rows uint64) Progress {
+	total := c.Total()
+	if total.Shards == 0 {
+		return Progress{}
+	}
+	var unbegun, unfinished Amount
+	var counted uint64
+	for _, span := range owed {
+		from, to := c.before(span.Start), c.before(span.End)
+		unbegun = unbegun.plus(1, c.amount(from, to))
+		unfinished = unfinished.plus(1, c.amount(max(c.lastMarkAt(span.Start), counted), to))
+		counted = to
+	}
+	least, most := 1-unfinished.weight()/total.weight(), 1-unbegun.weight()/total.weight()
+	p := Progress{Share: least, ShardsDone: c.Shards - uint64(unfinished.Shards), Left: unfinished}
+	if total.Rows > 0 && least < most {
+		p.Share = min(max(least, float64(rows)/total.Rows), most)
+		p.Left = unfinished.plus((p.Share-least)/(most-least), unbegun.plus(-1, unfinished))
+	}
+	p.Share = min(max(p.Share, 0), unfinishedShare)
+	return p
+}
+
+// lastMarkAt returns the number of shards before the last mark at or before key.
+func (c Census) lastMarkAt(key string) uint64 {
+	after := sort.Search(len(c.Marks), func(i int) bool { return c.Marks[i].Key > key })
+	if after == 0 {
+		return 0
+	}
+	return c.Marks[after-1].Before
+}

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"sync"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// lineReuse is how long the line is reused for each hundred subscriptions. Drawing it up
+// visits them all, which would make a burst of creates, or a listing, quadratic.
+const lineReuse = 2 * time.Millisecond
+
+// snapshotLine is the order of the unfinished snapshots, as last drawn up.
+type snapshotLine struct {
+	sync.Mutex
+	admission.Line
+	expires time.Time
+}
+
+// Rivals returns the unfinished snapshots that the holder of ticket shares the store with. Paused
+// and failed ones take no turns. One with no consumer counts, since that may come at any moment.
+func (c *Catalog) Rivals(ticket admission.Ticket) admission.Rivals {
+	c.line.Lock()
+	defer c.line.Unlock()
+	if !time.Now().Before(c.line.expires) {
+		subs := c.All()
+		c.line.Line, c.line.expires = c.drawUpLine(subs), time.Now().Add(time.Duration(len(subs)/100)*lineReuse)
+	}
+	return c.line.Rivals(ticket)
+}
+
+func (c *Catalog) drawUpLine(subs []*Subscription) admission.Line {
+	var tickets []admission.Ticket
+	for _, sub := range subs {
+		if sub.Census.Shards == 0 || sub.Paused || sub.Failure != "" {
+			continue
+		}
+		ticket := sub.Ticket()
+		ticket.Left = sub.Census.Count(c.Progress(sub).Snapshot().Unscanned)
+		if ticket.Left > 0 {
+			tickets = append(tickets, ticket)
+		}
+	}
+	return admission.NewLine(tickets)
+}
+
+// Ticket returns the place of s's snapshot among the others.
+func (s *Subscription) Ticket() admission.Ticket {
+	return admission.Ticket{Name: s.Name, Accepted: s.StartTime, ID: s.ID, Shards: s.Census.Shards, Nodes: len(s.Census.ByNode)}
+}
+
+// Snapshot sums the parts' progress in the snapshot. It leaves the timestamp out.
+func (p Progress) Snapshot() position.Position {
+	var sum position.Position
+	var owed []keys.Range
+	for _, part := range p {
+		owed, sum.Rows, sum.Bytes = append(owed, part.Owed...), sum.Rows+part.Rows, sum.Bytes+part.Bytes
+	}
+	sum.Unscanned = keys.NewSet(owed...)
+	return sum
+}
