@@ -1,8 +1,6 @@
 package tikv
 
 import (
-	"fmt"
-
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -72,11 +70,4 @@ func regionError(e *errorpb.Error) *ShardError {
 		return &ShardError{Reason: Busy}
 	}
 	return &ShardError{Reason: ShardNotFound}
-}
-
-// OpenTransactionError means that a read must wait for a transaction to end.
-type OpenTransactionError struct{ StartTS uint64 }
-
-func (e *OpenTransactionError) Error() string {
-	return fmt.Sprintf("transaction %d is open", e.StartTS)
 }

@@ -135,15 +135,6 @@ func (s *Store) ClearLocks(ctx context.Context, locks []*Lock, ts uint64) (alive
 	return alive, nil
 }
 
-// ResolveLocks is ScanLocks and then ClearLocks.
-func (s *Store) ResolveLocks(ctx context.Context, route Route, ts uint64) (alive time.Duration, _ error) {
-	locks, _, err := s.ScanLocks(ctx, route, ts)
-	if err != nil {
-		return 0, err
-	}
-	return s.ClearLocks(ctx, locks, ts)
-}
-
 // byTransaction groups locks. The client's resolver remembers only the transactions that
 // are over, and would ask a live one's primary key once for each lock that it is given.
 func byTransaction(locks []*Lock) map[uint64][]*txnlock.Lock {

@@ -6,9 +6,6 @@ import "github.com/fairfeed/fairfeed/internal/model/keys"
 // ends every registration of its shard with ShardNotFound. Snapshots and catch-ups do have them.
 var unfed = keys.Prefix([]byte("r"))
 
-// Unfed is the keys that no registration is told of as they are written.
-var Unfed = keys.Set{unfed}
-
 // belowUnfed marks the request id of a registration that ends where the unfed keys begin.
 // A shard that spans those keys can then be registered on both sides of them, on one stream.
 const belowUnfed = 1 << 63

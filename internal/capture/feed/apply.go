@@ -81,7 +81,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 }
 
 func (n *node) prewriteLocked(s *shard, row *tikv.Row) {
-	if s.shedding() && row.StartTS <= s.oddity.shedLockTS {
+	if s.shedding() && row.StartTS <= s.irregular.shedLockTS {
 		return
 	}
 	n.chargeLocked(s, n.locks.put(s, row, n.pulse.highTS))
@@ -91,8 +91,8 @@ func (n *node) prewriteLocked(s *shard, row *tikv.Row) {
 // that it may precede its prewrite, and a new version an older one.
 func (n *node) holdLocked(s *shard, row *tikv.Row) {
 	if s.shedding() {
-		s.oddity.shedCommitTS = max(s.oddity.shedCommitTS, row.CommitTS)
-		if row.Kind == tikv.Committed || row.StartTS <= s.oddity.shedLockTS {
+		s.irregular.shedCommitTS = max(s.irregular.shedCommitTS, row.CommitTS)
+		if row.Kind == tikv.Committed || row.StartTS <= s.irregular.shedLockTS {
 			return
 		}
 	}
@@ -175,7 +175,7 @@ func (n *node) commitLocked(s *shard, hash uint64, row *tikv.Row, catchUp bool) 
 // isNewLocked reports whether a commit belongs at the end of the log. If it
 // belongs earlier, the log has a gap.
 func (n *node) isNewLocked(s *shard, hash uint64, row *tikv.Row, catchUp bool) bool {
-	if o := s.oddity; o != nil {
+	if o := s.irregular; o != nil {
 		if o.shedding {
 			o.shedCommitTS = max(o.shedCommitTS, row.CommitTS)
 			return false
@@ -230,7 +230,7 @@ func (n *node) advanceLocked(listed []*shard, resolved *tikv.Resolved) {
 // raiseLocked resolves s up to ts, if it may be and is not there yet. The caller sees to publishing that.
 func (n *node) raiseLocked(s *shard, ts uint64) {
 	// A group reports its minimum, so a shard's value can fall.
-	if s.oddity != nil && !n.settleLocked(s, ts) || ts <= s.resolved {
+	if s.irregular != nil && !n.settleLocked(s, ts) || ts <= s.resolved {
 		return
 	}
 	s.resolved = ts
@@ -240,9 +240,9 @@ func (n *node) raiseLocked(s *shard, ts uint64) {
 	}
 }
 
-// settleLocked ends the oddities that ts outdates, and reports whether s may advance to it.
+// settleLocked ends the irregularities that ts outdates, and reports whether s may advance to it.
 func (n *node) settleLocked(s *shard, ts uint64) bool {
-	o := s.oddity
+	o := s.irregular
 	if o.verifiedBy != 0 && !n.verifyLocked(s) {
 		o.pendingTS = max(o.pendingTS, ts)
 		return false
@@ -254,11 +254,11 @@ func (n *node) settleLocked(s *shard, ts uint64) bool {
 		if o.shedCommitTS > s.checkpoint() {
 			n.gapLocked(s, o.shedCommitTS, "out_of_memory")
 		}
-		*o = oddity{floors: o.floors}
+		*o = irregularity{floors: o.floors}
 	}
 	o.floors.Forget(ts)
 	if len(o.floors) == 0 {
-		s.oddity = nil
+		s.irregular = nil
 	}
 	return true
 }
@@ -266,6 +266,6 @@ func (n *node) settleLocked(s *shard, ts uint64) bool {
 // gapLocked gives up on s's changes at or below ts. Its readers will get them from the store.
 func (n *node) gapLocked(s *shard, ts uint64, reason string) {
 	n.feed.metrics.gaps.WithLabelValues(reason).Inc()
-	s.odd().floors.Raise(s.span(), ts)
+	s.makeIrregular().floors.Raise(s.span(), ts)
 	n.effects.gaps = append(n.effects.gaps, gap{s, ts})
 }

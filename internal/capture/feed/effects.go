@@ -59,7 +59,7 @@ func (n *node) publishLocked() {
 		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.span()) })
 	}
 	for _, s := range e.sampled {
-		s.chunk.changes += changesPerSample
+		s.leaf.changes += changesPerSample
 	}
 	for _, s := range e.registered {
 		s.setState(catchingUp)

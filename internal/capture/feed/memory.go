@@ -42,7 +42,7 @@ func (f *Feed) shed() {
 		return
 	}
 	var holders []*shard
-	for _, c := range f.table.chunks {
+	for _, c := range f.table.leaves {
 		for _, s := range c.shards {
 			if s.bytes > 0 {
 				holders = append(holders, s)
@@ -54,7 +54,7 @@ func (f *Feed) shed() {
 		if f.memoryBytes <= f.memoryLimit/2 {
 			break
 		}
-		o := s.odd()
+		o := s.makeIrregular()
 		o.shedding = true
 		o.shedCommitTS = max(o.shedCommitTS, s.seen.MaxTS())
 		for l := s.locks; l != nil; l = l.next {

@@ -11,19 +11,19 @@ import (
 type minimum struct {
 	// shape is the table's when parts was made.
 	shape uint64
-	parts []chunkPart
+	parts []leafPart
 }
 
-// chunkPart is the slots of one chunk that the set overlaps.
-type chunkPart struct {
-	chunk *chunk
+// leafPart is the slots of one leaf that the set overlaps.
+type leafPart struct {
+	leaf *leaf
 	// partial is nil if that is all of them.
-	partial *partialChunk
+	partial *partialLeaf
 }
 
-type partialChunk struct {
+type partialLeaf struct {
 	ranges keys.Set
-	// runs holds for this shape of the chunk.
+	// runs holds for this shape of the leaf.
 	shape uint32
 	runs  []slotRun
 }
@@ -36,7 +36,7 @@ func (m *minimum) compute(t *table, set keys.Set) uint64 {
 	}
 	lowest := uint64(never)
 	for _, p := range m.parts {
-		switch c := p.chunk; {
+		switch c := p.leaf; {
 		case c.lowestResolved() >= lowest:
 		case p.partial == nil:
 			lowest = c.lowest
@@ -52,7 +52,7 @@ func (m *minimum) compute(t *table, set keys.Set) uint64 {
 	return lowest
 }
 
-func (p *partialChunk) runsIn(c *chunk) []slotRun {
+func (p *partialLeaf) runsIn(c *leaf) []slotRun {
 	if p.shape == c.shape {
 		return p.runs
 	}
@@ -70,9 +70,9 @@ func (p *partialChunk) runsIn(c *chunk) []slotRun {
 func (m *minimum) locate(t *table, set keys.Set) {
 	m.shape, m.parts = t.shape, m.parts[:0]
 	for c, ranges := range t.overlapping(set) {
-		part := chunkPart{chunk: c}
+		part := leafPart{leaf: c}
 		if !c.inside(ranges[0]) {
-			part.partial = &partialChunk{ranges: ranges}
+			part.partial = &partialLeaf{ranges: ranges}
 		}
 		m.parts = append(m.parts, part)
 	}

@@ -42,6 +42,9 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	f.workers.Go(func() {
 		defer stop()
 		err := p.read(ctx, f)
+		if refusal, ok := errors.AsType[*tikv.ShardError](err); ok && refusal.Reason == tikv.Busy {
+			ticket.Refused()
+		}
 		ticket.Release()
 		if err == nil && p.to > p.from {
 			p.safepoint, err = f.store.Safepoint(ctx)

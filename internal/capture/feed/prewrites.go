@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// Up to maxSpareLocks finished locks, of up to maxSpareLockBytes each, are reused.
-	maxSpareLocks     = 512
-	maxSpareLockBytes = 4096
+	// Up to maxReusedLocks finished locks, of up to maxReusedLockBytes each, are reused.
+	maxReusedLocks     = 512
+	maxReusedLockBytes = 4096
 )
 
 type lockID struct{ keyHash, startTS uint64 }
@@ -49,8 +49,8 @@ func (l *lock) complete(commit *tikv.Row) bool {
 
 // lockTable is one map for all of a node's shards: few have a lock at any moment.
 type lockTable struct {
-	open  map[lockID]*lock
-	spare []*lock
+	open     map[lockID]*lock
+	finished []*lock
 	// peak is the most that open has held: a map never shrinks.
 	peak int
 }
@@ -85,8 +85,8 @@ func (t *lockTable) put(s *shard, row *tikv.Row, now uint64) (grown int64) {
 
 func (t *lockTable) link(s *shard, id lockID) *lock {
 	var l *lock
-	if last := len(t.spare) - 1; last >= 0 {
-		l, t.spare = t.spare[last], t.spare[:last]
+	if last := len(t.finished) - 1; last >= 0 {
+		l, t.finished = t.finished[last], t.finished[:last]
 	} else {
 		l = new(lock)
 	}
@@ -110,7 +110,7 @@ func (t *lockTable) find(keyHash uint64, row *tikv.Row) *lock {
 // remove returns the memory that l took.
 func (t *lockTable) remove(s *shard, l *lock) int64 {
 	delete(t.open, l.id)
-	if t.peak > 16*max(len(t.open), maxSpareLocks) {
+	if t.peak > 16*max(len(t.open), maxReusedLocks) {
 		t.open, t.peak = maps.Collect(maps.All(t.open)), len(t.open)
 	}
 	if l.previous != nil {
@@ -122,8 +122,8 @@ func (t *lockTable) remove(s *shard, l *lock) int64 {
 		l.next.previous = l.previous
 	}
 	l.previous, l.next = nil, nil
-	if len(t.spare) < maxSpareLocks && cap(l.data) <= maxSpareLockBytes {
-		t.spare = append(t.spare, l)
+	if len(t.finished) < maxReusedLocks && cap(l.data) <= maxReusedLockBytes {
+		t.finished = append(t.finished, l)
 	}
 	return l.bytes()
 }

@@ -15,8 +15,6 @@ const (
 	// Each block costs every watch a look, and its cursor another. So while there are many, a small
 	// block waits one more tick for each watchesPerTick of them, up to maxTicksPerBlock.
 	watchesPerTick, maxTicksPerBlock = 1000, 10
-	// keptEditionBytes is the buffer that an edition keeps however little it held: a late tick is followed by a short one.
-	keptEditionBytes = 2 << 20
 	// Every ticksPerStamp, a block says how far each slice is resolved.
 	ticksPerStamp = 50
 	// Marks are taken at most once in markCostMultiple times what they cost.
@@ -38,7 +36,7 @@ type output struct {
 	// advanced says that some shard was resolved since the last marks.
 	advanced  bool
 	nextMarks time.Time
-	// ticks counts those since the last edition, and unstamped those since the last stamp.
+	// ticks counts those since the last release, and unstamped those since the last stamp.
 	ticks, unstamped int
 	drained          sync.Cond
 	// previousValues says whether to log them. Changes above previousSince have them.
@@ -63,8 +61,8 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 	f.output.previousValues.Store(wanted)
 }
 
-// edition is one tick's changes, and the marks that go with them.
-type edition struct {
+// release is one tick's changes, and the marks that go with them.
+type release struct {
 	encoded []byte
 	changes int
 	stamp   keys.Timeline
@@ -80,14 +78,14 @@ type markedWatch struct {
 // feed's mutex. Nodes and readers can therefore leave it alone: thousands of them
 // a second queueing for it would form a convoy. Sorting is a second stage.
 func (f *Feed) publish(ctx context.Context) {
-	editions, spare := make(chan *edition), make(chan *edition, 2)
-	spare <- new(edition)
-	spare <- new(edition)
-	defer close(editions)
+	releases, empty := make(chan *release), make(chan *release, 2)
+	empty <- new(release)
+	empty <- new(release)
+	defer close(releases)
 	f.workers.Go(func() {
-		for e := range editions {
-			f.release(e)
-			spare <- e
+		for e := range releases {
+			f.deliver(e)
+			empty <- e
 		}
 	})
 
@@ -99,16 +97,16 @@ func (f *Feed) publish(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		e := <-spare
+		e := <-empty
 		overLimit := f.gather(e)
-		editions <- e
+		releases <- e
 		if overLimit {
 			f.shed()
 		}
 	}
 }
 
-func (f *Feed) gather(e *edition) (overLimit bool) {
+func (f *Feed) gather(e *release) (overLimit bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, n := range f.nodeList {
@@ -123,15 +121,15 @@ func (f *Feed) gather(e *edition) (overLimit bool) {
 	o := &f.output
 	o.ticks++
 	o.unstamped++
-	*e = edition{encoded: e.encoded[:0], watches: e.watches[:0]}
+	*e = release{encoded: e.encoded[:0], watches: e.watches[:0]}
 	if o.ticks > min(len(f.watches)/watchesPerTick, maxTicksPerBlock-1) || len(o.encoded) >= largeBlockBytes {
 		f.cutLocked(e)
 	}
 	return f.memoryBytes > f.memoryLimit
 }
 
-// cutLocked fills an empty edition with the output so far.
-func (f *Feed) cutLocked(e *edition) {
+// cutLocked fills an empty release with the output so far.
+func (f *Feed) cutLocked(e *release) {
 	o := &f.output
 	o.ticks = 0
 	o.encoded, e.encoded, o.changes, e.changes = e.encoded[:0], o.encoded, 0, o.changes
@@ -160,8 +158,8 @@ func (f *Feed) cutLocked(e *edition) {
 	}
 }
 
-// release logs an edition, and wakes the watches that it brings news.
-func (f *Feed) release(e *edition) {
+// deliver logs a release, and wakes the watches that it brings news.
+func (f *Feed) deliver(e *release) {
 	touches := func(keys.Range) bool { return false }
 	if e.changes > 0 {
 		touches = f.log.Append(e.encoded)
@@ -178,7 +176,7 @@ func (f *Feed) release(e *edition) {
 		}
 	}
 	clear(e.watches)
-	if cap(e.encoded) > max(8*len(e.encoded), keptEditionBytes) { // a burst's buffer is not kept
+	if cap(e.encoded) > 8*max(len(e.encoded), largeBlockBytes) { // a burst's buffer is not kept
 		e.encoded = nil
 	}
 }

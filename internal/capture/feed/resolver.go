@@ -102,10 +102,10 @@ func (f *Feed) clearShard(ctx context.Context, route tikv.Route, startTS uint64,
 
 // scanLocks waits for a slot, like every read of a shard.
 func (f *Feed) scanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error) {
-	granted := wait.NewSignal()
-	defer f.slots.Submit(slots.Task{Node: route.Node, Class: queue.Recovery, Owner: heldShards, Start: func(*slots.Ticket) { granted.Raise() }}).Release()
-	if !granted.Wait(ctx) {
-		return nil, rest, ctx.Err()
+	ticket, err := f.slots.Acquire(ctx, slots.Task{Node: route.Node, Class: queue.Recovery, Owner: heldShards})
+	if err != nil {
+		return nil, rest, err
 	}
+	defer ticket.Release()
 	return f.store.ScanLocks(ctx, route, ts)
 }

@@ -36,11 +36,18 @@ func (f *Feed) failLocked(s *shard, cause string) {
 func (f *Feed) rejectedLocked(s *shard, failure *tikv.ShardError) {
 	f.metrics.retries.WithLabelValues(string(failure.Reason)).Inc()
 	old, wasPolled := s.route, s.attempt != nil && s.attempt.stopPoll != nil
+	if failure.Reason == tikv.Busy && s.attempt != nil {
+		s.attempt.ticket.Refused()
+	}
 	f.failLocked(s, string(failure.Reason))
 	due := s.attempt.due
 
 	switch {
-	case failure.Reason == tikv.Busy || failure.Reason == tikv.Congested:
+	case failure.Reason == tikv.Busy:
+		// The scheduler makes bulk work give way, so it waits only to keep its refusals few.
+		s.attempt.hinted = true
+		f.backOffLocked(s, time.Now().Add(min(time.Until(due), goneBackoff)))
+	case failure.Reason == tikv.Congested:
 		f.backOffLocked(s, due.Add(goneBackoff))
 	case failure.LeaderNode != 0:
 		s.route.Node, s.route.Peer, s.attempt.hinted = failure.LeaderNode, failure.LeaderPeer, true

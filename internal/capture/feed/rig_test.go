@@ -349,14 +349,14 @@ func (r *rig) accountedFor(s *shard) bool {
 	switch s.state {
 	case unfollowed:
 		return s.resolved == never && s.bytes == 0
-	case backingOff:
+	case backingOff, polled:
 		return slices.ContainsFunc(r.retries, func(e retry) bool { return e.shard == s && e.due.Equal(s.attempt.due) })
 	case parked:
 		return slices.Contains(r.nodes[s.route.Node].parked, s)
 	case queued:
 		return s.attempt.ticket != nil
 	case catchingUp, live:
-		return r.nodes[s.route.Node].shards.get(s.route.Shard) == s
+		return r.nodes[s.route.Node].shards.get(s.route.Name()) == s
 	default:
 		return false // only during a look-up
 	}
@@ -364,9 +364,9 @@ func (r *rig) accountedFor(s *shard) bool {
 
 // publishOnce is one turn of the publisher, both stages.
 func (r *rig) publishOnce() {
-	var e edition
+	var e release
 	overLimit := r.gather(&e)
-	r.release(&e)
+	r.deliver(&e)
 	if overLimit {
 		r.shed()
 	}

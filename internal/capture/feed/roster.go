@@ -43,7 +43,8 @@ func (r *roster) get(id uint64) *shard { return r.places[r.find(id)].shard }
 
 // add takes an id that is not there.
 func (r *roster) add(id uint64, s *shard) {
-	if r.count++; r.count > len(r.places)/4*3 {
+	r.count++
+	if r.count > len(r.places)/4*3 {
 		r.resize(2 * len(r.places))
 	}
 	r.places[r.find(id)] = place{id, s}
@@ -59,7 +60,8 @@ func (r *roster) remove(id uint64) {
 		}
 	}
 	r.places[hole] = place{}
-	if r.count--; r.count == 0 {
+	r.count--
+	if r.count == 0 {
 		*r = newRoster()
 	}
 }

@@ -143,7 +143,7 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	for _, s := range f.table.find(asked, func(c *chunk) bool { return c.summarize().states[lookingUp] > 0 }) {
+	for _, s := range f.table.find(asked, func(c *leaf) bool { return c.summarize().states[lookingUp] > 0 }) {
 		switch {
 		case s.state != lookingUp:
 		case unanswered.Overlaps(s.span()):

@@ -33,16 +33,16 @@ const never = math.MaxUint64
 // no route is known. There are millions, so what a healthy one does not need
 // hangs off two pointers, and what each resolved round touches fits a cache line.
 type shard struct {
-	// While it is queued, registered or polled, its node's mutex guards resolved, start, oddity, round,
+	// While it is queued, registered or polled, its node's mutex guards resolved, start, irregular, round,
 	// initialized, behindLock, seen, locks and bytes, and other fields change under both mutexes.
 
 	// resolved is the store's word that no more commits will come at or below it, or 0 before the store
-	// has spoken for all of the range. It is published as chunk.resolved[slot], and is all that readers see.
-	resolved uint64
-	group    uint64
-	oddity   *oddity
-	chunk    *chunk
-	slot     uint16
+	// has spoken for all of the range. It is published as leaf.resolved[slot], and is all that readers see.
+	resolved  uint64
+	group     uint64
+	irregular *irregularity
+	leaf      *leaf
+	slot      uint16
 	// round is the stream's round in which it was last listed.
 	round       uint16
 	state       state
@@ -96,8 +96,8 @@ type attempt struct {
 	inDoubt bool
 }
 
-// oddity is what only a few shards carry, for a short time.
-type oddity struct {
+// irregularity is what only a few shards carry, for a short time.
+type irregularity struct {
 	// verifiedBy, unless 0, is the history check that its catch-up awaits.
 	verifiedBy uint64
 	// pendingTS is how far it may then advance, short of its oldest lock.
@@ -113,9 +113,9 @@ type oddity struct {
 }
 
 func (s *shard) span() keys.Range  { return s.route.Range }
-func (s *shard) published() uint64 { return s.chunk.resolved[s.slot] }
+func (s *shard) published() uint64 { return s.leaf.resolved[s.slot] }
 func (s *shard) registered() bool  { return s.state == catchingUp || s.state == live }
-func (s *shard) shedding() bool    { return s.oddity != nil && s.oddity.shedding }
+func (s *shard) shedding() bool    { return s.irregular != nil && s.irregular.shedding }
 
 // checkpoint returns the timestamp above which its changes are still wanted.
 func (s *shard) checkpoint() uint64 { return max(s.start, s.resolved) }
@@ -126,52 +126,52 @@ func (s *shard) setResolved(ts uint64) {
 }
 
 func (s *shard) publishResolved() {
-	c := s.chunk
+	c := s.leaf
 	c.resolved[s.slot] = s.resolved
-	if c.lowestKnown { // a needless write would take the chunk from the other cores' caches
+	if c.lowestKnown { // a needless write would take the leaf from the other cores' caches
 		c.lowestKnown = false
 	}
 }
 
 func (s *shard) setSince(ts uint64) {
-	c := s.chunk
+	c := s.leaf
 	c.summaryKnown = c.summaryKnown && ts >= s.since
 	s.since, c.summary.since = ts, max(c.summary.since, ts)
 }
 
 func (s *shard) setState(to state) {
-	s.chunk.summary.states[s.state]--
-	s.chunk.summary.states[to]++
+	s.leaf.summary.states[s.state]--
+	s.leaf.summary.states[to]++
 	s.state = to
 }
 
-func (s *shard) odd() *oddity {
-	if s.oddity == nil {
-		s.oddity = new(oddity)
+func (s *shard) makeIrregular() *irregularity {
+	if s.irregular == nil {
+		s.irregular = new(irregularity)
 	}
-	return s.oddity
+	return s.irregular
 }
 
 // inherit takes over, for the keys that they share, what from knows of the log.
 func (s *shard) inherit(from *shard) {
 	s.seen.AddAll(&from.seen)
-	if from.oddity == nil {
+	if from.irregular == nil {
 		return
 	}
-	o := s.odd()
-	for _, floor := range from.oddity.floors.Clip(s.span()) {
+	o := s.makeIrregular()
+	for _, floor := range from.irregular.floors.Clip(s.span()) {
 		o.floors.Raise(floor.Range, floor.TS)
 	}
-	o.shedding = o.shedding || from.oddity.shedding
-	o.shedLockTS = max(o.shedLockTS, from.oddity.shedLockTS)
-	o.shedCommitTS = max(o.shedCommitTS, from.oddity.shedCommitTS)
+	o.shedding = o.shedding || from.irregular.shedding
+	o.shedLockTS = max(o.shedLockTS, from.irregular.shedLockTS)
+	o.shedCommitTS = max(o.shedCommitTS, from.irregular.shedCommitTS)
 }
 
 // oldestLock returns the start timestamp of the oldest transaction open in the shard, or never.
 func (s *shard) oldestLock() uint64 {
 	oldest := uint64(never)
-	if s.shedding() && s.oddity.shedLockTS != 0 {
-		oldest = s.oddity.shedLockTS
+	if s.shedding() && s.irregular.shedLockTS != 0 {
+		oldest = s.irregular.shedLockTS
 	}
 	for l := s.locks; l != nil; l = l.next {
 		oldest = min(oldest, l.id.startTS)

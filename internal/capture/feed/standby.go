@@ -39,7 +39,7 @@ func (f *Feed) promoteLocked(w *Watch) {
 // setStandbyLocked also moves the queued registrations whose urgency that changes.
 func (f *Feed) setStandbyLocked(set keys.Set) {
 	old := *f.standby.Swap(&set)
-	waiting := func(c *chunk) bool { return c.summarize().states[queued]+c.summary.states[polled] > 0 }
+	waiting := func(c *leaf) bool { return c.summarize().states[queued]+c.summary.states[polled] > 0 }
 	for _, s := range f.table.find(old.Subtract(set).Union(set.Subtract(old)), waiting) {
 		if (s.state == queued || s.state == polled) && s.attempt.ticket != nil {
 			class, due := f.urgency(s)

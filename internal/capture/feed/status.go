@@ -108,7 +108,7 @@ func (f *Feed) waitingForLocked(s *shard) string {
 		if startTS := s.oldestLock(); startTS != never && tso.Sub(f.Now(), startTS) >= regroupAfter {
 			return fmt.Sprintf("transaction %d, open for %s", startTS, tso.Sub(f.Now(), startTS).Round(time.Second))
 		}
-		if s.oddity != nil && s.oddity.verifiedBy > f.history.finished.Load().number {
+		if s.irregular != nil && s.irregular.verifiedBy > f.history.finished.Load().number {
 			return "the placement server to confirm that its history was whole"
 		}
 		return "the node's next resolved timestamp"
@@ -182,7 +182,7 @@ func (f *Feed) Load(set keys.Set) []*peerv1.LoadSample {
 func (f *Feed) ChangesPerSecond() (total float64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, c := range f.table.chunks {
+	for _, c := range f.table.leaves {
 		total += c.changesPerSecond
 	}
 	return total
@@ -191,7 +191,7 @@ func (f *Feed) ChangesPerSecond() (total float64) {
 func (f *Feed) sampleLoad(period time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, c := range f.table.chunks {
+	for _, c := range f.table.leaves {
 		c.changesPerSecond, c.changes = float64(c.changes)/period.Seconds(), 0
 	}
 	f.metrics.memory.Set(float64(f.memoryBytes))

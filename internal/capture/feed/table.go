@@ -9,19 +9,19 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// maxChunkShards balances the two costs of a minimum: the chunks inside a range and the shards at its edges.
-const maxChunkShards = 256
+// maxLeafShards balances the two costs of a minimum: the leaves inside a range and the shards at its edges.
+const maxLeafShards = 256
 
 // table divides the whole key space among shards, so no key can be left out of
 // a minimum and no entry can outlive its range. It is a two-level tree whose
 // leaves keep resolved timestamps in a dense array, and their minimum on demand.
 type table struct {
-	chunks []*chunk
-	// shape changes, from 1, whenever a chunk's span does.
+	leaves []*leaf
+	// shape changes, from 1, whenever a leaf's span does.
 	shape uint64
 }
 
-type chunk struct {
+type leaf struct {
 	lowestKnown, summaryKnown bool
 	// shape changes, from 1, whenever its shards' ranges do.
 	shape    uint32
@@ -48,29 +48,29 @@ func (m *summary) addShard(s *shard) {
 
 func newTable() table {
 	all := &shard{resolved: never, route: tikv.Route{Range: keys.Everything}, since: never}
-	c := &chunk{shards: []*shard{all}, resolved: []uint64{never}}
+	c := &leaf{shards: []*shard{all}, resolved: []uint64{never}}
 	c.renumber(0)
-	return table{chunks: []*chunk{c}, shape: 1}
+	return table{leaves: []*leaf{c}, shape: 1}
 }
 
 // renumber follows any change to c.shards from slot on.
-func (c *chunk) renumber(slot int) {
+func (c *leaf) renumber(slot int) {
 	for ; slot < len(c.shards); slot++ {
-		c.shards[slot].chunk, c.shards[slot].slot = c, uint16(slot)
+		c.shards[slot].leaf, c.shards[slot].slot = c, uint16(slot)
 	}
 	c.span = keys.Range{Start: c.shards[0].span().Start, End: c.shards[len(c.shards)-1].span().End}
 	c.lowestKnown, c.summaryKnown = false, false
 	c.shape++
 }
 
-func (c *chunk) lowestResolved() uint64 {
+func (c *leaf) lowestResolved() uint64 {
 	if !c.lowestKnown {
 		c.lowest, c.lowestKnown = slices.Min(c.resolved), true
 	}
 	return c.lowest
 }
 
-func (c *chunk) summarize() *summary {
+func (c *leaf) summarize() *summary {
 	if !c.summaryKnown {
 		c.summary, c.summaryKnown = summary{}, true
 		for _, s := range c.shards {
@@ -80,27 +80,27 @@ func (c *chunk) summarize() *summary {
 	return &c.summary
 }
 
-func (c *chunk) inside(r keys.Range) bool { return r.Start <= c.span.Start && c.span.End <= r.End }
+func (c *leaf) inside(r keys.Range) bool { return r.Start <= c.span.Start && c.span.End <= r.End }
 
 // slots returns the slots of the shards that overlap r.
-func (c *chunk) slots(r keys.Range) (from, to int) {
+func (c *leaf) slots(r keys.Range) (from, to int) {
 	from = sort.Search(len(c.shards), func(i int) bool { return c.shards[i].span().End > r.Start })
 	to = from + sort.Search(len(c.shards)-from, func(i int) bool { return c.shards[from+i].span().Start >= r.End })
 	return from, to
 }
 
-func (t *table) chunkAt(key string) int {
-	return sort.Search(len(t.chunks), func(i int) bool { return t.chunks[i].span.End > key })
+func (t *table) leafAt(key string) int {
+	return sort.Search(len(t.leaves), func(i int) bool { return t.leaves[i].span.End > key })
 }
 
-// overlapping yields each chunk that overlaps set, with the ranges of set that it does.
-func (t *table) overlapping(set keys.Set) iter.Seq2[*chunk, keys.Set] {
-	return func(yield func(*chunk, keys.Set) bool) {
-		for i, rest := 0, set; len(rest) > 0 && i < len(t.chunks); i++ {
-			if t.chunks[i].span.End <= rest[0].Start {
-				i = t.chunkAt(rest[0].Start)
+// overlapping yields each leaf that overlaps set, with the ranges of set that it does.
+func (t *table) overlapping(set keys.Set) iter.Seq2[*leaf, keys.Set] {
+	return func(yield func(*leaf, keys.Set) bool) {
+		for i, rest := 0, set; len(rest) > 0 && i < len(t.leaves); i++ {
+			if t.leaves[i].span.End <= rest[0].Start {
+				i = t.leafAt(rest[0].Start)
 			}
-			c := t.chunks[i]
+			c := t.leaves[i]
 			n := 1
 			if rest[0].End < c.span.End {
 				n = sort.Search(len(rest), func(j int) bool { return rest[j].Start >= c.span.End })
@@ -118,7 +118,7 @@ func (t *table) overlapping(set keys.Set) iter.Seq2[*chunk, keys.Set] {
 
 // runs yields the slots of the shards that overlap set, whose ranges must all overlap c. It
 // leaps through shards and ranges in turn, so the cost follows whichever are fewer.
-func (c *chunk) runs(set keys.Set) iter.Seq2[int, int] {
+func (c *leaf) runs(set keys.Set) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
 		for next, rest := 0, set; len(rest) > 0 && next < len(c.shards); {
 			from, to := c.slots(rest[0])
@@ -131,7 +131,7 @@ func (c *chunk) runs(set keys.Set) iter.Seq2[int, int] {
 }
 
 // within yields each shard of c that overlaps set, once.
-func (c *chunk) within(set keys.Set) iter.Seq[*shard] {
+func (c *leaf) within(set keys.Set) iter.Seq[*shard] {
 	return func(yield func(*shard) bool) {
 		for from, to := range c.runs(set) {
 			for _, s := range c.shards[from:to] {
@@ -143,11 +143,12 @@ func (c *chunk) within(set keys.Set) iter.Seq[*shard] {
 	}
 }
 
-// outside returns the entries that do not overlap set, in the chunks that overlap span.
+// outside returns the entries that do not overlap set, in the leaves that overlap span.
 func (t *table) outside(set keys.Set, span keys.Range) []*shard {
 	var found []*shard
 	for c := range t.overlapping(keys.Set{span}) {
-		if set = set.From(c.span.Start); len(set) > 0 && c.inside(set[0]) {
+		set = set.From(c.span.Start)
+		if len(set) > 0 && c.inside(set[0]) {
 			continue
 		}
 		next := 0
@@ -159,8 +160,8 @@ func (t *table) outside(set keys.Set, span keys.Range) []*shard {
 	return found
 }
 
-// find returns the shards that overlap set, skipping the chunks that visit refuses.
-func (t *table) find(set keys.Set, visit func(*chunk) bool) []*shard {
+// find returns the shards that overlap set, skipping the leaves that visit refuses.
+func (t *table) find(set keys.Set, visit func(*leaf) bool) []*shard {
 	var found []*shard
 	for c, ranges := range t.overlapping(set) {
 		if visit == nil || visit(c) {
@@ -211,32 +212,32 @@ func (t *table) highestSince(set keys.Set) (since uint64) {
 func (t *table) split(s *shard, key string) *shard {
 	right := &shard{resolved: s.resolved, start: s.start, route: tikv.Route{Range: keys.Range{Start: key, End: s.span().End}}}
 	s.route.Range.End = key
-	c, slot := s.chunk, int(s.slot)+1
+	c, slot := s.leaf, int(s.slot)+1
 	c.shards = slices.Insert(c.shards, slot, right)
 	c.resolved = slices.Insert(c.resolved, slot, s.resolved)
 	c.renumber(slot)
 
-	if len(c.shards) > maxChunkShards {
-		const half = maxChunkShards / 2
-		second := &chunk{shards: slices.Clone(c.shards[half:]), resolved: slices.Clone(c.resolved[half:])}
+	if len(c.shards) > maxLeafShards {
+		const half = maxLeafShards / 2
+		second := &leaf{shards: slices.Clone(c.shards[half:]), resolved: slices.Clone(c.resolved[half:])}
 		c.shards, c.resolved = slices.Clone(c.shards[:half]), slices.Clone(c.resolved[:half])
 		c.renumber(half)
 		second.renumber(0)
 		t.shape++
-		t.chunks = slices.Insert(t.chunks, t.chunkAt(second.span.Start), second)
+		t.leaves = slices.Insert(t.leaves, t.leafAt(second.span.Start), second)
 	}
 	return right
 }
 
 // join extends s over the entries after it, up to the boundary end.
 func (t *table) join(s *shard, end string) {
-	at := t.chunkAt(s.span().Start)
-	if end > s.chunk.span.End {
+	at := t.leafAt(s.span().Start)
+	if end > s.leaf.span.End {
 		t.shape++
 	}
 	emptied := 0
-	for i, from := at, int(s.slot)+1; i < len(t.chunks) && t.chunks[i].span.Start < end; i, from = i+1, 0 {
-		c := t.chunks[i]
+	for i, from := at, int(s.slot)+1; i < len(t.leaves) && t.leaves[i].span.Start < end; i, from = i+1, 0 {
+		c := t.leaves[i]
 		_, to := c.slots(keys.Range{End: end})
 		for _, gone := range c.shards[from:to] {
 			gone.state = replaced
@@ -248,14 +249,14 @@ func (t *table) join(s *shard, end string) {
 			c.renumber(0)
 		}
 	}
-	t.chunks = slices.Delete(t.chunks, at+1, at+1+emptied)
+	t.leaves = slices.Delete(t.leaves, at+1, at+1+emptied)
 	s.route.Range.End = end
-	s.chunk.renumber(int(s.slot))
+	s.leaf.renumber(int(s.slot))
 }
 
 // at returns the entry that holds key.
 func (t *table) at(key string) *shard {
-	c := t.chunks[t.chunkAt(key)]
+	c := t.leaves[t.leafAt(key)]
 	slot, _ := c.slots(keys.Range{Start: key})
 	return c.shards[slot]
 }

@@ -14,16 +14,16 @@ func auditTable(t *testing.T, table *table) []*shard {
 	t.Helper()
 	var all []*shard
 	end := ""
-	for _, c := range table.chunks {
+	for _, c := range table.leaves {
 		start := end
 		for slot, s := range c.shards {
-			if s.span().Start != end || s.span().Empty() || s.chunk != c || int(s.slot) != slot || s.state == replaced {
+			if s.span().Start != end || s.span().Empty() || s.leaf != c || int(s.slot) != slot || s.state == replaced {
 				t.Fatalf("entry %v in slot %d does not follow %q", s.span(), slot, end)
 			}
 			all, end = append(all, s), s.span().End
 		}
-		if c.span != (keys.Range{Start: start, End: end}) || len(c.shards) > maxChunkShards {
-			t.Fatalf("chunk %v holds %d entries from %q to %q", c.span, len(c.shards), start, end)
+		if c.span != (keys.Range{Start: start, End: end}) || len(c.shards) > maxLeafShards {
+			t.Fatalf("leaf %v holds %d entries from %q to %q", c.span, len(c.shards), start, end)
 		}
 	}
 	if end != keys.Infinity {
@@ -52,7 +52,7 @@ func TestTableAgreesWithAList(t *testing.T) {
 			case step%10 == 0:
 				joined := 1
 				if step%1500 == 0 {
-					joined = 2 * maxChunkShards
+					joined = 2 * maxLeafShards
 				}
 				last := min(i+joined, len(list)-1)
 				table.join(s, list[last].span().End)
@@ -63,7 +63,7 @@ func TestTableAgreesWithAList(t *testing.T) {
 			s.setSince(random.Uint64N(1e6))
 			s.setResolved(random.Uint64N(1e6))
 			s.setState(state(random.IntN(int(replaced))))
-			mostChunks = max(mostChunks, len(table.chunks))
+			mostChunks = max(mostChunks, len(table.leaves))
 
 			var ranges []keys.Range
 			for range 1 + random.IntN(5) {
@@ -78,7 +78,7 @@ func TestTableAgreesWithAList(t *testing.T) {
 			}
 		}
 		if !slices.Equal(auditTable(t, &table), list) || mostChunks < 4 {
-			t.Fatalf("seed %d: the table differs from the list, or had only %d chunks", seed, mostChunks)
+			t.Fatalf("seed %d: the table differs from the list, or had only %d leaves", seed, mostChunks)
 		}
 	}
 }

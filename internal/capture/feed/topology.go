@@ -25,7 +25,7 @@ func (f *Feed) Follow(set keys.Set, ts uint64) {
 func (f *Feed) followLocked(set keys.Set, ts uint64) {
 	ts = max(min(ts, f.Now()), f.log.Floor(), f.forgottenTS)
 	var holes keys.Set
-	for _, s := range f.table.find(set, func(c *chunk) bool { return c.summarize().states[unfollowed] > 0 }) {
+	for _, s := range f.table.find(set, func(c *leaf) bool { return c.summarize().states[unfollowed] > 0 }) {
 		if s.state == unfollowed {
 			holes = append(holes, set.Clip(s.span())...)
 		}
@@ -81,7 +81,7 @@ func (f *Feed) drop(set keys.Set, span keys.Range) {
 	for _, r := range keys.NewSet(freed...) {
 		s := f.table.at(r.Start)
 		f.table.join(s, r.End)
-		*s = shard{chunk: s.chunk, slot: s.slot, since: never, route: tikv.Route{Range: r}}
+		*s = shard{leaf: s.leaf, slot: s.slot, since: never, route: tikv.Route{Range: r}}
 		s.setResolved(never)
 	}
 }
@@ -101,7 +101,8 @@ func (f *Feed) unwantedLocked(set keys.Set, span keys.Range) []*shard {
 		}
 	}
 	kept := keys.NewSet(watched...)
-	if unwanted = slices.DeleteFunc(unwanted, func(s *shard) bool { return kept.Overlaps(s.span()) }); !slices.ContainsFunc(unwanted, followed) {
+	unwanted = slices.DeleteFunc(unwanted, func(s *shard) bool { return kept.Overlaps(s.span()) })
+	if !slices.ContainsFunc(unwanted, followed) {
 		return nil
 	}
 	return unwanted
@@ -200,7 +201,7 @@ func (f *Feed) mergeLocked(parts []*shard) *shard {
 	s.setSince(since)
 	s.setResolved(resolved)
 	for _, floor := range floors {
-		s.odd().floors.Raise(floor.Range, floor.TS)
+		s.makeIrregular().floors.Raise(floor.Range, floor.TS)
 	}
 	for _, part := range parts[1:] {
 		s.inherit(part)

@@ -2,9 +2,11 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -127,6 +129,21 @@ func TestLeaderHintNeedsNoLookUp(t *testing.T) {
 	})
 }
 
+func TestBusyNodeClosesTheSlotAndIsAskedAgainAtOnce(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.start(left)
+		r.reject(left, tikv.ShardError{Reason: tikv.Busy})
+		if queues, _ := r.slots.Stats(); !slices.ContainsFunc(queues, func(q *fairfeedv1.QueueStatus) bool { return q.Running == 1 }) {
+			t.Fatalf("the refused slot was handed on: %v", queues)
+		}
+		if asked := r.routerTurn(tikv.MaxLookup); len(asked) > 0 {
+			t.Fatalf("it looked up %v", asked)
+		}
+		r.wantRegistrations(1, "1 from 100")
+		r.pass(time.Minute)
+	})
+}
+
 func TestEndlessRefusalsBackOff(t *testing.T) {
 	for _, reason := range []tikv.Reason{tikv.NotLeader, tikv.EpochNotMatch, tikv.ShardNotFound, tikv.Busy, tikv.Congested} {
 		t.Run(string(reason), func(t *testing.T) {
@@ -149,6 +166,7 @@ func TestEndlessRefusalsBackOff(t *testing.T) {
 				if tries < 5 || tries > 30 {
 					r.t.Fatalf("tried %d times in ten simulated seconds", tries)
 				}
+				r.pass(time.Minute) // for the slots that refusals closed
 			})
 		})
 	}

@@ -64,8 +64,8 @@ func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 		}
 		oldest = max(oldest, age)
 	}
-	if s.shedding() && s.oddity.shedLockTS != 0 {
-		report(s.oddity.shedLockTS, s.oddity.shedLockTS)
+	if s.shedding() && s.irregular.shedLockTS != 0 {
+		report(s.irregular.shedLockTS, s.irregular.shedLockTS)
 	}
 	for l := s.locks; l != nil; l = l.next {
 		report(l.id.startTS, l.seenTS)

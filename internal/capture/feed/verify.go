@@ -21,7 +21,7 @@ type historyCheck struct{ number, safepoint uint64 }
 
 // awaitVerificationLocked asks for a check of the catch-up that s has just ended.
 func (n *node) awaitVerificationLocked(s *shard) {
-	o := s.odd()
+	o := s.makeIrregular()
 	o.verifiedBy, o.pendingTS = n.feed.history.started.Load()+1, s.attempt.nodeTS
 	n.unverified = append(n.unverified, s)
 	n.feed.wakeVerifier.Raise()
@@ -36,7 +36,7 @@ func (n *node) awaitVerificationLocked(s *shard) {
 // low. The catch-up was read later still, by a leader, so it has the change or its lock.
 func (n *node) admitVerifiedLocked() {
 	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
-		if n.shards.get(s.route.Name()) != s || s.oddity == nil || s.oddity.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
+		if n.shards.get(s.route.Name()) != s || s.irregular == nil || s.irregular.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
 			return true
 		}
 		if !n.verifyLocked(s) {
@@ -46,7 +46,7 @@ func (n *node) admitVerifiedLocked() {
 			n.initializeLocked(s)
 		}
 		if !s.shedding() { // or else it has forgotten its locks
-			n.raiseLocked(s, min(s.oddity.pendingTS, s.oldestLock()))
+			n.raiseLocked(s, min(s.irregular.pendingTS, s.oldestLock()))
 			n.feed.showResolvedLocked(s)
 		}
 		return true
@@ -56,10 +56,10 @@ func (n *node) admitVerifiedLocked() {
 // verifyLocked reports whether the check that s awaits is over, and gives up on what the store had collected.
 func (n *node) verifyLocked(s *shard) bool {
 	check := n.feed.history.finished.Load()
-	if check.number < s.oddity.verifiedBy {
+	if check.number < s.irregular.verifiedBy {
 		return false
 	}
-	s.oddity.verifiedBy = 0
+	s.irregular.verifiedBy = 0
 	n.noteSafepointLocked(s, check.safepoint)
 	return true
 }

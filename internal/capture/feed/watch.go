@@ -77,7 +77,7 @@ func (w *Watch) Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo 
 	defer f.mu.Unlock()
 	w.gapTS.Store(0)
 	var since keys.Timeline
-	for _, s := range f.table.find(w.ranges, func(c *chunk) bool { return c.summarize().since > ts }) {
+	for _, s := range f.table.find(w.ranges, func(c *leaf) bool { return c.summarize().since > ts }) {
 		if s.since > ts {
 			since.Raise(s.span(), s.since)
 		}

@@ -1,0 +1,60 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		refusal error
+		lost    bool
+	}{
+		"the placement server is behind": {&tikv.ShardError{Reason: tikv.EpochNotMatch}, false},
+		"an unsafe recovery":             {nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				old, rebuilt := route(1, 7, 1, "a", "m"), route(9, 1, 2, "a", "m")
+				r.startLive(old, right)
+				bereaved, spared := r.Watch(set("b", "c"), 100, false), r.Watch(set("n", "o"), 100, false)
+				catalogUp, failed := make(chan struct{}), make(chan keys.Range, 1)
+				r.store = &lockedStore{Store: r.store, refusal: test.refusal}
+				r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
+					select {
+					case <-catalogUp:
+						failed <- lost
+						return nil
+					default:
+						return errors.New("etcd is away")
+					}
+				}
+				go r.detectLoss(r.t.Context())
+				r.directory = []tikv.Route{rebuilt, right}
+				r.reject(old, tikv.ShardError{Reason: tikv.NotLeader})
+				persist := func() {
+					for began := time.Now(); time.Since(began) < 2*flapWindow; {
+						r.reroute()
+						r.pass(tickInterval)
+						if len(r.requests(1)) > 0 {
+							r.reject(old, tikv.ShardError{Reason: tikv.ShardNotFound})
+						}
+					}
+				}
+				persist()
+				r.wantRegistrations(2) // not until the failure is durable
+
+				close(catalogUp)
+				persist()
+				if lost := len(failed) > 0; lost != test.lost || lost != (bereaved.GapTS() > 0) || lost != (len(r.requests(2)) > 0) || spared.GapTS() > 0 {
+					t.Fatalf("subscriptions failed: %v; the watches have gaps up to %d and %d", lost, bereaved.GapTS(), spared.GapTS())
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package feed
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// polledStore is one shard that answers polls at once. The test changes it only while the feed is at rest.
+type polledStore struct {
+	Store
+	rows              []tikv.Row
+	lockTS, safepoint uint64
+	catchUps          int
+}
+
+func (s *polledStore) Resolve(_ context.Context, _ tikv.Route, floor, ts uint64) (uint64, error) {
+	return max(floor, min(ts, s.lockTS)), nil
+}
+
+func (s *polledStore) Safepoint(context.Context) (uint64, error) { return s.safepoint, nil }
+
+func (s *polledStore) History(_ context.Context, r tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	s.catchUps++
+	for _, row := range s.rows {
+		if r.Span.Contains(string(row.Key)) && r.From < row.CommitTS && row.CommitTS <= r.To && !visit(&row) {
+			break
+		}
+	}
+	return nil
+}
+
+var spanning = route(1, 1, 1, "a", "z")
+
+// withPolls follows some of one shard that spans the unfed keys.
+func withPolls(t *testing.T, memoryBytes int64, followed keys.Set, store *polledStore, test func(*rig)) {
+	withRig(t, memoryBytes, func(r *rig) {
+		r.nodeLocked(1) // while the feed is stopped, so that it is not dialled
+		store.Store, r.store, r.life = r.store, store, r.t.Context()
+		r.directory = []tikv.Route{spanning}
+		r.Follow(followed, 100)
+		r.routerTurn(tikv.MaxLookup)
+		test(r)
+	})
+}
+
+func TestUnfedKeysArePolledShortOfTheirLocks(t *testing.T) {
+	store := &polledStore{lockTS: 130, rows: []tikv.Row{committed("refund/1", "3", 140), committed("refund/1", "2", 120), committed("refund/1", "1", 110)}}
+	withPolls(t, plentyOfMemory, set("refund/", "refund0"), store, func(r *rig) {
+		r.wantRegistrations(1)
+		r.wantLogged("PUT refund/1=1@110", "PUT refund/1=2@120")
+		r.reroute()
+		r.wantCoverage(span("r", "s"), 100, 130)
+		if slowest := r.Slowest(set("r", "s"), 1)[0]; store.catchUps != 1 || len(r.blocked[130]) != 1 || !strings.Contains(slowest.WaitingFor, "transaction") {
+			t.Fatalf("after %d catch-ups the resolver is given %v, and the shard is %v", store.catchUps, r.blocked, slowest)
+		}
+		store.lockTS = never
+		r.reroute()
+		r.wantLogged("PUT refund/1=3@140")
+		r.wantCoverage(span("r", "s"), 100, r.Now())
+	})
+}
+
+func TestPollLeavesAGapForWhatItCannotLog(t *testing.T) {
+	rows := []tikv.Row{committed("r1", "2", 120), committed("r1", "1", 110)}
+	withPolls(t, 4*heldBytes(&rows[0]), set("r", "s"), &polledStore{lockTS: 130, rows: rows}, func(r *rig) {
+		r.wantLogged()
+		r.wantCoverage(span("r", "s"), 130, 130)
+	})
+	withPolls(t, plentyOfMemory, set("r", "s"), &polledStore{lockTS: 130, safepoint: 115, rows: rows}, func(r *rig) {
+		r.wantLogged("PUT r1=2@120")
+		r.wantCoverage(span("r", "s"), 115, 130)
+	})
+}
+
+func TestNeighbourOfUnfedKeysIsPolledOnlyAfterAWriteEndsItsRegistration(t *testing.T) {
+	store, orders := &polledStore{lockTS: never}, route(1, 1, 1, "a", "r")
+	withPolls(t, plentyOfMemory, set("order/", "order0"), store, func(r *rig) {
+		event := func(event tikv.Event) {
+			event.Group, event.Shard = sharedGroup, orders.Name()
+			r.receive(1, tikv.Batch{Events: []tikv.Event{event}})
+		}
+		r.wantRegistrations(1, "1 from 100")
+		store.rows = []tikv.Row{committed("order/1", "2", 120), committed("order/1", "1", 110)}
+		event(tikv.Event{Rows: []tikv.Row{initialized, store.rows[1]}})
+		r.readSafepoint(0)
+		if r.wantLogged("PUT order/1=1@110"); store.catchUps > 0 {
+			t.Fatal("it polled although nobody follows an unfed key")
+		}
+
+		event(tikv.Event{Err: &tikv.ShardError{Reason: tikv.ShardNotFound}})
+		r.routerTurn(tikv.MaxLookup)
+		r.wantLogged("PUT order/1=2@120")
+		r.wantCoverage(orders.Range, 100, r.Now())
+		r.wantRegistrations(1)
+
+		r.pass(flapWindow + time.Second)
+		r.routerTurn(tikv.MaxLookup)
+		if sent := r.requests(1); len(sent) != 1 || sent[0].Route != orders {
+			t.Fatalf("after a calm spell it sent %+v", sent)
+		}
+	})
+}
+
+func TestShardThatSpansTheUnfedKeysCountsOnce(t *testing.T) {
+	withPolls(t, plentyOfMemory, keys.Set{spanning.Range}, &polledStore{lockTS: never}, func(r *rig) {
+		r.wantRegistrations(1, "1 from 100", "1 from 100")
+		for _, of := range []keys.Set{{spanning.Range}, set("r", "s"), set("b", "c").Union(set("t", "u"))} {
+			if counts := r.Count(of); counts.Total != 1 {
+				t.Errorf("%v has the shards {%v}", of, counts)
+			}
+		}
+	})
+}
