@@ -1,0 +1,92 @@
+package headroom
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// link is a queue in front of a fixed rate. Bulk work takes all that its controller offers.
+type link struct {
+	*controller
+	random         *rand.Rand
+	capacity, live float64
+	queuedBytes    float64
+}
+
+func newLink(seed uint64, capacity, liveShare float64) *link {
+	return &link{controller: newController(linkTarget, linkFloor), random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, live: liveShare * capacity}
+}
+
+// run returns the share of the spare capacity that bulk work got, and the longest queue.
+func (l *link) run(length time.Duration) (share float64, longest time.Duration) {
+	var bulkBytes float64
+	for range length / step {
+		live, bulk := l.live*(0.95+l.random.Float64()/10), l.rate
+		offered := l.queuedBytes + (live+bulk)*step.Seconds()
+		passed := min(offered, l.capacity*step.Seconds())
+		l.queuedBytes, bulkBytes = offered-passed, bulkBytes+bulk*step.Seconds()
+		delay := time.Duration(l.queuedBytes / l.capacity * float64(time.Second))
+		l.step(delay, delay, passed/step.Seconds()-bulk, bulk)
+		longest = max(longest, delay)
+	}
+	return bulkBytes / length.Seconds() / (l.capacity - l.live), longest
+}
+
+func TestBulkWorkTakesWhatIsLeftAndLittleMore(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		l := newLink(seed, float64(int(10e6)<<random.IntN(8)), 0.85*random.Float64())
+		l.run(20 * time.Second)
+		if share, longest := l.run(2 * time.Minute); share < 0.85 || longest > 100*time.Millisecond || l.overloaded() || !l.scarce() {
+			t.Fatalf("seed %d: beside %.0f of %.0f bytes a second, it took %.2f of the rest and queued for %v", seed, l.live, l.capacity, share, longest)
+		}
+	}
+}
+
+func TestBulkWorkFollowsTheLiveLoadAndTheLink(t *testing.T) {
+	l := newLink(1, 100e6, 0.3)
+	l.run(20 * time.Second)
+	for _, to := range []struct{ capacity, live float64 }{{100e6, 80e6}, {100e6, 10e6}, {40e6, 10e6}, {400e6, 10e6}} {
+		l.capacity, l.live = to.capacity, to.live
+		l.run(15 * time.Second)
+		if share, longest := l.run(time.Minute); share < 0.85 || longest > 100*time.Millisecond {
+			t.Errorf("at %+v it took %.2f of the rest and queued for %v", to, share, longest)
+		}
+	}
+}
+
+func TestOverloadIsSaidOnlyWhileItGrows(t *testing.T) {
+	l := newLink(1, 100e6, 1.2)
+	if l.run(5 * time.Second); !l.overloaded() || l.rate != linkFloor {
+		t.Errorf("with too much live work, the rate is %.0f and overloaded is %t", l.rate, l.overloaded())
+	}
+	l.live = 90e6
+	for range 100 {
+		l.run(step)
+	}
+	if l.overloaded() {
+		t.Error("a backlog that drains is taken for overload")
+	}
+}
+
+func TestStandbysAreShedUntilTheLoadFitsAndComeBack(t *testing.T) {
+	const slices = 8
+	var s shedder
+	// run has room for so many standby slices. It returns how often the load was too much.
+	run := func(length time.Duration, room int) (overloads int) {
+		for range length / step {
+			overloaded := slices-s.shed > room
+			if s.step(overloaded, slices); overloaded {
+				overloads++
+			}
+		}
+		return overloads
+	}
+	if overloads := run(30*time.Minute, 3); overloads > 20 || s.shed == slices {
+		t.Errorf("in half an hour it was overloaded %d times, and %d are shed", overloads, s.shed)
+	}
+	if run(maxCalm+slices*minCalm, slices); s.shed != 0 {
+		t.Errorf("%d are still shed", s.shed)
+	}
+}
