@@ -2,10 +2,8 @@ package tikv
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,8 +21,12 @@ import (
 // busyThreshold has a node refuse a page, as busy, while its reads queue for longer than this.
 const busyThreshold = time.Second
 
-// ErrPageTooLarge means that a page exceeded its MaxBytes and was not read.
-var ErrPageTooLarge = errors.New("the page is larger than the memory set aside for it")
+// PageTooLargeError means that a page of so many bytes exceeded its MaxBytes, and was not read.
+type PageTooLargeError struct{ Bytes int }
+
+func (e *PageTooLargeError) Error() string {
+	return fmt.Sprintf("a page of %d bytes is larger than the memory set aside for it", e.Bytes)
+}
 
 // PageRequest asks for the first rows of Span, which lies in one shard, as of TS.
 type PageRequest struct {
@@ -79,9 +81,9 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	s.giveWayToTransactions(request.Context)
 	codec := new(pageCodec)
 	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
-	switch {
-	case isOverReceiveLimit(err):
-		return Page{}, ErrPageTooLarge
+	switch size := overReceiveLimit(err); {
+	case size > 0:
+		return Page{}, &PageTooLargeError{Bytes: size}
 	case status.Code(err) == codes.ResourceExhausted:
 		return Page{}, &ShardError{Reason: Busy}
 	case err != nil:
@@ -111,12 +113,12 @@ func (s *Store) giveWayToTransactions(read *kvrpcpb.Context) {
 	}
 }
 
-// isOverReceiveLimit tells this client's refusal of a reply from a node's refusal of
-// the request. gRPC gives both one code, and only its wording sets them apart.
-func isOverReceiveLimit(err error) bool {
-	refusal := status.Convert(err)
-	return refusal.Code() == codes.ResourceExhausted &&
-		strings.HasPrefix(refusal.Message(), "grpc: ") && strings.Contains(refusal.Message(), "larger than max")
+// overReceiveLimit returns the size of a reply that this client refused, or 0. A node gives the same code for other reasons.
+func overReceiveLimit(err error) (bytes int) {
+	if refusal := status.Convert(err); refusal.Code() == codes.ResourceExhausted {
+		_, _ = fmt.Sscanf(refusal.Message(), "grpc: received message larger than max (%d", &bytes) // leaves 0 for any other
+	}
+	return bytes
 }
 
 func isLocked(pair *kvrpcpb.KvPair) bool { return pair.Error != nil }

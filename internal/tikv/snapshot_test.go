@@ -46,7 +46,7 @@ func TestPageBeyondItsMemoryIsNotRead(t *testing.T) {
 		return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b"), Value: make([]byte, 2<<10)}}}
 	}})
 	_, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 1, MaxBytes: 1 << 10})
-	if !errors.Is(err, ErrPageTooLarge) {
+	if large, ok := errors.AsType[*PageTooLargeError](err); !ok || large.Bytes/1024 != 2 {
 		t.Fatalf("got error %v", err)
 	}
 }

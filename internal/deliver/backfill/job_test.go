@@ -293,7 +293,7 @@ func TestTinyRowsOfOneShardAskNoHugePageOfTheNext(t *testing.T) {
 	run(t, store, func(f *fixture) {
 		time.AfterFunc(time.Minute, func() { store.locked(func() { store.frozen = 0 }) })
 		f.read(snapshot(keys.Everything))
-		if store.largestReply > firstPageRows*rowBytes {
+		if store.largestReply > firstPageRows*(rowBytes+changeOverheadBytes) {
 			t.Errorf("a node built a page of %d rows", store.largestReply/rowBytes)
 		}
 	})

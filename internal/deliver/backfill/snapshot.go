@@ -44,12 +44,11 @@ type Snapshot struct {
 
 // snapshotState is what a task's last page says of its next.
 type snapshotState struct {
-	// A page over its byte limit is dropped unread, and asked for again with minBytes.
-	maxRows, minBytes int
-	rowBytes          float64
-	bypass            tikv.Bypass
-	bypassTS          uint64
-	slotTime          time.Duration
+	maxRows  int
+	rowBytes float64
+	bypass   tikv.Bypass
+	bypassTS uint64
+	slotTime time.Duration
 }
 
 // Each shard that a snapshot passed would be a hole in a position. The stream's later legs use the slots meanwhile.
@@ -64,7 +63,6 @@ func (s *Snapshot) plan(r *read, mostBytes int) {
 	if rowBytes > 0 {
 		r.maxBytes = int(max(min(slack*pageBytes, float64(min(mostBytes, maxPageBytes))), min(slack*rowBytes, MaxRowBytes+minPageBytes), minPageBytes))
 	}
-	r.maxBytes = max(r.maxBytes, min(state.minBytes, mostBytes))
 }
 
 // expect guesses the size of a task's next rows, and of its next page if only rows limited that. Both are 0 until a page has been read.
@@ -110,10 +108,10 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		return err
 	})
 	defer page.Recycle()
-	switch {
-	case errors.Is(err, tikv.ErrPageTooLarge):
-		r.page.Range, r.linkBytes = keys.Range{Start: t.span.Start, End: t.span.Start}, int64(r.maxBytes)
-		return s.makeRoom(t, maxRows, r.maxBytes)
+	switch large, tooLarge := errors.AsType[*tikv.PageTooLargeError](err); {
+	case tooLarge:
+		r.page.Range = keys.Range{Start: t.span.Start, End: t.span.Start}
+		return s.askForLess(t, maxRows, large.Bytes)
 	case err != nil:
 		return t.setback(err)
 	}
@@ -132,14 +130,13 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 	return nil
 }
 
-// makeRoom follows a page that exceeded maxBytes: the next has fewer rows, and more memory.
-func (s *Snapshot) makeRoom(t *task, maxRows, maxBytes int) error {
-	state := &t.snapshot
-	if maxRows == 1 && maxBytes > MaxRowBytes {
+// askForLess follows a page that was dropped unread. It may have had fewer rows than were asked for, and larger ones.
+func (s *Snapshot) askForLess(t *task, maxRows, bytes int) error {
+	if maxRows == 1 && bytes > MaxRowBytes+minPageBytes {
 		return fmt.Errorf("%w, at or after key %q", ErrRowTooLarge, t.span.Start)
 	}
-	s.learn(state, maxRows, 2*maxBytes)
-	state.maxRows, state.minBytes = max(maxRows/growth, 1), maxBytes*growth
+	s.learn(&t.snapshot, maxRows, bytes)
+	t.snapshot.maxRows = max(min(maxRows/growth, maxRows*maxPageBytes/bytes), 1)
 	return nil
 }
 
@@ -168,8 +165,8 @@ func (s *Snapshot) learn(state *snapshotState, rows, bytes int) {
 	rowBytes := float64(bytes) / float64(rows)
 	if state.rowBytes == 0 {
 		s.mu.Lock()
-		s.rowBytes, s.pageBytes = max(rowBytes, s.rowBytes*0.9), max(float64(bytes), s.pageBytes*0.95)
+		s.rowBytes, s.pageBytes = max(rowBytes, s.rowBytes/2), max(float64(bytes), s.pageBytes*0.95)
 		s.mu.Unlock()
 	}
-	state.rowBytes, state.maxRows, state.minBytes = max(rowBytes, state.rowBytes/2), min(state.maxRows*growth, maxPageRows), 0
+	state.rowBytes, state.maxRows = max(rowBytes, state.rowBytes/2), min(state.maxRows*growth, maxPageRows)
 }

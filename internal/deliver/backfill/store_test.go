@@ -162,8 +162,10 @@ func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 	if s.refuses() {
 		return tikv.Page{}, &tikv.ShardError{Reason: tikv.Busy}
 	}
-	s.measure(r)
-	page, size := tikv.Page{End: r.Span.Start}, 0
+	if size := s.measure(r); size > r.MaxBytes {
+		return tikv.Page{}, &tikv.PageTooLargeError{Bytes: size}
+	}
+	page := tikv.Page{End: r.Span.Start}
 	for k := range keyCount {
 		switch {
 		case !r.Span.Contains(key(k)):
@@ -173,9 +175,6 @@ func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 		case s.troubled():
 			page.Locks = []*kvrpcpb.LockInfo{{Key: []byte(key(k))}}
 			return page, nil
-		}
-		if size += s.valueBytes(k) + changeOverheadBytes; size > r.MaxBytes {
-			return tikv.Page{}, tikv.ErrPageTooLarge
 		}
 		page.Rows, page.End = append(page.Rows, &kvrpcpb.KvPair{Key: []byte(key(k)), Value: s.value(k, r.TS)}), keys.Next(key(k))
 	}
@@ -192,14 +191,15 @@ func (s *fakeStore) refuses() (busy bool) {
 	return busy
 }
 
-func (s *fakeStore) measure(r tikv.PageRequest) {
-	rows, size := 0, 0
+func (s *fakeStore) measure(r tikv.PageRequest) (size int) {
+	rows := 0
 	for k := 0; k < keyCount && rows < r.MaxRows; k++ {
 		if r.Span.Contains(key(k)) {
-			rows, size = rows+1, size+s.valueBytes(k)
+			rows, size = rows+1, size+s.valueBytes(k)+changeOverheadBytes
 		}
 	}
 	s.locked(func() { s.largestReply = max(s.largestReply, size) })
+	return size
 }
 
 func (s *fakeStore) ResolveForRead(_ context.Context, _ uint64, _ []*kvrpcpb.LockInfo, known tikv.Bypass) (tikv.Bypass, bool, error) {

@@ -16,6 +16,8 @@ const (
 	// Each second the share's logarithm grows by creep, and by haste times its size.
 	// So it lingers at what was last left over, and crosses any other ground quickly.
 	creep, haste = 0.02, 0.7
+	// While it stands, bulk work also leaves drain of the capacity for each target that it is over.
+	drain = 0.04
 	// A backlog at the senders is all that a link without a queue causes. It is measured
 	// to tens of milliseconds only, and so may be backlogTargets times the target.
 	backlogTargets = 8
@@ -35,6 +37,8 @@ type controller struct {
 	floor  float64
 
 	rate, capacity, share float64
+	// proven bounds the rate by what has lately been used, so that new work does not begin with a flood.
+	proven float64
 	// These are running means, and totals the latest of their sums.
 	live, bulk float64
 	totals     [window]float64
@@ -55,6 +59,7 @@ func newController(target time.Duration, floor float64) *controller {
 func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.live += (live - c.live) / 3
 	c.bulk += (bulk - c.bulk) / 3
+	c.proven = max(c.proven*(1-1/float64(scarceFor)), 2*bulk, openingRate)
 	c.totals = [window]float64(append(c.totals[1:], c.live+c.bulk))
 	delay, draining := max(queue, backlog/backlogTargets), backlog < c.backlog
 	wasQueued := c.delay > c.target
@@ -62,7 +67,7 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.stepsSinceFull++
 	if delay <= c.target {
 		c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
-		c.rate = max(min(c.share*c.spare(), max(2*bulk, 2*c.bulk, openingRate)), c.floor)
+		c.rate = max(min(c.share*c.spare(), c.proven), c.floor)
 		c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0
 		return
 	}
@@ -70,8 +75,7 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	if wasQueued { // one burst says nothing of the capacity
 		c.capacity, c.share, c.stepsSinceFull = c.peak(), safeShare, 0
 	}
-	// Until the queue has drained, bulk work gets less still.
-	c.rate = max(min(c.spare()*c.share, c.peak()-c.live)*float64(c.target)/float64(delay), c.floor)
+	c.rate = max(min(c.spare()*c.share, c.peak()-c.live)-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor)
 	switch {
 	case draining:
 		c.overloadedSteps = max(c.overloadedSteps-1, 0)

@@ -50,6 +50,7 @@ type Governor struct {
 	mu                            sync.Mutex
 	inbound, outbound, processors resource
 	standbys                      shedder
+	last                          totals
 }
 
 // resource is a controller with the figures that a status shows.
@@ -61,15 +62,20 @@ type resource struct {
 	use, limit float64
 	// usual is a long mean of the rate.
 	usual float64
-	// These are the totals at the last step.
-	usedSoFar float64
-	bulkBytes int64
+}
+
+// totals is the counters at one step.
+type totals struct {
+	at                   time.Time
+	inBytes, outBytes    uint64
+	readBytes, sentBytes int64
+	processorTime        time.Duration
 }
 
 // New returns a governor whose gates keep to their opening rate until Run.
 func New(config Config) *Governor {
 	g := &Governor{
-		Reads: NewGate(openingRate, config.Memory), Sends: NewGate(openingRate, 0), ShedChanged: wait.NewSignal(), config: config,
+		Reads: NewGate(openingRate, config.Memory), Sends: NewGate(openingRate, 0), ShedChanged: wait.NewSignal(), config: config, last: totals{at: time.Now(), processorTime: processorTime()},
 		inbound:    resource{name: "inbound link", link: true, controller: newController(linkTarget, linkFloor)},
 		outbound:   resource{name: "outbound link", link: true, controller: newController(linkTarget, linkFloor)},
 		processors: resource{name: "CPU", controller: newController(processorTarget, float64(processorFloor*runtime.GOMAXPROCS(0)))},
@@ -90,27 +96,36 @@ func (g *Governor) Run(ctx context.Context) {
 	for i := range g.echoes {
 		sensors.Go(func() { timeEchoes(ctx, g.config.Echo, &g.echoes[i]) })
 	}
-	for last := time.Now(); wait.Sleep(ctx, step); last = time.Now() {
-		g.step(time.Since(last))
+	for wait.Sleep(ctx, step) {
+		g.step()
 	}
 }
 
-func (g *Governor) step(elapsed time.Duration) {
-	inDelay, inBytes := g.config.Inbound()
-	outDelay, outBytes := g.sockets.sense()
-	read, sent, slices := g.Reads.Used().Bytes, g.Sends.Used().Bytes, g.config.Standbys()
+func (g *Governor) step() {
+	now := totals{at: time.Now(), readBytes: g.Reads.Used().Bytes, sentBytes: g.Sends.Used().Bytes, processorTime: processorTime()}
+	var inDelay, outDelay time.Duration
+	inDelay, now.inBytes = g.config.Inbound()
+	outDelay, now.outBytes = g.sockets.sense()
+	slices := g.config.Standbys()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	seconds := now.at.Sub(g.last.at).Seconds()
+	read, sent := float64(max(now.readBytes-g.last.readBytes, 0))/seconds, float64(now.sentBytes-g.last.sentBytes)/seconds
 	// An echo cannot tell the directions apart, but the full one carries more.
 	inQueue, outQueue := g.echoes.delay(), time.Duration(0)
 	if g.outbound.total() > g.inbound.total() {
 		inQueue, outQueue = outQueue, inQueue
 	}
-	g.inbound.step(inQueue, inDelay, read, float64(inBytes)+float64(read), elapsed)
-	g.outbound.step(outQueue, outDelay, sent, float64(outBytes), elapsed)
+	g.inbound.step(inQueue, inDelay, float64(now.inBytes-g.last.inBytes)/seconds, read)
+	g.outbound.step(outQueue, outDelay, float64(now.outBytes-g.last.outBytes)/seconds-sent, sent)
+	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	runnable := g.runQueue.delay()
-	g.processors.step(runnable, runnable*backlogTargets, max(read, sent), processorTime().Seconds(), elapsed)
+	g.processors.step(runnable, runnable*backlogTargets, 0, max(read, sent))
+	g.inbound.note(g.inbound.total())
+	g.outbound.note(g.outbound.total())
+	g.processors.note((now.processorTime - g.last.processorTime).Seconds() / seconds)
+	g.last = now
 	g.limitLocked(g.Reads, &g.inbound)
 	g.limitLocked(g.Sends, &g.outbound)
 
@@ -124,15 +139,8 @@ func (g *Governor) step(elapsed time.Duration) {
 	}
 }
 
-// step takes the totals so far of the bulk work's bytes and of all use. A link's use is in bytes too.
-func (r *resource) step(queue, backlog time.Duration, bulkBytes int64, total float64, elapsed time.Duration) {
-	bulk, use := max(float64(bulkBytes-r.bulkBytes), 0)/elapsed.Seconds(), (total-r.usedSoFar)/elapsed.Seconds()
-	r.usedSoFar, r.bulkBytes = total, bulkBytes
-	var live float64
-	if r.link {
-		live = use - bulk
-	}
-	r.controller.step(queue, backlog, live, bulk)
+// note follows a step, in which so much was used in all.
+func (r *resource) note(use float64) {
 	r.usual += (r.rate - r.usual) / (4 * window)
 	r.use += (use - r.use) / window
 	if r.stepsSinceFull == 0 || r.limit != 0 && r.use > r.limit {

@@ -19,6 +19,7 @@ func (s *shedder) step(overloaded bool, slices int) {
 	s.calm += step
 	switch {
 	case overloaded:
+		s.patience = max(s.patience, minCalm)
 		if s.returning {
 			s.patience = min(2*s.patience, maxCalm)
 		}
