@@ -49,5 +49,11 @@ func NewHub() (*Hub, error) {
 		netlink.LinkSetUp(loopback),
 		netlink.AddrAdd(loopback, &netlink.Addr{IPNet: netlink.NewIPNet(net.ParseIP(HubHost))}),
 		os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
+		answerARP(),
 	)
+}
+
+// answerARP undoes, in the calling thread's namespace, a setting that it inherits from the machine and that silences point-to-point links.
+func answerARP() error {
+	return os.WriteFile("/proc/sys/net/ipv4/conf/all/arp_ignore", []byte("0"), 0)
 }

@@ -93,7 +93,9 @@ func newNamespace() (namespace netns.NsHandle, err error) {
 	go func() {
 		defer close(done)
 		runtime.LockOSThread() // for good, since the thread moves into the namespace
-		namespace, err = netns.New()
+		if namespace, err = netns.New(); err == nil {
+			err = answerARP()
+		}
 	}()
 	<-done
 	return namespace, err
