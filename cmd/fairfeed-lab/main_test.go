@@ -132,6 +132,8 @@ func TestRolesOnSeparateMachines(t *testing.T) {
 		role := strings.Fields(machine)
 		go func() {
 			outputs <- lab(t, 0, "run", "testdata/tiny.yaml", "--set", "pullers.count=2",
+				"--set", "timeline.3={at_s: 1, do: create_subscription, id: mirror, range: [0, 9], start: rolling, parts: 2}",
+				"--set", "timeline.4={at_s: 2, do: change_subscription, subs: [mirror], add: [[20, 30]], parts: 3}",
 				"--role", role[0], "--index", role[1], "--of", role[2], "--pd", host+":12379", "--host", host)
 		}()
 	}

@@ -29,6 +29,8 @@ type stretch struct {
 	watermark *fairfeedv1.Checkpoint
 	// late changes are sent after the watermark.
 	late []*fairfeedv1.Change
+	// rows holds the snapshot rows of earlier stretches.
+	rows map[string]*fairfeedv1.Change
 }
 
 // plant damages a stretch, or returns false if it has no place for the fault.
@@ -39,13 +41,15 @@ type tamperer struct {
 	fairfeedv1.UnimplementedFairfeedServer
 	puller fairfeedv1.FairfeedClient
 	plant  plant
+	// rolling also makes the snapshot seem unfinished until the fault is planted.
+	rolling bool
 	// plantedAt is the true watermark of the damaged stretch.
 	plantedAt atomic.Uint64
 }
 
 func (p *tamperer) Subscribe(request *fairfeedv1.SubscribeRequest, out fairfeedv1.Fairfeed_SubscribeServer) error {
 	in, err := p.puller.Subscribe(out.Context(), request)
-	for s := (stretch{}); err == nil; {
+	for s := (stretch{rows: map[string]*fairfeedv1.Change{}}); err == nil; {
 		var response *fairfeedv1.SubscribeResponse
 		if response, err = in.Recv(); err != nil {
 			break
@@ -54,15 +58,26 @@ func (p *tamperer) Subscribe(request *fairfeedv1.SubscribeRequest, out fairfeedv
 			s.changes = append(s.changes, response.GetChanges().Changes...)
 			continue
 		}
+		if p.rolling && response.GetSnapshotFinished() != nil {
+			continue
+		}
 		s.watermark = response.GetCheckpoint()
 		watermark := s.watermark.GetWatermark()
 		if watermark != 0 && s.before != 0 && len(s.changes) > 0 && p.plantedAt.Load() == 0 && p.plant(&s) {
 			p.plantedAt.Store(watermark)
 		}
+		if p.rolling && watermark != 0 && p.plantedAt.Load() == 0 {
+			s.watermark.Watermark = 0
+		}
+		for _, c := range s.changes {
+			if c.Op == fairfeedv1.Change_SNAPSHOT {
+				s.rows[string(c.Key)] = c
+			}
+		}
 		for _, r := range []*fairfeedv1.SubscribeResponse{rowsEvent(s.changes), response, rowsEvent(s.late)} {
 			err = out.Send(r)
 		}
-		s = stretch{before: max(s.before, watermark)}
+		s = stretch{before: max(s.before, watermark), rows: s.rows}
 	}
 	return err
 }
@@ -101,6 +116,21 @@ var plants = []struct {
 		return true
 	}},
 	{"backward-watermark", "the watermark went back", func(s *stretch) bool { s.watermark.Watermark = s.before - 1; return true }},
+	{"rolling-nothing", "", func(*stretch) bool { return true }},
+	{"rolling-deleted-row", "missing at the watermark", func(s *stretch) bool {
+		before := len(s.changes)
+		s.changes = slices.DeleteFunc(s.changes, func(c *fairfeedv1.Change) bool {
+			return c.Op == fairfeedv1.Change_DELETE && s.rows[string(c.Key)] != nil
+		})
+		return len(s.changes) < before
+	}},
+	{"rolling-stale-row", "a snapshot row after a newer change", func(s *stretch) bool {
+		row := s.rows[string(s.changes[0].Key)]
+		if row != nil {
+			s.changes = append(s.changes, row)
+		}
+		return row != nil
+	}},
 }
 
 func TestEachPlantedFaultIsCaught(t *testing.T) {
@@ -116,7 +146,7 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 	var cases sync.WaitGroup
 	for _, c := range plants {
 		cases.Go(func() {
-			got := readThrough(t, &tamperer{puller: fairfeedv1.NewFairfeedClient(conn), plant: c.plant}, truth, c.name)
+			got := readThrough(t, &tamperer{puller: fairfeedv1.NewFairfeedClient(conn), plant: c.plant, rolling: strings.HasPrefix(c.name, "rolling")}, truth, c.name)
 			if !strings.Contains(got, c.want) || c.want == "" && got != "" {
 				t.Errorf("%s: the checker said %q, want %q", c.name, got, c.want)
 			}
@@ -128,13 +158,17 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 // readThrough consumes a new subscription until a second past the fault, and returns the violations.
 func readThrough(t *testing.T, proxy *tamperer, truth *workload.Workload, name string) string {
 	ranges := []*fairfeedv1.KeyRange{{Start: truth.KeyAt(0), End: truth.KeyAt(8)}}
-	created := must(proxy.puller.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: name, Ranges: ranges}}))
+	spec := &fairfeedv1.SubscriptionSpec{Name: name, Ranges: ranges}
+	if proxy.rolling {
+		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
+	}
+	created := must(proxy.puller.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
 	server, listener := grpc.NewServer(), must(net.Listen("tcp", "127.0.0.1:0"))
 	fairfeedv1.RegisterFairfeedServer(server, proxy)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 
-	checker := check.New(check.Config{Workload: truth, Keys: check.Keys{Ranges: ranges}, StartTS: created.StartTs, Snapshot: true, FirstReceipt: func(uint64, uint64) {}})
+	checker := check.New(check.Config{Workload: truth, Keys: check.Keys{Ranges: ranges}, StartTS: created.StartTs, Snapshot: true, Rolling: proxy.rolling, FirstReceipt: func(uint64, uint64) {}})
 	reader := consumer.New(consumer.Config{Pullers: []string{listener.Addr().String()}, Name: name, Gateway: true, Checker: checker, Clock: clock.Local()})
 	reader.Start(t.Context())
 	_ = clock.Until(t.Context(), func() bool {

@@ -3,13 +3,18 @@ package main
 import (
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/fairfeed/fairfeed/lab/scenario"
 )
 
-// quickScenarios have small stores and take under 40 s each.
+// quickScenarios have small stores and take under a minute each.
 var quickScenarios = []string{
-	"abandoned-transaction", "crash-in-scan", "history-gone", "idle-leader-change", "large-rows",
+	"abandoned-transaction", "changing-replica", "crash-in-scan", "history-gone", "idle-leader-change", "large-rows",
 	"metadata-outage", "newcomers", "out-of-order", "over-capacity", "silent-shards",
+	"store/empty", "store/imports", "store/odd-routes", "store/pipelined", "store/r-keys",
 }
 
 func TestQuickScenarios(t *testing.T) {
@@ -23,7 +28,12 @@ func TestQuickScenarios(t *testing.T) {
 			if name != "history-gone" {
 				t.Parallel()
 			}
-			lab(t, 0, "run", "../../scenarios/"+name+".yaml", "--only", untimed,
+			path := "../../scenarios/" + name + ".yaml"
+			checks := must(scenario.Load(path)).Pass
+			judged := slices.DeleteFunc(strings.Split(untimed, ","), func(name string) bool {
+				return !slices.ContainsFunc(checks, func(c scenario.Check) bool { return c.Check == name })
+			})
+			lab(t, 0, "run", path, "--only", strings.Join(judged, ","),
 				"--set", "pullers.cores=2", "--set", "drain_s=120", "--set", "wall_limit_s=240")
 		})
 	}

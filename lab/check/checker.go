@@ -26,6 +26,11 @@ type Config struct {
 	Snapshot, Rolling bool
 	// FirstReceipt is told of each change when it first arrives.
 	FirstReceipt func(commitTS, receivedTS uint64)
+	// Editions is set if the subscription will be changed in place. A part that a change adds starts with no keys.
+	Editions *Editions
+
+	// later marks an edition after a change. The replicas, and not its ledger, know which rows it owes.
+	later bool
 }
 
 // Tally is what a checker has found.
@@ -53,27 +58,46 @@ func (t *Tally) Violate(format string, args ...any) {
 	}
 }
 
-// Checker follows one consumer through all its streams. Verify is safe for
-// concurrent use; the other methods take events one at a time, in order.
-type Checker struct {
+// consumer is what the checkers of one consumer's editions share.
+type consumer struct {
 	Tally
 	// PageTimestamps holds those of the snapshot rows received.
 	PageTimestamps map[uint64]bool
 
-	config Config
-	rows   *backgroundRows
-	ledger *ledger
+	// original holds its keys at creation, and checkers the first checker and all that have opened since.
+	original         []Keys
+	checkers         []*Checker
+	opened           bool
+	highestWatermark uint64
+}
+
+// Checker follows one consumer through all its streams of one edition. Verify is safe for
+// concurrent use; the other methods take events one at a time, in order.
+type Checker struct {
+	*consumer
+	// edition counts the changes in place so far. It is -1 for an edition that nobody asked for.
+	edition int
+	config  Config
+	rows    *backgroundRows
+	ledger  *ledger
 	// diary holds the events that concern other keys, whose truth is known only at the end.
 	diary     diary
-	opened    bool
 	watermark uint64
 	// finished is whether this stream has announced the end of the snapshot.
 	finished bool
+	// saved is whether there has been a checkpoint.
+	saved bool
 }
 
 // New returns a checker for a consumer that has received nothing.
 func New(config Config) *Checker {
-	c := &Checker{PageTimestamps: map[uint64]bool{}, config: config, rows: newBackgroundRows(config.Workload, config.Keys)}
+	owner := &consumer{PageTimestamps: map[uint64]bool{}, original: []Keys{config.Keys}}
+	owner.checkers = []*Checker{owner.newChecker(config, 0)}
+	return owner.checkers[0]
+}
+
+func (owner *consumer) newChecker(config Config, edition int) *Checker {
+	c := &Checker{consumer: owner, edition: edition, config: config, rows: newBackgroundRows(config.Workload, config.Keys)}
 	c.ledger = newLedger(c.rows, &c.config, &c.Tally)
 	if !config.Snapshot {
 		// Scattered changes would otherwise fault in every page during the first measured seconds.
@@ -91,6 +115,7 @@ type Batch struct {
 	background                 []delivery
 	written                    []writtenRow
 	pageTimestamps             []uint64
+	logged                     []loggedRow
 	faults                     []string
 }
 
@@ -103,6 +128,9 @@ func (c *Checker) Verify(changes iter.Seq[client.Change], receivedTS uint64, siz
 			b.snapshotBytes += len(change.Key) + len(change.Value)
 		} else {
 			b.changeBytes += len(change.Key) + len(change.Value)
+		}
+		if c.config.Editions != nil {
+			b.logged = append(b.logged, loggedRow{string(change.Key), change.CommitTS, change.Op})
 		}
 		if fault := c.verify(b, &change); fault != "" {
 			b.faults = append(b.faults, fmt.Sprintf("key %q at %d: %s", change.Key, change.CommitTS, fault))
@@ -193,6 +221,7 @@ func (c *Checker) Receive(b *Batch) {
 	}
 	c.ledger.receive(b.background, b.receivedTS)
 	c.diary.addRows(b.written, b.receivedTS)
+	c.log(logged{kind: client.Rows, rows: b.logged})
 }
 
 // Open begins a stream. Whatever came after the last checkpoint is forgotten and must come again.
@@ -200,7 +229,13 @@ func (c *Checker) Open() {
 	if c.opened {
 		c.Rewinds++
 	}
+	if last := c.checkers[len(c.checkers)-1]; last != c {
+		if c.checkers = append(c.checkers, c); c.edition < 0 || c.edition < last.edition && last.saved {
+			c.Violate("a stream opened at an edition that nobody asked for, or that its position had passed")
+		}
+	}
 	c.opened, c.finished = true, false
+	c.log(logged{kind: client.Opened, ts: c.ledger.floor})
 	c.enter(false, (*ledger).reopen)
 }
 
@@ -222,11 +257,12 @@ func (c *Checker) FinishSnapshot() {
 // Checkpoint records a position that the consumer saves. Resuming from it
 // skips the changes up to resumeTS, so that is held to a watermark's standard.
 func (c *Checker) Checkpoint(resumeTS, watermark uint64) {
-	if watermark != 0 && watermark < c.watermark {
-		c.Violate("the watermark went back from %d to %d", c.watermark, watermark)
+	if watermark != 0 && watermark < c.highestWatermark {
+		c.Violate("the watermark went back from %d to %d", c.highestWatermark, watermark)
 	}
-	c.watermark = max(c.watermark, watermark)
+	c.watermark, c.highestWatermark, c.saved = max(c.watermark, watermark), max(c.highestWatermark, watermark), true
 	floor, wholeSnapshot := max(resumeTS, c.watermark), c.finished || c.watermark != 0
+	c.log(logged{kind: client.Checkpoint, ts: floor, watermark: watermark})
 	c.enter(true, func(l *ledger) { l.checkpoint(floor, wholeSnapshot, watermark != 0) })
 }
 
@@ -235,9 +271,15 @@ func (c *Checker) enter(checkpoint bool, event func(*ledger)) {
 	c.diary.addEvent(event, checkpoint)
 }
 
-// Finish checks the written keys, and sweeps every key for what never came.
+// Finish checks the written keys, and sweeps every key for what never came, in every edition.
 // The record must have been read after the last event arrived.
 func (c *Checker) Finish(record *Record) {
+	for _, edition := range c.checkers {
+		edition.finish(record)
+	}
+}
+
+func (c *Checker) finish(record *Record) {
 	c.ledger.sweep()
 	keys := record.within(c.config.Keys)
 	c.diary.replay(keys, newLedger(keys, &c.config, &c.Tally))

@@ -196,7 +196,7 @@ func (l *ledger) checkpoint(floor uint64, wholeSnapshot, watermark bool) {
 	if wholeSnapshot {
 		l.snapshotOver, l.snapshotSaved = true, true
 	}
-	if watermark && l.config.Rolling {
+	if watermark && l.config.Rolling && !l.config.later {
 		l.watermarked = true
 		for slot := range l.owed {
 			delete(l.owed, slot)
@@ -257,7 +257,7 @@ func (l *ledger) sweep() {
 		if held.number() < changes {
 			l.violate(slot, l.keys.commitTS(slot, start, held.number()+1), "missing at the watermark %d", l.floor)
 		}
-		if exists && l.config.Snapshot {
+		if exists && l.config.Snapshot && !l.config.later {
 			l.tally.SnapshotSize++
 			if l.watermarked {
 				l.demandRow(slot)

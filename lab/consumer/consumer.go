@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/lab/check"
@@ -49,8 +51,9 @@ type Consumer struct {
 	limiter  *rate.Limiter
 	pauses   atomic.Int32
 	relayCPU atomic.Int64
-	// saved belongs to the running stream, if there is one.
-	saved target
+	// saved and checker, which is that of the last edition, belong to the running stream, if there is one.
+	saved   target
+	checker *check.Checker
 
 	lifecycle struct {
 		sync.Mutex
@@ -67,6 +70,7 @@ type Consumer struct {
 func New(config Config) *Consumer {
 	return &Consumer{
 		config:  config,
+		checker: config.Checker,
 		limiter: rate.NewLimiter(rate.Inf, 1),
 		saved:   target{Pullers: config.Pullers, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway},
 	}
@@ -93,6 +97,15 @@ func (c *Consumer) Kill() {
 		c.lifecycle.kill()
 	}
 	c.lifecycle.running.Wait()
+}
+
+// ForgetDisplacement takes back a final error that a change of parts explains: its session or its part is gone.
+func (c *Consumer) ForgetDisplacement() {
+	c.update(func(p *Progress) {
+		if code := status.Code(p.Err); code == codes.Aborted || code == codes.InvalidArgument {
+			p.Err, p.ErrTS = nil, 0
+		}
+	})
 }
 
 // Pause stops reading, with the connection open, until a matching Resume.
@@ -134,6 +147,7 @@ func (c *Consumer) update(change func(*Progress)) {
 // arrival is an event on its way to the checker.
 type arrival struct {
 	event
+	checker *check.Checker
 	// verified gives the same batch to every caller, doing the work for the first.
 	verified func() *check.Batch
 }
@@ -154,6 +168,7 @@ func (c *Consumer) consume(ctx context.Context) error {
 func (c *Consumer) read(ctx context.Context, s source) error {
 	var workers sync.WaitGroup
 	var lastRows atomic.Int64
+	checker := c.checker
 	arrivals := make(chan arrival, readAhead)
 	defer workers.Wait()
 	defer close(arrivals)
@@ -168,14 +183,17 @@ func (c *Consumer) read(ctx context.Context, s source) error {
 			clock.Sleep(ctx, 10*time.Millisecond)
 			err = ctx.Err()
 		}
+		if err == nil && e.Kind == client.Opened {
+			checker, err = checker.For(ctx, e.Edition, e.TS)
+		}
 		if err != nil {
 			return err
 		}
-		a := arrival{event: e}
+		a := arrival{event: e, checker: checker}
 		if e.Kind == client.Rows {
 			receivedTS := c.config.Clock.Now()
 			a.verified = sync.OnceValue(func() *check.Batch {
-				batch := c.config.Checker.Verify(e.changes, receivedTS, int(lastRows.Load()))
+				batch := a.checker.Verify(e.changes, receivedTS, int(lastRows.Load()))
 				lastRows.Store(int64(batch.Rows))
 				return batch
 			})
@@ -198,10 +216,13 @@ func (c *Consumer) process(ctx context.Context, s source, a arrival) {
 	if ctx.Err() != nil {
 		return
 	}
-	checker := c.config.Checker
+	checker := a.checker
 	switch a.Kind {
 	case client.Opened:
+		c.checker = checker
 		checker.Open()
+	case client.Clear, client.Reassigned:
+		checker.Drop(a.Kind, check.Keys{Ranges: a.keys.GetRanges(), Hashed: a.keys.GetHashedRanges(), Part: a.keys.GetPart(), Parts: a.keys.GetParts()})
 	case client.Rows:
 		c.throttle(ctx, a.verified().Rows)
 		checker.Receive(a.verified())

@@ -58,7 +58,7 @@ writes: [{id: w, range: [0, 1], changes_per_s: 2000, zipf_s: 0.9}]`), sets...)
 		changes[i].Key, changes[i].Value = slices.Clone(c.Key), slices.Clone(c.Value)
 	}
 	for batch := range slices.Chunk(changes, batchRows) {
-		events = append(events, event{client.Event{Kind: client.Rows}, slices.Values(batch)})
+		events = append(events, event{Event: client.Event{Kind: client.Rows}, changes: slices.Values(batch)})
 	}
 	return w, append(events, event{Event: client.Event{Kind: client.Checkpoint, TS: end, Watermark: end, Position: []byte("end")}}), len(changes)
 }
@@ -72,7 +72,7 @@ func TestBatchesVerifiedAtOnceStillReachTheLedgerInOrder(t *testing.T) {
 	w, events, rows := record(t, 7)
 	for i, e := range events { // as a consumer's own process would pass them on
 		m := new(relayed).set(e)
-		events[i] = event{m.Event, m.changes}
+		events[i] = event{Event: m.Event, changes: m.changes}
 	}
 	c, source := newConsumer(w), &recording{events: events}
 	if err := c.read(t.Context(), source); !errors.Is(err, io.EOF) {

@@ -66,7 +66,7 @@ func (r *relay) next() (event, error) {
 	if err := r.events.Decode(&m); err != nil {
 		return event{}, fmt.Errorf("the consumer's process ended: %w", err)
 	}
-	return event{m.Event, m.changes}, status.Error(m.Code, m.Failure)
+	return event{m.Event, m.changes, m.Keys}, status.Error(m.Code, m.Failure)
 }
 
 // ack can fail only if the child is gone, which next reports.
@@ -123,6 +123,7 @@ func forward(ctx context.Context, t target, acks *json.Decoder, out *gob.Encoder
 // relaying them allocates nothing per row and does not limit a catch-up.
 type relayed struct {
 	Event client.Event
+	Keys  *fairfeedv1.PartKeys
 	// Data is each change's key and value, and Numbers their lengths, its timestamp and its operation.
 	Data    []byte
 	Numbers []uint64
@@ -131,7 +132,7 @@ type relayed struct {
 }
 
 func (m *relayed) set(e event) *relayed {
-	m.Event, m.Data, m.Numbers = e.Event, m.Data[:0], m.Numbers[:0]
+	m.Event, m.Keys, m.Data, m.Numbers = e.Event, e.keys, m.Data[:0], m.Numbers[:0]
 	if e.Kind == client.Rows {
 		for c := range e.changes {
 			m.Data = append(append(m.Data, c.Key...), c.Value...)

@@ -24,6 +24,8 @@ type target struct {
 type event struct {
 	client.Event
 	changes iter.Seq[client.Change]
+	// keys are those of a Clear or a Reassigned.
+	keys *fairfeedv1.PartKeys
 }
 
 // source is a way to read a subscription. It reconnects by itself until the
@@ -65,7 +67,11 @@ func openDirect(ctx context.Context, t target) (source, error) {
 
 func (d *direct) next() (event, error) {
 	e, err := d.stream.Next(d.ctx)
-	return event{e, e.Changes()}, err
+	next := event{Event: e, changes: e.Changes()}
+	if e.Keys != nil {
+		next.keys = e.Keys.Proto()
+	}
+	return next, err
 }
 
 func (d *direct) ack(position []byte) { d.stream.Ack(position) }
@@ -78,7 +84,11 @@ func (d *direct) close() {
 func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
 	switch r := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
-		e.Kind = client.Opened
+		e.Kind, e.TS, e.Edition = client.Opened, r.Opened.GetResumeTs(), r.Opened.GetEdition()
+	case *fairfeedv1.SubscribeResponse_Clear:
+		e.Kind, e.keys = client.Clear, r.Clear
+	case *fairfeedv1.SubscribeResponse_Reassigned:
+		e.Kind, e.keys = client.Reassigned, r.Reassigned
 	case *fairfeedv1.SubscribeResponse_Changes:
 		e.Kind = client.Rows
 		e.changes = func(yield func(client.Change) bool) {

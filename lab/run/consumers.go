@@ -128,7 +128,11 @@ func (r *consumerRole) plan(e scenario.Event) {
 			r.schedule.addFault(e, i, len(selected), s.lane(), func(ctx context.Context) error { return r.delete(ctx, s) }, nil)
 			continue
 		}
-		for _, c := range s.readers {
+		if e.Do == scenario.ChangeSubscription {
+			r.schedule.addFault(e, i, len(selected), s.lane(), r.planChange(e, s), nil)
+			continue
+		}
+		for _, c := range s.planReaders {
 			do, undo := r.consumerFault(e, c)
 			r.schedule.addFault(e, i, len(selected), s.lane(), c.ifReading(do), c.ifReading(undo))
 		}
@@ -136,7 +140,8 @@ func (r *consumerRole) plan(e scenario.Event) {
 }
 
 func (r *consumerRole) consumerFault(e scenario.Event, c *reader) (do, undo func()) {
-	start, kill := func() { c.consumer.Start(r.lifetime) }, func() { c.consumer.Kill() }
+	start := func() { c.down = false; c.consumer.Start(r.lifetime) }
+	kill := func() { c.down = true; c.consumer.Kill() }
 	switch e.Do {
 	case scenario.KillConsumer:
 		return kill, start
@@ -235,8 +240,11 @@ func (r *consumerRole) finish(ctx context.Context, evidence *judge.Evidence) err
 	checking.SetLimit(runtime.GOMAXPROCS(0))
 	var readers []*reader
 	for _, s := range r.subscriptions {
+		if s.editions != nil {
+			s.editions.Finish(s.checking, record)
+		}
 		for _, c := range s.readers {
-			if s.requestTS != 0 {
+			if s.requestTS != 0 && (c.trace.Part < s.Parts && !s.accepted || c.consumer != nil) {
 				readers = append(readers, c)
 				checking.Go(func() error { return r.conclude(checkCtx, s, c, record) })
 			}

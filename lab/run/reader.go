@@ -34,8 +34,10 @@ type reader struct {
 	wentLive bool
 	// percentScanned is the product's own word, for showing progress.
 	percentScanned float64
-	deleted        bool
-	endTS          uint64
+	// deleted is also set when a change takes its part away, and down while the timeline has it killed.
+	deleted, down bool
+	// addedTS is when a change added its part, if one did.
+	addedTS, endTS uint64
 }
 
 // ifReading makes an action that skips a subscription that was refused or deleted.
@@ -65,8 +67,11 @@ func describe(err error) string {
 // conclude finishes the check of a consumer that has stopped, and completes its trace from the store's record.
 func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader, record *check.Record) error {
 	t := &c.trace
-	t.Requested, t.Answered, t.Ended = r.since(s.requestTS), r.since(s.answerTS), r.since(cmp.Or(s.deleteTS, c.endTS, s.answerTS))
-	t.Accepted, t.Deleted, t.ScanFloorS = s.accepted, s.deleteTS != 0, s.scanFloor.Seconds()
+	t.Requested, t.Answered, t.Ended = r.since(s.requestTS), r.since(s.answerTS), r.since(cmp.Or(c.endTS, s.deleteTS, s.answerTS))
+	t.Accepted, t.Deleted, t.ScanFloorS = s.accepted, c.deleted || s.deleteTS != 0, s.scanFloor.Seconds()
+	if c.addedTS != 0 {
+		t.Requested, t.Answered, t.ScanFloorS = r.since(c.addedTS), r.since(c.addedTS), 0
+	}
 	if !s.accepted {
 		t.Error, t.ErrorAt = describe(s.refusal), t.Answered
 		return nil
@@ -79,12 +84,15 @@ func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader,
 			c.checker.Violate("the subscription was forgotten at %.1f s: %s", t.ErrorAt, t.Error)
 		}
 	}
+	for _, violation := range s.wrongAnswers {
+		c.checker.Violate("%s", violation)
+	}
 	c.checker.Finish(record)
 	t.Tally, t.Latencies = c.checker.Tally, c.latencies.summary()
 	if err := r.addStoreLag(ctx, t); err != nil || !t.Snapshot {
 		return err
 	}
-	pages, err := r.firstPages(ctx, c)
+	pages, err := r.firstPages(ctx, s, c)
 	t.PageWaitS = r.longestPageWait(t, pages)
 	return err
 }
@@ -93,8 +101,8 @@ func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader,
 //
 // A rolling one's pages are known by the timestamps of the rows that came. A
 // page may bring no row, so a shard with no such page counts any other's.
-func (r *consumerRole) firstPages(ctx context.Context, c *reader) ([]control.Page, error) {
-	if !c.trace.Rolling {
+func (r *consumerRole) firstPages(ctx context.Context, s *subscription, c *reader) ([]control.Page, error) {
+	if !c.trace.Rolling && s.editions == nil {
 		return r.store.FirstPages(ctx, c.startTS)
 	}
 	byTimestamp, err := r.store.PagesSince(ctx, c.startTS)

@@ -25,6 +25,8 @@ type subscription struct {
 	creation *scenario.Event
 	// readers are this machine's parts.
 	readers []*reader
+	// planReaders are those of its parts as far as the timeline has been planned.
+	planReaders []*reader
 	// planDeleted is whether the timeline, as far as it has been planned, deletes it.
 	planDeleted bool
 
@@ -34,6 +36,11 @@ type subscription struct {
 	// deleteTS is when its deletion was asked for.
 	deleteTS  uint64
 	scanFloor time.Duration
+	// checking is what its checkers have in common. It has editions only if the timeline changes it.
+	checking check.Config
+	editions *check.Editions
+	// wrongAnswers describes what the product answered amiss to its creation or its changes.
+	wrongAnswers []string
 }
 
 func (s *subscription) lane() string { return "subscription " + s.ID }
@@ -47,27 +54,24 @@ func (s *subscription) rolling() bool {
 }
 
 // deal adds a subscription and takes this machine's share of its parts.
+// One that will change goes whole to one machine, where its parts are checked together.
 func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *subscription {
 	s := &subscription{Member: member, creation: creation}
+	first, changes := r.dealt, len(r.changesOf(member, creation == nil)) > 0
 	for part := range member.Parts {
-		if r.dealt%r.Of == r.Index {
+		if changes && first%r.Of == r.Index || !changes && r.dealt%r.Of == r.Index {
 			trace := judge.Trace{Member: member, Serial: len(r.subscriptions), Part: part, Standing: creation == nil, Snapshot: s.snapshot(), Rolling: s.rolling()}
 			s.readers = append(s.readers, &reader{trace: trace, number: r.dealt})
 		}
 		r.dealt++
 	}
-	r.subscriptions = append(r.subscriptions, s)
+	s.planReaders, r.subscriptions = s.readers, append(r.subscriptions, s)
 	return s
 }
 
 // spec depends on the scenario alone, so the machines that share a subscription may all create it.
 func (r *consumerRole) spec(s *subscription) *fairfeedv1.SubscriptionSpec {
-	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW}
-	for _, piece := range s.Ranges {
-		if !r.workload.Span(piece).Empty() {
-			spec.Ranges = append(spec.Ranges, &fairfeedv1.KeyRange{Start: r.workload.KeyAt(piece[0]), End: r.workload.KeyAt(piece[1])})
-		}
-	}
+	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Ranges: r.keyRanges(s.Ranges), Start: fairfeedv1.SubscriptionSpec_NOW}
 	switch {
 	case s.rolling():
 		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
@@ -77,6 +81,16 @@ func (r *consumerRole) spec(s *subscription) *fairfeedv1.SubscriptionSpec {
 		spec.Start, spec.StartTs = fairfeedv1.SubscriptionSpec_TIMESTAMP, r.timestamp(s.creation.At-s.creation.Ago)
 	}
 	return spec
+}
+
+// keyRanges leaves out those that have no rows.
+func (m *machine) keyRanges(ranges []scenario.Range) (keys []*fairfeedv1.KeyRange) {
+	for _, r := range ranges {
+		if !m.workload.Span(r).Empty() {
+			keys = append(keys, &fairfeedv1.KeyRange{Start: m.workload.KeyAt(r[0]), End: m.workload.KeyAt(r[1])})
+		}
+	}
+	return keys
 }
 
 // call repeats a request until a puller answers it, with a refusal if need be.
@@ -114,8 +128,20 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 		return nil
 	}
 	parts, violation := vet(s, request.Spec, created)
-	for _, c := range s.readers {
-		r.open(c, parts[c.trace.Part], created, violation)
+	if violation != "" {
+		s.wrongAnswers = append(s.wrongAnswers, violation)
+	}
+	changes := r.changesOf(s.Member, s.creation == nil)
+	if len(changes) > 0 {
+		s.editions = check.NewEditions(parts)
+	}
+	s.checking = check.Config{Workload: r.workload, StartTS: created.StartTs, Snapshot: s.snapshot(), Rolling: s.rolling(), Editions: s.editions}
+	for _, c := range s.readers[:min(len(s.readers), s.Parts)] {
+		config := s.checking
+		config.Keys = parts[c.trace.Part]
+		// The store's waits count only for keys that it follows throughout.
+		c.trace.Spans = r.spansKept(config.Keys, changes)
+		r.open(c, config, created)
 	}
 	if s.snapshot() {
 		err = call(ctx, func(ctx context.Context) (err error) {
@@ -145,23 +171,18 @@ func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv
 	return parts, ""
 }
 
-// open gives a reader its checker and consumer, and starts them.
-func (r *consumerRole) open(c *reader, keys check.Keys, created *fairfeedv1.Subscription, violation string) {
-	c.startTS, c.trace.Spans = created.StartTs, check.Spans(r.workload.Layout, keys.Cover())
-	c.latencies = r.newLatencies(&c.trace)
-	c.checker = check.New(check.Config{
-		Workload: r.workload, Keys: keys, StartTS: c.startTS, Snapshot: c.trace.Snapshot, Rolling: c.trace.Rolling, FirstReceipt: c.latencies.record,
-	})
-	if violation != "" {
-		c.checker.Violate("%s", violation)
-	}
+// open gives a reader its checker and consumer, and starts them. Created is nil for a part that a change adds.
+func (r *consumerRole) open(c *reader, checking check.Config, created *fairfeedv1.Subscription) {
+	c.startTS, c.latencies = max(checking.StartTS, c.addedTS), r.newLatencies(&c.trace)
+	checking.FirstReceipt = c.latencies.record
+	c.checker = check.New(checking)
 	first := c.number % r.scenario.Pullers.Count
 	config := consumer.Config{
 		Pullers: slices.Concat(r.addresses[first:], r.addresses[:first]),
 		Name:    c.trace.ID, Part: c.trace.Part, Gateway: c.trace.Gateway, Checker: c.checker, Clock: r.clock,
 	}
 	if slices.ContainsFunc(r.events, func(e scenario.Event) bool {
-		return e.Do != scenario.DeleteSubscription && e.Subs.Matches(c.trace.Member, c.trace.Standing)
+		return e.Do != scenario.DeleteSubscription && e.Do != scenario.ChangeSubscription && e.Subs.Matches(c.trace.Member, c.trace.Standing)
 	}) {
 		config.Relay = func() *exec.Cmd { return withCores(r.labCores(4), r.LabBin, RelayCommand) }
 	}
@@ -171,9 +192,15 @@ func (r *consumerRole) open(c *reader, keys check.Keys, created *fairfeedv1.Subs
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.mu.reading = append(r.mu.reading, c)
-	if !c.trace.Standing {
+	if !c.trace.Standing && created != nil {
 		r.noteStatusLocked(c, created)
 	}
+}
+
+func (r *consumerRole) stopSampling(readers ...*reader) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.reading = slices.DeleteFunc(r.mu.reading, func(c *reader) bool { return slices.Contains(readers, c) })
 }
 
 // delete removes the subscription from under its consumers, and then stops them.
@@ -182,16 +209,15 @@ func (r *consumerRole) delete(ctx context.Context, s *subscription) error {
 		return nil
 	}
 	s.deleteTS = r.clock.Now()
-	r.mu.Lock()
-	r.mu.reading = slices.DeleteFunc(r.mu.reading, func(c *reader) bool { return slices.Contains(s.readers, c) })
-	r.mu.Unlock()
+	r.stopSampling(s.readers...)
 	err := call(ctx, func(ctx context.Context) error {
 		_, err := r.api.DeleteSubscription(ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: s.ID})
 		return err
 	})
 	for _, c := range s.readers {
-		c.deleted = true
-		c.consumer.Kill()
+		if c.deleted = true; c.consumer != nil {
+			c.consumer.Kill()
+		}
 	}
 	if status.Code(err) == codes.NotFound { // another machine, or an unanswered attempt, came first
 		return nil

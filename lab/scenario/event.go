@@ -22,6 +22,7 @@ type Event struct {
 	Start        string   `yaml:"start"`
 	Ago          Seconds  `yaml:"ago_s"`
 	Subs         Selector `yaml:"subs"`
+	Change       `yaml:",inline"`
 
 	Stream      string  `yaml:"stream"`
 	ChangesPerS float64 `yaml:"changes_per_s"`
@@ -91,6 +92,7 @@ const (
 // eventFields lists what each event takes beside at_s, do, over_s, every_s and times.
 var eventFields = map[string]fields{
 	CreateSubscription: {"id range", "count stride max_rows_per_s pieces cover parts via start ago_s for_s"},
+	ChangeSubscription: {"subs", "add remove rescan parts"},
 	DeleteSubscription: {"subs", ""},
 	SetWriteRate:       {"stream changes_per_s", "for_s"},
 	Transaction:        {"range rows", "open_s outcome delete_share"},

@@ -169,6 +169,8 @@ func (v *validator) event(e Event) {
 	case CreateSubscription:
 		v.oneOf("start", e.Start, StartSnapshot, StartRolling, StartPast)
 		v.require(e.Start == StartPast || e.Ago == 0, "ago_s needs start: past")
+	case ChangeSubscription:
+		v.change(e)
 	case SetWriteRate:
 		v.require(slices.ContainsFunc(v.Writes, func(w Write) bool { return w.ID == e.Stream }), "there is no stream %q", e.Stream)
 	case Transaction:

@@ -54,6 +54,9 @@ timeline:
   - {at_s: 17, do: kill_placement, for_s: 0.5}
   - {at_s: 18, do: stop_puller, pullers: [2]}
   - {at_s: 19, do: pause_placement, for_s: 0.5}
+  - {at_s: 1, do: create_subscription, id: mirror, range: [0, 60], start: rolling}
+  - {at_s: 2, do: change_subscription, subs: [mirror], add: [[80, 90]], remove: [[10, 20.5]], rescan: [[30, 40]]}
+  - {at_s: 4, do: change_subscription, subs: [mirror], parts: 3}
 pass:
   - {check: safety, basis: promise}
   - {check: scan_cap, basis: promise}
@@ -73,5 +76,9 @@ pass:
   - {check: admission, within_s: 1, min_accepted: 3, basis: report}
   - {check: retry_rate, per_shard_per_s: 5, basis: report}
   - {check: rescan_share, subs: [analyst], max_share: 0.5, basis: report}
+  - {check: gc_hold, under_s: 60, basis: report}
+  - {check: over_capacity, basis: report}
+  - {check: spare_ratio, subs: [analyst], under: 20, basis: report}
+  - {check: spread, subs: [analyst], max_share: 0.5, basis: report}
   - {check: flat, under: 10, basis: report}
   - {check: released, window_s: [5, 20], basis: report}
