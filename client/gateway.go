@@ -39,7 +39,8 @@ func (c *Client) readThrough(ctx context.Context, address string, s *Stream) err
 			return err
 		}
 		silence.Stop()
-		if err := s.pushResponse(ctx, response); err != nil {
+		merge.ResumeAfter(s.request, response)
+		if err := s.push(ctx, newEvent(response)); err != nil {
 			return err
 		}
 		silence.Reset(gatewaySilence)

@@ -199,7 +199,7 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string, patience time.
 func (h *leaseHolder) nextRequest(renew bool) (*pullerv1.HoldRequest, map[uint64]*lease) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.leases) == 0 {
+	if len(h.leases)+len(h.unsent) == 0 {
 		return nil, nil
 	}
 	request, due := &pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{}, Renew: renew}, map[uint64]*lease{}

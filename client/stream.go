@@ -15,7 +15,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
-	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const (
@@ -84,8 +83,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 	if err != nil {
 		return nil, err
 	}
-	// A position names its generation, so the stream cannot carry on across a seek.
-	request.Session, request.Position = plan.Reader.Session, plan.Position
+	merge.ResumeAtStart(request, plan)
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, request: request, life: life, cancel: cancel}
 	if !options.Peek {
@@ -137,25 +135,21 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 	}
 }
 
-// readDirect merges the pullers' legs itself, under a new plan after each change in place.
+// readDirect merges the pullers' legs itself.
 func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
 	for {
 		c.conn.learn(plan.Layout)
-		err := merge.Run(ctx, merge.Config{
+		err := merge.Follow(ctx, merge.Config{
 			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
 			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
-			Event:   position.UnderPlan(plan, func(response *fairfeedv1.SubscribeResponse) error { return s.pushResponse(ctx, response) }),
-		})
-		for outdated := plan; position.IsChanged(err); {
-			plan, err = c.open(ctx, s.request)
-			if err == nil && plan.Reader.Edition == outdated.Reader.Edition && outdated.ReplanTs == 0 && wait.Sleep(ctx, retryDelay) {
-				// That puller has not heard of the change.
-				address, _ := c.conn.pick()
-				c.conn.failed(address)
-				err = position.Changed()
-			}
+			Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
+		}, s.request, c.open)
+		if status.Code(err) != codes.Unavailable || !wait.Sleep(ctx, retryDelay) {
+			return err
 		}
-		if err != nil {
+		address, _ := c.conn.pick()
+		c.conn.failed(address)
+		if plan, err = c.open(ctx, s.request); err != nil {
 			return err
 		}
 	}
@@ -175,13 +169,6 @@ func (d directCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
 		d.client.conn.failed(address)
 	}
 	return layout, err
-}
-
-func (s *Stream) pushResponse(ctx context.Context, response *fairfeedv1.SubscribeResponse) error {
-	if checkpoint := response.GetCheckpoint(); checkpoint != nil {
-		s.request.Position, s.request.LastWatermark = checkpoint.Position, max(s.request.LastWatermark, checkpoint.Watermark)
-	}
-	return s.push(ctx, newEvent(response))
 }
 
 func (s *Stream) push(ctx context.Context, event Event) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/merge"
-	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // gateway is the public service: administration, and Subscribe, which merges a consumer's legs for it.
@@ -42,15 +41,15 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 		return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), *plan.CurrentSession)
 	}
 	run := func(send lease.Send) error {
-		return merge.Run(ctx, merge.Config{
-			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: position.UnderPlan(plan, send),
+		return merge.Follow(ctx, merge.Config{
+			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: send,
 			Changes: func(encoded []byte) error {
 				// Unknown fields are written out as they are, so nothing is decoded.
 				changes := new(fairfeedv1.Changes)
 				changes.ProtoReflect().SetUnknown(encoded)
 				return send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
 			},
-		})
+		}, request, g.consumers.open)
 	}
 	if request.Peek || request.Protocol != 0 {
 		err = run(stream.Send) // A peek needs no lease, and the Go client holds its own.
@@ -59,9 +58,6 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()
-	}
-	if position.IsChanged(err) {
-		return status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
 	return err
 }

@@ -276,6 +276,7 @@ func (p *Puller) keepHolds(ctx context.Context) error {
 func (p *Puller) Drain(ctx context.Context) error {
 	p.draining.Store(true)
 	p.sinks.Leave()
+	defer p.consumers.leases.Drain(ctx)
 	return p.member.Drain(ctx)
 }
 

@@ -598,7 +598,8 @@ type Subscription struct {
 	// Where the current generation began.
 	StartTs    uint64 `protobuf:"varint,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// When it was last changed in place, as a timestamp; 0 if this generation has seen no change.
+	// When it was last changed in place, as a timestamp. A seek returns it to 0, unless
+	// its consumers have yet to hear of keys that were removed or divided anew.
 	Edition uint64             `protobuf:"varint,21,opt,name=edition,proto3" json:"edition,omitempty"`
 	State   Subscription_State `protobuf:"varint,5,opt,name=state,proto3,enum=fairfeed.v1.Subscription_State" json:"state,omitempty"`
 	// What the subscription waits for, or why it failed, in words.
@@ -2548,7 +2549,7 @@ func (*SubscribeResponse_Clear) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Reassigned) isSubscribeResponse_Event() {}
 
-// The first event of every stream.
+// The first event of every stream. It comes again after a change in place.
 type Opened struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Session    uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`

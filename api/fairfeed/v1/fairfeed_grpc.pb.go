@@ -50,8 +50,7 @@ type FairfeedClient interface {
 	// Pauses, resumes, or changes the scan's rate limit.
 	UpdateSubscription(ctx context.Context, in *UpdateSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
-	// positions stay. Open streams end with UNAVAILABLE, and learn what to do when they reconnect.
-	// A change of parts ends them with ABORTED.
+	// positions stay. Open streams begin again with Opened, but a change of parts ends them with ABORTED.
 	ChangeSubscription(ctx context.Context, in *ChangeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	// Starts a new generation at a timestamp. Open streams end with ABORTED.
 	SeekSubscription(ctx context.Context, in *SeekSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
@@ -229,8 +228,7 @@ type FairfeedServer interface {
 	// Pauses, resumes, or changes the scan's rate limit.
 	UpdateSubscription(context.Context, *UpdateSubscriptionRequest) (*Subscription, error)
 	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
-	// positions stay. Open streams end with UNAVAILABLE, and learn what to do when they reconnect.
-	// A change of parts ends them with ABORTED.
+	// positions stay. Open streams begin again with Opened, but a change of parts ends them with ABORTED.
 	ChangeSubscription(context.Context, *ChangeSubscriptionRequest) (*Subscription, error)
 	// Starts a new generation at a timestamp. Open streams end with ABORTED.
 	SeekSubscription(context.Context, *SeekSubscriptionRequest) (*Subscription, error)

@@ -30,6 +30,8 @@ type observation struct {
 	sub      *catalog.Subscription
 	progress catalog.Progress
 	now      uint64
+	// ackWait is how long acknowledgements may queue through no fault of their consumers.
+	ackWait time.Duration
 	// legs is by part.
 	legs [][]*peerv1.LegReport
 	// consumerWait is how long the snapshot has waited for a consumer on any one leg, in seconds.
@@ -89,6 +91,7 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 // status leaves out the key ranges.
 func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint32) *fairfeedv1.Subscription {
 	o := observe(sub, s.cfg.Catalog.Progress(sub), in)
+	o.ackWait = s.cfg.Catalog.AckWait()
 	out := &fairfeedv1.Subscription{
 		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
@@ -164,7 +167,7 @@ func (o *observation) consumerDelay(part int) time.Duration {
 	if len(legs) == 0 || o.sub.Paused {
 		return 0
 	}
-	delay := tso.Sub(slices.MinFunc(legs, bySent).SentTs, o.progress[part].TS)
+	delay := tso.Sub(slices.MinFunc(legs, bySent).SentTs, o.progress[part].TS) - o.ackWait
 	for _, leg := range legs {
 		delay = max(delay, admission.Seconds(leg.SecondsBlocked))
 	}

@@ -32,7 +32,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	case spec.Snapshot():
 		census, err = s.admit(ctx, snapshotRequest{spec.Ranges, spec.Rolling(), spec.Options.ScanRowsPerSecond})
 	case spec.Options.Parts > 1:
-		census, err = s.countShards(ctx, spec.Ranges)
+		census, err = s.takeCensus(ctx, spec.Ranges)
 	}
 	if err == nil {
 		sub, err = s.cfg.Catalog.Create(ctx, spec, census)

@@ -82,7 +82,7 @@ func checkReader(sub *Subscription, reader *pullerv1.Reader) error {
 	if err := checkGeneration(sub, reader.Name, reader.SubscriptionId, reader.Generation); err != nil {
 		return err
 	}
-	if reader.Edition < sub.shape.editions.divided() {
+	if reader.Division < sub.Division {
 		return position.Displaced(reader)
 	}
 	if err := sub.checkPart(reader.Part); err != nil {

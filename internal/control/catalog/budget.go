@@ -98,6 +98,17 @@ func (b *writeBudget) admitHead(ctx context.Context) error {
 	return status.FromContextError(ctx.Err()).Err()
 }
 
+// AckWait returns about how long the write budget may keep a position from being stored. It is 0 while there is budget to spare.
+func (c *cache) AckWait() time.Duration {
+	if !c.budget.positions.isLow() {
+		return 0
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	// A part may have just missed its turn, and a position with its name is about as large as its overhead.
+	return 2 * c.budget.positions.timeToEarn(float64(2*recordOverhead*c.parts))
+}
+
 // allowance is a token bucket of bytes. It is charged after the fact, so it may be in debt.
 type allowance struct {
 	mu             sync.Mutex
@@ -133,6 +144,13 @@ func (a *allowance) debt() float64 {
 	defer a.mu.Unlock()
 	a.refillLocked()
 	return max(-a.balance, 0)
+}
+
+func (a *allowance) isLow() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refillLocked()
+	return a.balance < a.burst/2
 }
 
 func (a *allowance) timeToEarn(bytes float64) time.Duration {

@@ -32,7 +32,7 @@ type cache struct {
 	budget *writeBudget
 
 	// keyBytes sums over entries, so that admitting one subscription does not visit them all.
-	keyBytes int
+	keyBytes, parts int
 }
 
 type entry struct {
@@ -233,6 +233,7 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	c.entries[sub.Name] = next
 	c.latestHead = max(c.latestHead, sub.revision)
 	c.keyBytes += sub.shape.keyBytes
+	c.parts += len(sub.Parts)
 	return true
 }
 
@@ -251,6 +252,7 @@ func (c *cache) deleteLocked(name string, revision int64) {
 func (c *cache) removeLocked(e *entry) {
 	delete(c.entries, e.sub.Name)
 	c.keyBytes -= e.sub.shape.keyBytes
+	c.parts -= len(e.sub.Parts)
 	close(e.sub.outdated)
 }
 

@@ -120,9 +120,6 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 		return nil, edit{}, err
 	}
 	next := newShape(ranges, division, admission.Census{})
-	if part := next.emptyPart(); part >= 0 {
-		return nil, edit{}, invalid("that would leave part %d no keys; give a number of parts too, to divide them anew", part)
-	}
 
 	edit := edit{scan: rescan, rescan: rescan, clear: removed, divided: change.Parts > 0}
 	if !change.ChangesOnly {

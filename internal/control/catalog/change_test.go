@@ -55,8 +55,7 @@ func TestAddedKeysAloneAreScannedAndRemovedOnesClearedUntilAcknowledged(t *testi
 
 func TestBadChangeChangesNothing(t *testing.T) {
 	w := newWorld(t)
-	census := admission.Census{Shards: 1000, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 499}, {Key: "y", Before: 999}}}
-	must(w.Create(w.ctx, spec("orders", 2, span("a", "z")), census))
+	w.create("orders", 2, span("a", "z"))
 	wire := func(start, end string) *fairfeedv1.Keys {
 		return &fairfeedv1.Keys{Ranges: []*fairfeedv1.KeyRange{span(start, end).Proto()}}
 	}
@@ -67,7 +66,6 @@ func TestBadChangeChangesNothing(t *testing.T) {
 		"added and removed": {Add: wire("0", "5"), Remove: wire("4", "9")},
 		"delete it instead": {Remove: wire("a", "z")},
 		"follows none":      {Rescan: wire("0", "9")},
-		"part 1 no keys":    {Remove: wire("m", "z")},
 	} {
 		request.Name = "orders"
 		change, err := ParseChange(request)
@@ -206,7 +204,7 @@ func (m *model) open(part int) {
 		from    *position.Position
 		edition uint64
 	)
-	if reader, at, err := position.Decode(c.saved); err == nil && m.ownPositions && reader.Generation == sub.Generation {
+	if reader, at, err := position.Decode(c.saved); err == nil && m.ownPositions && reader.Generation == sub.Generation && reader.Division >= sub.Division {
 		from, edition = &at, reader.Edition
 	}
 	m.resume(part, sub, from, edition)

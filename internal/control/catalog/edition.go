@@ -119,14 +119,14 @@ type Resumption struct {
 }
 
 // Resume returns how a stream of sub begins at a position of some edition, or at the acknowledged one if from is nil.
+// The position must be of sub's division.
 func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position, edition uint64) (Resumption, error) {
 	editions := sub.shape.editions
 	if from != nil && !editions.knows(edition) {
 		return Resumption{}, status.Errorf(codes.Aborted,
 			"subscription %q no longer knows the keys that the position stands for; seek with a snapshot, or subscribe without a position", sub.Name)
 	}
-	// A position from before the keys were divided anew says nothing of those that came from other parts.
-	if from == nil || edition < editions.divided() {
+	if from == nil {
 		e := c.entry(sub.Name)
 		if e.sub == nil || !e.sub.sameAcceptance(sub) {
 			return Resumption{}, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)

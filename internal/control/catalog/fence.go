@@ -35,7 +35,7 @@ func (c *Catalog) awaitRevision(ctx context.Context, revision int64) error {
 
 // Fence returns s's current sessions.
 func (s *Subscription) Fence() *pullerv1.Fence {
-	return &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.shape.editions.divided()}
+	return &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.Division}
 }
 
 // FencesAfter returns the sessions of the subscriptions that were written after revision.

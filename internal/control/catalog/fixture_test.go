@@ -111,7 +111,7 @@ func scattered(n int) keys.Set {
 }
 
 func reader(sub *Subscription, part uint32) *pullerv1.Reader {
-	return &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: part, Session: sub.Parts[part].Session, Edition: sub.Edition}
+	return &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: part, Session: sub.Parts[part].Session, Edition: sub.Edition, Division: sub.Division}
 }
 
 func token(sub *Subscription, part uint32, ts uint64, unscanned ...keys.Range) []byte {

@@ -29,17 +29,16 @@ func newShape(ranges keys.Set, division admission.Division, census admission.Cen
 		if bounds := part.Territory.Bounds(); !slices.Equal(bounds, keys.Set{keys.Everything}) {
 			part.Ranges = ranges.Intersect(bounds)
 		}
-		if len(hashed) > 0 {
+		if len(part.Ranges) == 0 {
+			// A part with no keys still needs watermarks, so it follows one key, and keeps nothing.
+			part.Ranges = keys.Set{{Start: ranges[0].Start, End: keys.Next(ranges[0].Start)}}
+			part.Keep = part.Territory.Contains
+		} else if len(hashed) > 0 {
 			part.Keep = part.Territory.Contains
 		}
 		s.parts = append(s.parts, part)
 	}
 	return s
-}
-
-// emptyPart returns the first part that has no ranges, or -1.
-func (s *shape) emptyPart() int {
-	return slices.IndexFunc(s.parts, func(part Part) bool { return len(part.Ranges) == 0 })
 }
 
 // flag notes in head what of s needs format 2.

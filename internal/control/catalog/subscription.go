@@ -18,10 +18,11 @@ type Subscription struct {
 	// ID is never given to another subscription. Generation rises with each seek.
 	ID, Generation uint64
 	// Edition is the timestamp of the last change in place that consumers may need to know of, or 0.
-	Edition uint64
-	Name    string
-	Ranges  keys.Set
-	Parts   []Part
+	// Division is that of the last to divide the keys anew.
+	Edition, Division uint64
+	Name              string
+	Ranges            keys.Set
+	Parts             []Part
 	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
 	StartTS                          uint64
 	Snapshot, PreviousValues, Paused bool
@@ -64,7 +65,8 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 		parts[i].Session = head.Sessions[i]
 	}
 	return &Subscription{
-		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Name: name, Ranges: shape.ranges, Parts: parts,
+		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Division: shape.editions.divided(),
+		Name: name, Ranges: shape.ranges, Parts: parts,
 		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
 		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,

@@ -257,9 +257,6 @@ func parseShape(exported *fairfeedv1.ExportedSubscription, ranges keys.Set) (*sh
 			return nil, invalid("its parts do not divide its ranges in key order")
 		}
 	}
-	if part := shape.emptyPart(); part >= 0 {
-		return nil, invalid("part %d: it has no ranges", part)
-	}
 	shape.editions = editionsFromProto(exported.BaseEdition, exported.Edits)
 	last := exported.BaseEdition
 	for _, edit := range shape.editions.edits {

@@ -43,13 +43,15 @@ type Service struct {
 		sync.Mutex
 		leases map[string]map[*lease]struct{} // by subscription
 		knowledge
+		draining bool
 	}
 }
 
 // lease is one consumer's right to handle rows.
 type lease struct {
-	reader   *pullerv1.Reader
-	released chan struct{}
+	reader *pullerv1.Reader
+	// left is closed when its consumer disconnects, and released when that can be handling no row.
+	left, released chan struct{}
 	// lapses is guarded by Service.mu. It is zero for a plain stream that is not displaced.
 	lapses time.Time
 }
@@ -63,12 +65,13 @@ func New(config Config) *Service {
 	return s
 }
 
-// Hold serves one Go client. A client that dies closes its connection, and so releases its leases at once.
+// Hold serves one Go client. A client that dies closes its connection, and so gives up its leases.
 func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 	held := map[uint64]*lease{}
 	defer func() {
+		// A client that has only lost its connection needs a moment to notice, and to finish its row.
 		for _, l := range held {
-			s.release(l)
+			s.leave(l, partingTime)
 		}
 	}()
 	for {
@@ -85,7 +88,7 @@ func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 		}
 		for _, id := range request.Release {
 			if l := held[id]; l != nil {
-				s.release(l)
+				s.leave(l, 0)
 				delete(held, id)
 			}
 		}
@@ -99,7 +102,7 @@ func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 }
 
 func (s *Service) take(reader *pullerv1.Reader, lapses time.Time) *lease {
-	l := &lease{reader: reader, lapses: lapses, released: make(chan struct{})}
+	l := &lease{reader: reader, lapses: lapses, left: make(chan struct{}), released: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.leases[reader.GetName()] == nil {
@@ -107,6 +110,12 @@ func (s *Service) take(reader *pullerv1.Reader, lapses time.Time) *lease {
 	}
 	s.mu.leases[reader.GetName()][l] = struct{}{}
 	return l
+}
+
+// leave releases l after a while.
+func (s *Service) leave(l *lease, after time.Duration) {
+	close(l.left)
+	time.AfterFunc(after, func() { s.release(l) })
 }
 
 func (s *Service) release(l *lease) {
@@ -123,7 +132,7 @@ func (s *Service) release(l *lease) {
 func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.inTouchLocked() {
+	if s.mu.draining || !s.inTouchLocked() {
 		// Ending the call would release leases that the client may still rely on.
 		return &pullerv1.HoldResponse{}
 	}
@@ -164,7 +173,29 @@ func displaces(fence *pullerv1.Fence, reader *pullerv1.Reader) bool {
 func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (*pullerv1.VacateResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
-	for _, l := range s.inTheWay(request) {
+	return &pullerv1.VacateResponse{Occupied: !awaitEnd(ctx, s.inTheWay(request))}, nil
+}
+
+// Drain sends the Go clients to other pullers, and waits until they have gone. No
+// successor would ask this puller for its leases once it has left the cluster.
+func (s *Service) Drain(ctx context.Context) {
+	var granted []lease
+	s.mu.Lock()
+	s.mu.draining = true
+	for _, leases := range s.mu.leases {
+		for l := range leases {
+			if !l.lapses.IsZero() {
+				granted = append(granted, *l)
+			}
+		}
+	}
+	s.mu.Unlock()
+	awaitEnd(ctx, granted)
+}
+
+// awaitEnd waits until each lease is released or has lapsed. It reports false if ctx ends first.
+func awaitEnd(ctx context.Context, leases []lease) bool {
+	for _, l := range leases {
 		var lapsed <-chan time.Time
 		if !l.lapses.IsZero() {
 			lapsed = time.After(time.Until(l.lapses))
@@ -173,10 +204,10 @@ func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (
 		case <-l.released:
 		case <-lapsed:
 		case <-ctx.Done():
-			return &pullerv1.VacateResponse{Occupied: true}, nil
+			return false
 		}
 	}
-	return &pullerv1.VacateResponse{}, nil
+	return true
 }
 
 // inTheWay returns copies of the leases to wait for. From then on no displaced one is granted or renewed.
@@ -187,14 +218,14 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease) {
 	for l := range s.mu.leases[request.Fence.GetName()] {
 		switch {
 		case l.reader.GetSubscriptionId() != request.Fence.GetSubscriptionId():
-		case l.reader.GetPart() != request.Part && l.reader.GetEdition() >= request.Fence.GetDivided():
+		case l.reader.GetPart() != request.Part && l.reader.GetDivision() >= request.Fence.GetDivided():
 		case displaces(request.Fence, l.reader):
 			if l.lapses.IsZero() {
 				l.lapses = time.Now().Add(s.config.term)
 			}
 			leases = append(leases, *l)
 		case request.Current:
-			leases = append(leases, lease{released: l.released})
+			leases = append(leases, lease{released: l.left})
 		}
 	}
 	return leases

@@ -108,7 +108,7 @@ func (w *world) wantWaiting(turn <-chan struct{}) {
 	w.t.Helper()
 	select {
 	case <-turn:
-		w.t.Fatal("the successor's turn came too soon")
+		w.t.Fatal("the wait ended too soon")
 	case <-time.After(100 * time.Millisecond):
 	}
 }
@@ -207,6 +207,22 @@ func TestStuckWatchIsNotTakenForCurrent(t *testing.T) {
 	if answer := old.renew(); answer.ValidMs > 0 {
 		t.Errorf("it answered %v", answer)
 	}
+}
+
+func TestDrainWaitsForTheClientsToLeave(t *testing.T) {
+	w := newWorld(t, time.Hour)
+	h, _ := w.hold(w.b, w.takeOver(0))
+	drained := make(chan struct{})
+	go func() {
+		w.b.Drain(t.Context())
+		close(drained)
+	}()
+	for h.renew().ValidMs > 0 {
+		time.Sleep(5 * time.Millisecond)
+	}
+	w.wantWaiting(drained)
+	h.crash()
+	<-drained
 }
 
 func TestConnected(t *testing.T) {

@@ -33,9 +33,9 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 	})
 	// A displaced consumer that is still connected has rows in its buffers, and will not say when it is done with them.
 	if status.Code(err) == codes.Aborted && wait.Sleep(ctx, partingTime) {
-		time.AfterFunc(s.config.term, func() { s.release(l) })
+		s.leave(l, s.config.term)
 	} else {
-		s.release(l)
+		s.leave(l, 0)
 	}
 	return err
 }

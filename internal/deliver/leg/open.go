@@ -29,11 +29,16 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		return nil, err
 	}
 	reader := &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: request.Part, Session: request.Session}
+	reader.Division = sub.Division
 	var from *position.Position
 	if len(request.Position) > 0 {
 		if from, err = s.readPosition(ctx, request, reader); err != nil {
 			return nil, err
 		}
+	}
+	// A position from before the keys were divided anew says nothing of those that came from other parts.
+	if takeOver && reader.Generation == sub.Generation && reader.Division < sub.Division {
+		from, reader.Division = nil, sub.Division
 	}
 	if sub, err = s.identify(ctx, reader); err != nil {
 		return nil, err
@@ -52,6 +57,9 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		} else if err != nil {
 			return nil, err
 		}
+		if sub.Generation != reader.Generation || sub.Division > reader.Division {
+			return nil, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
+		}
 		reader.Session = sub.Parts[reader.Part].Session
 		// The predecessor's last acknowledgement may have come meanwhile, and cover rows that a clear would delete.
 		if len(start.Clear.Bounds()) > 0 {
@@ -66,7 +74,7 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	return s.plan(ctx, sub, reader, start, request.LastWatermark)
 }
 
-// readPosition decodes the request's position, and makes reader of its generation and edition.
+// readPosition decodes the request's position, and makes reader of its generation, edition and division.
 func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.SubscribeRequest, reader *pullerv1.Reader) (*position.Position, error) {
 	issued, at, err := position.Decode(request.Position)
 	switch {
@@ -77,7 +85,8 @@ func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.Subscrib
 	case issued.Session == 0 && !request.Peek:
 		return nil, status.Error(codes.InvalidArgument, "the position comes from a peek, and can only resume a peek")
 	}
-	reader.SubscriptionId, reader.Generation, reader.Edition = issued.SubscriptionId, issued.Generation, issued.Edition
+	reader.SubscriptionId, reader.Generation = issued.SubscriptionId, issued.Generation
+	reader.Edition, reader.Division = issued.Edition, issued.Division
 	// The feed's clock spares most streams the placement server, which may be away.
 	if at.TS > s.config.Feed.Now() {
 		err = s.config.Catalog.CheckPast(ctx, at.TS)
@@ -171,7 +180,7 @@ func (s *Service) identify(ctx context.Context, reader *pullerv1.Reader) (*catal
 	switch {
 	case sub.ID != reader.SubscriptionId:
 		return nil, status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", sub.Name)
-	case part >= len(sub.Parts) && reader.Session != 0 && sub.Edition != 0:
+	case sub.Generation == reader.Generation && reader.Division < sub.Division:
 		return nil, position.Displaced(reader)
 	case part >= len(sub.Parts):
 		return nil, status.Errorf(codes.InvalidArgument, "subscription %q has parts 0 to %d, and no part %d", sub.Name, len(sub.Parts)-1, part)

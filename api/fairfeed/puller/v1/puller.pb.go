@@ -35,7 +35,9 @@ type Reader struct {
 	// 0 for a peek.
 	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	// The last change in place that it knows of.
-	Edition       uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
+	Edition uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The edition that gave the part its keys.
+	Division      uint64 `protobuf:"varint,7,opt,name=division,proto3" json:"division,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Reader) GetSession() uint64 {
 func (x *Reader) GetEdition() uint64 {
 	if x != nil {
 		return x.Edition
+	}
+	return 0
+}
+
+func (x *Reader) GetDivision() uint64 {
+	if x != nil {
+		return x.Division
 	}
 	return 0
 }
@@ -782,7 +791,7 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xad\x01\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xc9\x01\n" +
 	"\x06Reader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1e\n" +
@@ -791,7 +800,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
-	"\aedition\x18\x06 \x01(\x04R\aedition\"\xb9\x05\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
+	"\bdivision\x18\a \x01(\x04R\bdivision\"\xb9\x05\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
