@@ -1464,7 +1464,9 @@ type DescribeSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How many of the slowest shards to list. 0 means 5.
-	Slowest       uint32 `protobuf:"varint,2,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	Slowest uint32 `protobuf:"varint,2,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	// Leaves out the key ranges of the spec and the parts, as a listing does.
+	WithoutKeys   bool `protobuf:"varint,3,opt,name=without_keys,json=withoutKeys,proto3" json:"without_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1513,13 @@ func (x *DescribeSubscriptionRequest) GetSlowest() uint32 {
 		return x.Slowest
 	}
 	return 0
+}
+
+func (x *DescribeSubscriptionRequest) GetWithoutKeys() bool {
+	if x != nil {
+		return x.WithoutKeys
+	}
+	return false
 }
 
 type UpdateSubscriptionRequest struct {
@@ -3920,10 +3929,11 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\"\x1a\n" +
 	"\x18ListSubscriptionsRequest\"\\\n" +
 	"\x19ListSubscriptionsResponse\x12?\n" +
-	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"K\n" +
+	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"n\n" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aslowest\x18\x02 \x01(\rR\aslowest\"\xc8\x01\n" +
+	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xc8\x01\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
