@@ -108,7 +108,7 @@ func (g *Gate) Waiting() int {
 	return g.budget.Len(queue.History) + g.budget.Len(queue.Page)
 }
 
-// Shortage says what requests wait for, or "" if none waits, and whether that is memory.
+// Shortage says what requests wait for, or "" if nothing is short, and whether that is memory.
 func (g *Gate) Shortage() (waitingFor string, memory bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

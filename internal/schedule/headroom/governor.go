@@ -154,9 +154,12 @@ func (g *Governor) limitLocked(gate *Gate, link *resource) {
 	if g.processors.scarce() && (g.processors.rate < link.rate || !link.scarce()) {
 		tightest = &g.processors
 	}
-	shortage := fmt.Sprintf("spare capacity on the %s of puller %s", tightest.name, g.config.Self)
-	if tightest.overloaded() {
+	var shortage string // a rate that is only growing is soon enough
+	switch {
+	case tightest.overloaded():
 		shortage = fmt.Sprintf("the %s of puller %s, which is over capacity", tightest.name, g.config.Self)
+	case tightest.scarce():
+		shortage = fmt.Sprintf("spare capacity on the %s of puller %s", tightest.name, g.config.Self)
 	}
 	gate.setRate(min(link.rate, g.processors.rate), shortage)
 }

@@ -29,6 +29,9 @@ type classBacklog[T any] struct {
 type lane[T any] struct {
 	tasks taskHeap[T]
 	size  int
+	// ranks counts its tasks by rank. Each rank brings a turn, which goes to the lowest; taken counts those of this round.
+	ranks map[uint64]int
+	taken int
 	turn  *list.Element // in classBacklog.turns
 }
 
@@ -43,13 +46,14 @@ func (b *Backlog[T]) Add(t *Task[T]) {
 	}
 	l := c.lanes[t.Owner]
 	if l == nil {
-		l = new(lane[T])
+		l = &lane[T]{ranks: make(map[uint64]int)}
 		c.lanes[t.Owner], l.turn = l, c.turns.PushBack(l)
 	}
 	b.arrivals++
 	t.arrival = b.arrivals
 	l.tasks.push(t)
 	l.size++
+	l.ranks[t.Rank]++
 	c.count(t, +1)
 }
 
@@ -64,16 +68,25 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 	c.count(t, -1)
 	t.arrival = 0
 	l.size--
+	l.ranks[t.Rank]--
+	if l.ranks[t.Rank] == 0 {
+		delete(l.ranks, t.Rank)
+	}
 	if l.size == 0 {
 		c.turns.Remove(l.turn)
 		delete(c.lanes, t.Owner)
 	}
 }
 
-// Take removes a waiting task in order to start it, which uses its lane's turn.
+// Take removes a waiting task in order to start it, which uses a turn of its lane.
 func (b *Backlog[T]) Take(t *Task[T]) {
 	c := &b.classes[t.Class]
-	c.turns.MoveToBack(c.lanes[t.Owner].turn)
+	l := c.lanes[t.Owner]
+	l.taken++
+	if l.taken >= len(l.ranks) {
+		l.taken = 0
+		c.turns.MoveToBack(l.turn)
+	}
 	b.Remove(t)
 }
 
@@ -93,6 +106,14 @@ func (b *Backlog[T]) First(of Lane) (*Task[T], int) {
 		return nil, 0
 	}
 	return l.tasks.root, l.size
+}
+
+// Ranks returns how many ranks wait in a lane.
+func (b *Backlog[T]) Ranks(of Lane) int {
+	if l := b.classes[of.Class].lanes[of.Owner]; l != nil {
+		return len(l.ranks)
+	}
+	return 0
 }
 
 // Lanes yields every lane that has a waiting task, by class and then by turn.

@@ -58,7 +58,7 @@ func TestABudgetServesTheOldestAndLetsASmallOnePass(t *testing.T) {
 	large, small := queue.BySize(queue.Page, 450_000), queue.BySize(queue.Page, 10)
 	second, first, third := newSpender(large, 2, 1000, 10*mb), newSpender(large, 1, 1000, 10*mb), newSpender(small, 3, 1000, mb)
 	spend(t, second, first, third)
-	if third.doneAt > 2*time.Second || first.doneAt > 11*time.Second {
+	if third.doneAt > 3*time.Second || first.doneAt > 11*time.Second {
 		t.Errorf("the small one took %v, and the oldest %v", third.doneAt, first.doneAt)
 	}
 }

@@ -53,7 +53,7 @@ func (c *cluster[T]) report(p *puller[T], lane queue.Lane) {
 		p.claims[lane] = &queue.Claim[*puller[T]]{Holder: &p.holder, Value: p}
 	}
 	if first, _ := p.First(lane); first != nil {
-		p.claims[lane].Order = first.Order
+		p.claims[lane].Order, p.claims[lane].Ranks = first.Order, p.Ranks(lane)
 		c.Add(p.claims[lane])
 	} else {
 		c.Remove(p.claims[lane])

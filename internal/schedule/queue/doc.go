@@ -6,9 +6,9 @@
 // last, so nothing waits while it holds a slot.
 //
 // Both follow one order. Classes share by weight (class.go), the lanes of a class
-// take turns, and a lane serves its lowest rank first. Bulk work has a lane for
-// each size of job and is ranked by age, so the oldest goes first and a small
-// one still passes a large one.
+// take turns, one for each rank that waits, and a lane serves its lowest rank first.
+// Bulk work has a lane for each size of job and is ranked by age. So jobs of one size
+// give their turns to the oldest, and a small one still passes a large one.
 //
 // They are pure state machines, with no goroutine, clock or I/O. Times are
 // offsets from an origin of the caller's choice. The caller must:

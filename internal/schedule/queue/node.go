@@ -19,7 +19,13 @@ type Node[T any] struct {
 	// starts counts them, and the others say at which each last had its turn.
 	starts     uint64
 	classTurns [Classes]uint64
-	laneTurns  map[Lane]uint64
+	laneTurns  map[Lane]laneTurn
+}
+
+// laneTurn is when a lane's last round ended, and how many turns it has taken since.
+type laneTurn struct {
+	ended uint64
+	taken int
 }
 
 // Holder counts the slots that one puller holds on one node.
@@ -34,9 +40,11 @@ func (h *Holder) Held() (slots int) {
 }
 
 // Claim stands for all of a puller's waiting tasks in one lane, with the order of the first.
-// Its rank and due time may change while it waits.
+// Its ranks and due time may change while it waits.
 type Claim[T any] struct {
 	Order
+	// Ranks is how many ranks wait in the lane. Each brings it a turn, which goes to the lowest.
+	Ranks  int
 	Holder *Holder
 	Value  T
 
@@ -48,7 +56,7 @@ func (c *Claim[T]) Waiting() bool { return c.waiting }
 
 // NewNode returns an empty queue with the given number of slots.
 func NewNode[T any](slots int) *Node[T] {
-	return &Node[T]{cap: slots, laneTurns: make(map[Lane]uint64)}
+	return &Node[T]{cap: slots, laneTurns: make(map[Lane]laneTurn)}
 }
 
 // SetCap changes the number of slots. Running tasks are never interrupted: after
@@ -84,7 +92,12 @@ func (n *Node[T]) Next(now time.Duration) *Claim[T] {
 	c := n.pick(now)
 	n.Remove(c)
 	n.starts++
-	n.classTurns[c.Class], n.laneTurns[c.Lane] = n.starts, n.starts
+	turn := n.laneTurns[c.Lane]
+	turn.taken++
+	if turn.taken >= c.Ranks {
+		turn = laneTurn{ended: n.starts}
+	}
+	n.classTurns[c.Class], n.laneTurns[c.Lane] = n.starts, turn
 	n.count(c.Holder, c.Class, 1)
 	return c
 }
@@ -107,7 +120,8 @@ func (n *Node[T]) pick(now time.Duration) *Claim[T] {
 			cmp.Compare(share(a.Class), share(b.Class)),
 			cmp.Compare(n.classTurns[a.Class], n.classTurns[b.Class]),
 			cmp.Compare(a.Class, b.Class),
-			cmp.Compare(n.laneTurns[a.Lane], n.laneTurns[b.Lane]),
+			cmp.Compare(n.laneTurns[a.Lane].ended, n.laneTurns[b.Lane].ended),
+			cmp.Compare(a.Owner, b.Owner),
 			cmp.Compare(a.Rank, b.Rank),
 			// A puller that is slow, or cut off from the node, gives its slots back late. By turns it would soon have them all.
 			cmp.Compare(a.Holder.running[a.Class], b.Holder.running[b.Class]),

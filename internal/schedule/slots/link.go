@@ -160,7 +160,7 @@ func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
 		demand := &peerv1.SlotDemand{Class: uint32(lane.Class), Owner: lane.Owner}
 		if first, size := n.waiting.First(lane); first != nil {
 			demand.Waiting = uint64(size)
-			demand.Rank = first.Rank
+			demand.Rank, demand.Ranks = first.Rank, uint32(n.waiting.Ranks(lane))
 			demand.DueInNanos = int64(first.Due - now)
 		}
 		usage.Demands = append(usage.Demands, demand)

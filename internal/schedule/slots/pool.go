@@ -126,7 +126,7 @@ func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
 			a.claims[lane] = c
 		}
 		c.waiting = d.Waiting
-		c.queued.Rank, c.queued.Due = d.Rank, now+time.Duration(d.DueInNanos)
+		c.queued.Rank, c.queued.Ranks, c.queued.Due = d.Rank, int(d.Ranks), now+time.Duration(d.DueInNanos)
 		c.requeue()
 	}
 }

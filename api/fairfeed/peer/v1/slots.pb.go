@@ -285,8 +285,10 @@ type SlotDemand struct {
 	Owner   uint64 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Waiting uint64 `protobuf:"varint,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Of the first task. The time is relative to that of sending, because clocks differ.
-	DueInNanos    int64  `protobuf:"zigzag64,5,opt,name=due_in_nanos,json=dueInNanos,proto3" json:"due_in_nanos,omitempty"`
-	Rank          uint64 `protobuf:"varint,6,opt,name=rank,proto3" json:"rank,omitempty"`
+	DueInNanos int64  `protobuf:"zigzag64,5,opt,name=due_in_nanos,json=dueInNanos,proto3" json:"due_in_nanos,omitempty"`
+	Rank       uint64 `protobuf:"varint,6,opt,name=rank,proto3" json:"rank,omitempty"`
+	// How many ranks wait.
+	Ranks         uint32 `protobuf:"varint,7,opt,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *SlotDemand) GetDueInNanos() int64 {
 func (x *SlotDemand) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
+	}
+	return 0
+}
+
+func (x *SlotDemand) GetRanks() uint32 {
+	if x != nil {
+		return x.Ranks
 	}
 	return 0
 }
@@ -494,7 +503,7 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2\x1c.fairfeed.peer.v1.SlotDemandR\ademands\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x04 \x01(\bR\n" +
-	"unanswered\"\x8e\x01\n" +
+	"unanswered\"\xa4\x01\n" +
 	"\n" +
 	"SlotDemand\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x14\n" +
@@ -502,7 +511,8 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\awaiting\x18\x03 \x01(\x04R\awaiting\x12 \n" +
 	"\fdue_in_nanos\x18\x05 \x01(\x12R\n" +
 	"dueInNanos\x12\x12\n" +
-	"\x04rank\x18\x06 \x01(\x04R\x04rankJ\x04\b\x04\x10\x05\"t\n" +
+	"\x04rank\x18\x06 \x01(\x04R\x04rank\x12\x14\n" +
+	"\x05ranks\x18\a \x01(\rR\x05ranksJ\x04\b\x04\x10\x05\"t\n" +
 	"\x0eBorrowResponse\x123\n" +
 	"\x06grants\x18\x01 \x03(\v2\x1b.fairfeed.peer.v1.SlotGrantR\x06grants\x12-\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"P\n" +
