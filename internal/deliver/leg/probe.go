@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	// storeReadPerShard is about what a shard's history costs in slots when all streams want it at once.
 	storeReadPerShard = time.Millisecond
 	// A puller asks this much for work that is another's. One that is full would pass a brief lag on to all of its own streams.
-	calmDetour, crowdedDetour = 300 * time.Millisecond, 3 * time.Second
+	calmDetour, crowdedDetour, fullDetour = 300 * time.Millisecond, 3 * time.Second, time.Minute
 	// These need only be right enough to compare pullers. A feed brings each change's prewrite, old value and commit.
 	nominalShardBytes, feedBytesPerByte = 16 << 10, 3
 	// hopeless is how many seconds each one behind is said to take where a leg's live changes do not fit.
@@ -52,8 +53,12 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 		delay += s.config.PlacementSilence()
 	}
 	detour := calmDetour
-	if room := s.config.Room(); room.Crowded {
+	room := s.config.Room()
+	if room.Crowded {
 		detour, delay = crowdedDetour, delay+s.timeOnSpareCapacity(room, request, ranges, max(tso.Sub(resolved, ts), calmDetour))
+	}
+	if room.Full {
+		detour = fullDetour
 	}
 	return &pullerv1.ProbeResponse{
 		ResolvedTs: resolved, DelayMs: uint64(delay.Milliseconds()), DetourMs: uint64(detour.Milliseconds()), LayoutVersion: s.config.Layout().Version,
@@ -62,7 +67,7 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 
 // timeOnSpareCapacity estimates how long a leg that is so far behind would take to be live here.
 func (s *Service) timeOnSpareCapacity(room headroom.Room, request *pullerv1.Leg, ranges keys.Set, behind time.Duration) time.Duration {
-	feed, rate, rivals := s.config.Feed, room.Sends, max(s.config.Sends.Waiting(), s.config.Backfill.Jobs())
+	feed, rate, rivals := s.config.Feed, room.Sends, max(s.config.Sends.Waiting(queue.Page)+s.config.Sends.Waiting(queue.History), s.config.Backfill.Jobs())
 	switch here := s.find(request); {
 	case here == nil:
 		rivals++

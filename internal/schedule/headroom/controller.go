@@ -21,8 +21,8 @@ const (
 	// A backlog at the senders is all that a link without a queue causes. It is measured
 	// to tens of milliseconds only, and so may be backlogTargets times the target.
 	backlogTargets = 8
-	// Live streams are in danger once their backlog is overloadedAt times the target, and does not fall for half a window.
-	overloadedAt = 25
+	// Bulk work may always have one part in floorParts of the most that has passed, which fades by a part in fade each step.
+	floorParts, fade = 50, 6000
 	// scarceFor is how many steps a resource counts as scarce after it was full.
 	scarceFor = 150
 )
@@ -32,11 +32,11 @@ const (
 // While a queue stands, all that passes is the resource's capacity. Bulk work gets a share of what
 // live work leaves of that, so it makes way at once for a rise in live work. Rates are bytes a second.
 type controller struct {
-	// target is the queueing delay that live work is asked to bear. The floor keeps bulk work from starving.
+	// target is the queueing delay that live work is asked to bear. Bulk work gets at least least.
 	target time.Duration
-	floor  float64
+	least  float64
 
-	rate, capacity, share float64
+	rate, capacity, share, highest float64
 	// proven bounds the rate by what has lately been used, so that new work does not begin with a flood.
 	proven float64
 	// These are running means, and totals the latest of their sums.
@@ -45,13 +45,13 @@ type controller struct {
 
 	delay, backlog time.Duration
 	stepsSinceFull int
-	// overloadedSteps rises while the backlog is high and does not fall, with bulk work at its floor.
+	// overloadedSteps counts those in which the queue stood, or the backlog grew, with bulk work at its floor.
 	overloadedSteps int
 }
 
-func newController(target time.Duration, floor float64) *controller {
-	rate := max(openingRate, floor)
-	return &controller{target: target, floor: floor, rate: rate, share: rate / floor, stepsSinceFull: scarceFor}
+func newController(target time.Duration, least float64) *controller {
+	rate := max(openingRate, least)
+	return &controller{target: target, least: least, rate: rate, share: rate / least, stepsSinceFull: scarceFor}
 }
 
 // step takes the time that live work spends in the resource's queue and behind it, and the rates
@@ -61,13 +61,14 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.bulk += (bulk - c.bulk) / 3
 	c.proven = max(c.proven*(1-1/float64(scarceFor)), 2*bulk, openingRate)
 	c.totals = [window]float64(append(c.totals[1:], c.live+c.bulk))
-	delay, draining := max(queue, backlog/backlogTargets), backlog < c.backlog
+	c.highest = max(c.highest*(1-1.0/fade), c.total())
+	delay, growing := max(queue, backlog/backlogTargets), backlog > c.backlog
 	wasQueued := c.delay > c.target
 	c.delay, c.backlog = delay, backlog
 	c.stepsSinceFull++
 	if delay <= c.target {
 		c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
-		c.rate = max(min(c.share*c.spare(), c.proven), c.floor)
+		c.rate = max(min(c.share*c.spare(), c.proven), c.floor())
 		c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0
 		return
 	}
@@ -75,23 +76,22 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	if wasQueued { // one burst says nothing of the capacity
 		c.capacity, c.share, c.stepsSinceFull = c.peak(), safeShare, 0
 	}
-	c.rate = max(min(c.spare()*c.share, c.peak()-c.live)-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor)
-	switch {
-	case draining:
-		c.overloadedSteps = max(c.overloadedSteps-1, 0)
-	case c.rate == c.floor && backlog > overloadedAt*c.target:
+	c.rate = max(min(c.spare()*c.share, c.peak()-c.live)-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor())
+	if c.rate == c.floor() && (queue > c.target || growing) {
 		c.overloadedSteps++
 	}
 }
+
+func (c *controller) floor() float64 { return max(c.least, c.highest/floorParts) }
 
 func (c *controller) peak() float64 { return slices.Max(c.totals[:]) }
 
 func (c *controller) total() float64 { return c.totals[window-1] }
 
-func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor) }
+func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor()) }
 
 // scarce reports whether the resource is what limits bulk work.
 func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }
 
 // overloaded reports whether live work alone does not fit.
-func (c *controller) overloaded() bool { return c.overloadedSteps >= window/2 }
+func (c *controller) overloaded() bool { return c.overloadedSteps >= window }

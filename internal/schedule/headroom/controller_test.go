@@ -56,17 +56,14 @@ func TestBulkWorkFollowsTheLiveLoadAndTheLink(t *testing.T) {
 	}
 }
 
-func TestOverloadIsSaidOnlyWhileItGrows(t *testing.T) {
+func TestOverloadIsSaidWhileLiveWorkAloneQueues(t *testing.T) {
 	l := newLink(1, 100e6, 1.2)
-	if l.run(5 * time.Second); !l.overloaded() || l.rate != linkFloor {
+	if l.run(5 * time.Second); !l.overloaded() || l.rate != l.floor() {
 		t.Errorf("with too much live work, the rate is %.0f and overloaded is %t", l.rate, l.overloaded())
 	}
-	l.live = 90e6
-	for range 100 {
-		l.run(step)
-	}
-	if l.overloaded() {
-		t.Error("a backlog that drains is taken for overload")
+	l.live = 80e6
+	if l.run(10 * time.Second); l.overloaded() {
+		t.Error("the overload has not ended with the queue")
 	}
 }
 
@@ -77,7 +74,7 @@ func TestStandbysAreShedUntilTheLoadFitsAndComeBack(t *testing.T) {
 	run := func(length time.Duration, room int) (overloads int) {
 		for range length / step {
 			overloaded := slices-s.shed > room
-			if s.step(overloaded, slices); overloaded {
+			if s.step(overloaded, true, slices); overloaded {
 				overloads++
 			}
 		}

@@ -12,13 +12,14 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
 	// Live work is asked to bear a queue of linkTarget. It meets the processors' at each of several goroutines.
 	linkTarget, processorTarget = 10 * time.Millisecond, 2 * time.Millisecond
-	// The floors, in bytes a second, are about a fiftieth of a thin link, and of each processor.
-	linkFloor, processorFloor = 512 << 10, 4 << 20
+	// Bulk work gets at least so many bytes a second of a link, and of each processor.
+	linkFloor, processorFloor = 64 << 10, 4 << 20
 )
 
 // Config connects a Governor to what it measures.
@@ -50,7 +51,9 @@ type Governor struct {
 	mu                            sync.Mutex
 	inbound, outbound, processors resource
 	standbys                      shedder
-	last                          totals
+	// repairWait is for how many steps on end established subscriptions have waited to read history.
+	repairWait int
+	last       totals
 }
 
 // resource is a controller with the figures that a status shows.
@@ -130,10 +133,14 @@ func (g *Governor) step() {
 	g.limitLocked(g.Sends, &g.outbound)
 
 	// A standby's feed takes nothing of the outbound link.
-	before := g.standbys.shed
-	g.standbys.step(g.inbound.overloaded() || g.processors.overloaded(), slices)
+	before, in := g.standbys.shed, &g.inbound
+	g.repairWait = (g.repairWait + 1) * min(g.Reads.Waiting(queue.History), 1)
+	overloaded := in.overloaded() || g.processors.overloaded() || in.scarce() && g.repairWait > scarceFor/2
+	// A puller owns about as many slices as it stands by for.
+	fits := !in.scarce() || in.spare() > in.live/float64(max(2*slices-before, 1))
+	g.standbys.step(overloaded, fits, slices)
 	if g.standbys.shed != before {
-		g.inbound.overloadedSteps, g.processors.overloadedSteps = 0, 0
+		in.overloadedSteps, g.processors.overloadedSteps, g.repairWait = 0, 0, 0
 		g.config.Logger.Warn("changed how many standby slices are shed for want of capacity", "shed", g.standbys.shed, "of", slices)
 		g.ShedChanged.Raise()
 	}
@@ -175,6 +182,8 @@ func (g *Governor) Shed() int {
 type Room struct {
 	// Crowded says that its link or processors have lately been full. If not, it has more room than the rates say.
 	Crowded bool
+	// Full says that it has shed standbys, or that live work does not fit even so.
+	Full bool
 	// Reads and Sends are the gates' rates, and Inbound what the feeds bring.
 	Reads, Sends, Inbound float64
 }
@@ -185,6 +194,7 @@ func (g *Governor) Room() Room {
 	defer g.mu.Unlock()
 	return Room{
 		Crowded: g.inbound.scarce() || g.outbound.scarce() || g.processors.scarce(),
+		Full:    g.standbys.shed > 0 || g.inbound.overloaded() || g.outbound.overloaded() || g.processors.overloaded(),
 		Reads:   min(g.inbound.usual, g.processors.usual), Sends: min(g.outbound.usual, g.processors.usual), Inbound: g.inbound.live,
 	}
 }

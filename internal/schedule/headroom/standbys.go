@@ -14,8 +14,8 @@ type shedder struct {
 	returning      bool
 }
 
-// step takes whether live work is overloaded, and how many standby slices there are.
-func (s *shedder) step(overloaded bool, slices int) {
+// step takes whether live work is overloaded, whether one more slice seems to fit, and how many standby slices there are.
+func (s *shedder) step(overloaded, fits bool, slices int) {
 	s.calm += step
 	switch {
 	case overloaded:
@@ -24,7 +24,7 @@ func (s *shedder) step(overloaded bool, slices int) {
 			s.patience = min(2*s.patience, maxCalm)
 		}
 		s.shed, s.calm, s.returning = s.shed+(slices-s.shed+1)/2, 0, false
-	case s.calm < s.patience:
+	case s.calm < s.patience || !fits:
 	case s.shed > 0:
 		// Once one has come back, the others follow at the shortest pace.
 		s.shed, s.calm, s.returning = s.shed-1, s.patience-minCalm/2, true

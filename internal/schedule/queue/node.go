@@ -90,11 +90,12 @@ func (n *Node[T]) Next(now time.Duration) *Claim[T] {
 		return nil
 	}
 	c := n.pick(now)
+	ranks := n.ranksIn(c.Lane)
 	n.Remove(c)
 	n.starts++
 	turn := n.laneTurns[c.Lane]
 	turn.taken++
-	if turn.taken >= c.Ranks {
+	if turn.taken >= ranks {
 		turn = laneTurn{ended: n.starts}
 	}
 	n.classTurns[c.Class], n.laneTurns[c.Lane] = n.starts, turn
@@ -127,6 +128,20 @@ func (n *Node[T]) pick(now time.Duration) *Claim[T] {
 			cmp.Compare(a.Holder.running[a.Class], b.Holder.running[b.Class]),
 		)
 	})
+}
+
+// ranksIn is a lower bound: the same rank may wait at several pullers, and each names only its first.
+func (n *Node[T]) ranksIn(lane Lane) (ranks int) {
+	var firsts []uint64
+	for _, c := range n.claims {
+		if c.Lane == lane && !slices.Contains(firsts, c.Rank) {
+			firsts = append(firsts, c.Rank)
+		}
+		if c.Lane == lane {
+			ranks = max(ranks, c.Ranks, len(firsts))
+		}
+	}
+	return ranks
 }
 
 // Adopt counts tasks that already run, such as those started by the node's previous scheduler.
