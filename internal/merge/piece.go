@@ -162,7 +162,7 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (er
 			return err
 		}
 	}
-	if spare := p.merger.Spare; spare != nil && Bulk(message) {
+	if spare := p.merger.Spare; spare != nil && (message.Snapshot || !message.Established) {
 		if err := spare(ctx, p.puller, len(message.Changes)); err != nil {
 			return err
 		}
@@ -176,9 +176,6 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (er
 	}
 	return nil
 }
-
-// Bulk reports whether a message is a newcomer's work, and not live.
-func Bulk(message *pullerv1.ReadResponse) bool { return message.Snapshot || !message.Established }
 
 // scanningAfter knows the end of a leg's snapshot by its last page, which covers the whole span.
 func (p *piece) scanningAfter(message *pullerv1.ReadResponse) bool {

@@ -2,7 +2,6 @@ package puller
 
 import (
 	"context"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,7 +26,7 @@ type gateway struct {
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
 		Service: service, consumers: p.consumers, memory: budget.New(p.memoryShare(gatewayShare)),
-		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}, relayedBytes: &p.relayedBytes},
+		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}},
 	}
 }
 
@@ -64,22 +63,16 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 
 // gatewayCluster reaches this puller's own legs without a connection.
 type gatewayCluster struct {
-	self         string
-	local        *leg.Service
-	remote       merge.Remote
-	relayedBytes *atomic.Uint64
+	self   string
+	local  *leg.Service
+	remote merge.Remote
 }
 
 func (c gatewayCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
 	if puller == c.self {
 		return c.local.Serve(ctx, request, deliver)
 	}
-	return c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
-		if !merge.Bulk(message) {
-			c.relayedBytes.Add(uint64(len(message.Changes)))
-		}
-		return deliver(message)
-	})
+	return c.remote.Read(ctx, puller, request, deliver)
 }
 
 // spare makes a newcomer's changes from other pullers wait for this one's link too. A local leg's have done so.

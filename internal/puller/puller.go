@@ -98,8 +98,7 @@ type Puller struct {
 	gateway   *gateway
 	sinks     *sink.Host
 	draining  atomic.Bool
-	// relayedBytes is what its gateway streams have had from other pullers as live changes.
-	relayedBytes atomic.Uint64
+	sockets   headroom.Sockets
 	// standbySlices counts those with subscribed keys, and silentSeconds how long the feed's clock has stood still.
 	standbySlices, silentSeconds atomic.Int64
 
@@ -130,7 +129,8 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 
 func keepConnecting(ctx context.Context, config Config, connect func(*Puller) error) (*Puller, error) {
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
-		p := &Puller{config: config, peers: peers.New(config.PeerOptions...)}
+		p := &Puller{config: config}
+		p.peers = peers.New(append(p.sensed(), config.PeerOptions...)...)
 		err := connect(p)
 		if err == nil {
 			return p, nil
@@ -157,7 +157,7 @@ func (p *Puller) memoryShare(sixteenths int64) int64 {
 
 func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
-	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup}); err != nil {
+	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, NodeOptions: p.sensed()}); err != nil {
 		return err
 	}
 	etcd := clientv3.Config{
@@ -206,9 +206,7 @@ func (p *Puller) assemble(now uint64) {
 	})
 	p.headroom = headroom.New(headroom.Config{
 		Self: config.Advertise, Memory: p.memoryShare(backfillShare), Echo: p.store.Echo, Logger: config.Logger,
-		Inbound: func() (time.Duration, uint64) {
-			return p.feed.InboundDelay(), p.feed.ReceivedBytes() + p.relayedBytes.Load()
-		},
+		Sockets: &p.sockets, InboundDelay: p.feed.InboundDelay,
 		Standbys: func() int { return int(p.standbySlices.Load()) },
 	})
 	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Beside(config.DiskLimit / 16)}
@@ -243,8 +241,13 @@ func (p *Puller) Register(server grpc.ServiceRegistrar) {
 	p.sinks.Register(server)
 }
 
-// Sense returns a listener through which the puller learns when its outbound link is full.
-func (p *Puller) Sense(listener net.Listener) net.Listener { return p.headroom.Sense(listener) }
+// Sense returns a listener through which the puller learns when its link is full.
+func (p *Puller) Sense(listener net.Listener) net.Listener { return p.sockets.Listen(listener) }
+
+// sensed does the same for the connections that the puller makes.
+func (p *Puller) sensed() []grpc.DialOption {
+	return []grpc.DialOption{grpc.WithContextDialer(p.sockets.Dial)}
+}
 
 // API returns the public service.
 func (p *Puller) API() fairfeedv1.FairfeedServer { return p.gateway }

@@ -128,9 +128,11 @@ func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, er
 }
 
 func (s *Store) dial(address string, inFlightBytes int32) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, Reconnect,
+	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
+		Reconnect,
 		grpc.WithTransportCredentials(s.credentials),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(inFlightBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+	}, s.config.NodeOptions...)...)
 }

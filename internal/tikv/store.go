@@ -58,6 +58,8 @@ type Config struct {
 	TLS TLSFiles
 	// ResourceGroup, if set, is the store's resource group that snapshot pages are charged to.
 	ResourceGroup string
+	// NodeOptions apply to the connections to storage nodes.
+	NodeOptions []grpc.DialOption
 }
 
 // Store is a client of one store. It is safe for concurrent use.

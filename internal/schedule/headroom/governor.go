@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -27,10 +26,11 @@ type Config struct {
 	// Self is the puller's address, by which a status names it.
 	Self string
 	// Memory is for the pages that are being read, or wait for their consumers.
-	Memory int64
-	Echo   Echo
-	// Inbound returns how late the store's streams arrive, and all the bytes that they have brought.
-	Inbound func() (delay time.Duration, bytes uint64)
+	Memory  int64
+	Echo    Echo
+	Sockets *Sockets
+	// InboundDelay returns how late the store's streams arrive.
+	InboundDelay func() time.Duration
 	// Standbys returns how many slices the puller stands by for.
 	Standbys func() int
 	Logger   *slog.Logger
@@ -45,7 +45,6 @@ type Governor struct {
 
 	config   Config
 	echoes   echoes
-	sockets  sockets
 	runQueue runQueue
 
 	mu                            sync.Mutex
@@ -70,7 +69,6 @@ type resource struct {
 // totals is the counters at one step.
 type totals struct {
 	at                   time.Time
-	inBytes, outBytes    uint64
 	readBytes, sentBytes int64
 	processorTime        time.Duration
 }
@@ -87,11 +85,6 @@ func New(config Config) *Governor {
 	return g
 }
 
-// Sense returns a listener whose connections tell the governor when the outbound link is full.
-func (g *Governor) Sense(listener net.Listener) net.Listener {
-	return sensedListener{listener, &g.sockets}
-}
-
 // Run works until ctx ends.
 func (g *Governor) Run(ctx context.Context) {
 	var sensors sync.WaitGroup
@@ -106,10 +99,8 @@ func (g *Governor) Run(ctx context.Context) {
 
 func (g *Governor) step() {
 	now := totals{at: time.Now(), readBytes: g.Reads.Used().Bytes, sentBytes: g.Sends.Used().Bytes, processorTime: processorTime()}
-	var inDelay, outDelay time.Duration
-	inDelay, now.inBytes = g.config.Inbound()
-	outDelay, now.outBytes = g.sockets.sense()
-	slices := g.config.Standbys()
+	in, out := g.config.Sockets.sense()
+	inDelay, outDelay, slices := g.config.InboundDelay(), out.backlog(), g.config.Standbys()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -120,8 +111,8 @@ func (g *Governor) step() {
 	if g.outbound.total() > g.inbound.total() {
 		inQueue, outQueue = outQueue, inQueue
 	}
-	g.inbound.step(inQueue, inDelay, float64(now.inBytes-g.last.inBytes)/seconds, read)
-	g.outbound.step(outQueue, outDelay, float64(now.outBytes-g.last.outBytes)/seconds-sent, sent)
+	g.inbound.step(withLoss(inQueue, in), inDelay, float64(in.bytes)/seconds-read, read)
+	g.outbound.step(withLoss(outQueue, out), outDelay, float64(out.bytes)/seconds-sent, sent)
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	runnable := g.runQueue.delay()
 	g.processors.step(runnable, runnable*backlogTargets, 0, max(read, sent))
@@ -133,6 +124,10 @@ func (g *Governor) step() {
 	g.limitLocked(g.Sends, &g.outbound)
 
 	// A standby's feed takes nothing of the outbound link.
+	g.shedLocked(slices)
+}
+
+func (g *Governor) shedLocked(slices int) {
 	before, in := g.standbys.shed, &g.inbound
 	g.repairWait = (g.repairWait + 1) * min(g.Reads.Waiting(queue.History), 1)
 	overloaded := in.overloaded() || g.processors.overloaded() || in.scarce() && g.repairWait > scarceFor/2
@@ -144,6 +139,14 @@ func (g *Governor) step() {
 		g.config.Logger.Warn("changed how many standby slices are shed for want of capacity", "shed", g.standbys.shed, "of", slices)
 		g.ShedChanged.Raise()
 	}
+}
+
+// withLoss takes lost packets for a queue, since a policer or a small buffer drops what it would have delayed.
+func withLoss(queue time.Duration, f flow) time.Duration {
+	if f.lossy() {
+		return max(queue, 2*linkTarget)
+	}
+	return queue
 }
 
 // note follows a step, in which so much was used in all.

@@ -14,22 +14,37 @@ import (
 
 func TestOnlyAQueueThatMostBytesMeetCounts(t *testing.T) {
 	const mb = 1_000_000
-	sample := func(queued, acked uint64, heldByReader time.Duration) queueing {
-		return sendState{queuedBytes: queued, ackedBytes: acked, heldByReader: heldByReader}.since(sendState{queuedBytes: queued}, time.Second)
+	sample := func(queued, sent uint64, heldByReader time.Duration) backlog {
+		return socketState{queuedBytes: queued, out: flowCounts{bytes: sent}, heldByReader: heldByReader}.backlogSince(socketState{queuedBytes: queued}, time.Second)
 	}
 	prompt, queued := sample(0, 10*mb, 0), sample(2*mb, 10*mb, 0)
 	for name, c := range map[string]struct {
-		samples []queueing
-		want    time.Duration
+		waits []backlog
+		want  time.Duration
 	}{
-		"a full link":                  {[]queueing{queued, queued, prompt}, 200 * time.Millisecond},
-		"consumers behind thin links":  {[]queueing{sample(mb, mb, 0), sample(mb, mb, 0), prompt}, 0},
-		"a consumer that reads slowly": {[]queueing{sample(4*mb, 50*mb, time.Millisecond), prompt}, 0},
-		"a consumer that has stopped":  {[]queueing{sample(4*mb, 0, 0)}, 0},
-		"a burst that drained":         {[]queueing{sendState{ackedBytes: mb}.since(sendState{queuedBytes: mb}, time.Second)}, 0},
+		"a full link":                  {[]backlog{queued, queued, prompt}, 200 * time.Millisecond},
+		"consumers behind thin links":  {[]backlog{sample(mb, mb, 0), sample(mb, mb, 0), prompt}, 0},
+		"a consumer that reads slowly": {[]backlog{sample(4*mb, 50*mb, time.Millisecond), prompt}, 0},
+		"a consumer that has stopped":  {[]backlog{sample(4*mb, 0, 0)}, 0},
+		"a burst that drained":         {[]backlog{socketState{out: flowCounts{bytes: mb}}.backlogSince(socketState{queuedBytes: mb}, time.Second)}, 0},
 	} {
-		if got := medianByte(c.samples); got != c.want {
-			t.Errorf("%s: the delay is %v", name, got)
+		if got := (&flow{waits: c.waits}).backlog(); got != c.want {
+			t.Errorf("%s: the backlog is %v", name, got)
+		}
+	}
+}
+
+func TestOnlyLossThatMuchOfTheTrafficMeetsCounts(t *testing.T) {
+	for want, connections := range map[bool][]flowCounts{
+		true:  {{bytes: 10, packets: 100, troubled: 2}, {bytes: 10, packets: 100}},
+		false: {{bytes: 1, packets: 10, troubled: 5}, {bytes: 1000, packets: 10_000, troubled: 1}},
+	} {
+		var f flow
+		for _, counts := range connections {
+			f.count(flowCounts{}, counts)
+		}
+		if f.lossy() != want {
+			t.Errorf("%+v: lossy is %t", connections, f.lossy())
 		}
 	}
 }
@@ -43,9 +58,9 @@ func TestSocketsCountWhatWasSentAndForgetTheClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer plain.Close()
-	var s sockets
+	var s Sockets
 	client, dialErr := net.Dial("tcp", plain.Addr().String())
-	server, acceptErr := sensedListener{plain, &s}.Accept()
+	server, acceptErr := s.Listen(plain).Accept()
 	if err := errors.Join(dialErr, acceptErr); err != nil {
 		t.Fatal(err)
 	}
@@ -53,8 +68,9 @@ func TestSocketsCountWhatWasSentAndForgetTheClosed(t *testing.T) {
 	if _, err := server.Write(make([]byte, 1000)); err != nil {
 		t.Fatal(err)
 	}
-	for _, sent := s.sense(); sent < 1000; _, sent = s.sense() {
-		time.Sleep(time.Millisecond)
+	for sent := uint64(0); sent < 1000; time.Sleep(time.Millisecond) {
+		_, out := s.sense()
+		sent += out.bytes
 	}
 	_ = server.Close()
 	if s.sense(); len(s.open) != 0 {

@@ -2,6 +2,7 @@ package headroom
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"slices"
 	"sync"
@@ -9,96 +10,130 @@ import (
 	"time"
 )
 
-// socketsPerStep bounds the cost of sensing, however many consumers there are.
-const socketsPerStep = 256
+const (
+	// socketsPerStep bounds the cost of sensing, however many consumers there are.
+	socketsPerStep = 256
+	// A connection is losing packets if over one in lossyFrom is, and a link if those carry over one byte in lossyBytes.
+	lossyFrom, lossyBytes = 500, 3
+)
 
-// sockets senses how long the bytes that the puller sends wait for the network.
-type sockets struct {
+// Sockets senses the puller's link through the kernel's account of its connections. The zero value is ready.
+type Sockets struct {
 	mu   sync.Mutex
 	open []*socket
 	next int
-	// sentBytes is the total that the other ends have acknowledged.
-	sentBytes uint64
 }
 
 type socket struct {
 	conn   syscall.RawConn
-	last   sendState
+	last   socketState
 	lastAt time.Time
 }
 
-// sendState is the kernel's account of one connection's sending.
-type sendState struct {
-	ackedBytes, queuedBytes uint64
+// socketState is the kernel's account of one connection.
+type socketState struct {
+	in, out flowCounts
+	// queuedBytes are written and not yet acknowledged.
+	queuedBytes uint64
 	// heldByReader is the time for which the other end has had no room.
 	heldByReader, shortestRoundTrip time.Duration
 }
 
-// queueing is the delay that some traffic meets.
-type queueing struct {
-	delay          time.Duration
-	bytesPerSecond float64
+// flowCounts is the totals of one direction. A troubled packet was sent again, or came out of order.
+type flowCounts struct {
+	bytes             uint64
+	packets, troubled uint32
 }
+
+// flow is what passed one way since the last step. Its judgements go by bytes, so one
+// consumer behind a bad link of its own does not pass for a full link here.
+type flow struct {
+	bytes, lossyBytes uint64
+	// waits has the backlog of each connection that sent something.
+	waits []backlog
+}
+
+type backlog struct {
+	delay time.Duration
+	bytes uint64
+}
+
+// Dial makes a TCP connection that is sensed.
+func (s *Sockets) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return s.add(new(net.Dialer).DialContext(ctx, "tcp", address))
+}
+
+// Listen returns a listener whose connections are sensed.
+func (s *Sockets) Listen(listener net.Listener) net.Listener { return sensedListener{listener, s} }
 
 type sensedListener struct {
 	net.Listener
-	sockets *sockets
+	sockets *Sockets
 }
 
-func (l sensedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
+func (l sensedListener) Accept() (net.Conn, error) { return l.sockets.add(l.Listener.Accept()) }
+
+func (s *Sockets) add(conn net.Conn, err error) (net.Conn, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			l.sockets.mu.Lock()
-			defer l.sockets.mu.Unlock()
-			l.sockets.open = append(l.sockets.open, &socket{conn: raw, lastAt: time.Now()})
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.open = append(s.open, &socket{conn: raw, lastAt: time.Now()})
 		}
 	}
 	return conn, err
 }
 
-// sense returns the delay of the median byte, and all the bytes sent so far. By that
-// measure, one consumer behind a thin link of its own does not pass for a full link here.
-func (s *sockets) sense() (delay time.Duration, sentBytes uint64) {
+func (s *Sockets) sense() (in, out flow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var samples []queueing
 	for range min(len(s.open), socketsPerStep) {
 		s.next %= len(s.open)
 		socket := s.open[s.next]
-		state, err := readSendState(socket.conn)
+		now, err := readSocketState(socket.conn)
 		if err != nil { // it is closed
 			s.open = slices.Delete(s.open, s.next, s.next+1)
 			continue
 		}
-		samples = append(samples, state.since(socket.last, time.Since(socket.lastAt)))
-		s.sentBytes += state.ackedBytes - socket.last.ackedBytes
-		socket.last, socket.lastAt = state, time.Now()
+		in.count(socket.last.in, now.in)
+		out.count(socket.last.out, now.out)
+		out.waits = append(out.waits, now.backlogSince(socket.last, time.Since(socket.lastAt)))
+		socket.last, socket.lastAt = now, time.Now()
 		s.next++
 	}
-	return medianByte(samples), s.sentBytes
+	return in, out
 }
 
-// since measures the queue that stood at both looks: a burst that drains is no sign of a full link.
-func (now sendState) since(before sendState, elapsed time.Duration) queueing {
-	rate := float64(now.ackedBytes-before.ackedBytes) / elapsed.Seconds()
-	if rate == 0 || now.heldByReader > before.heldByReader {
-		return queueing{}
+func (f *flow) count(before, now flowCounts) {
+	f.bytes += now.bytes - before.bytes
+	if uint64(now.troubled-before.troubled)*lossyFrom > uint64(now.packets-before.packets) {
+		f.lossyBytes += now.bytes - before.bytes
 	}
-	standing := time.Duration(float64(min(now.queuedBytes, before.queuedBytes)) / rate * float64(time.Second))
-	return queueing{delay: max(standing-now.shortestRoundTrip, 0), bytesPerSecond: rate}
 }
 
-func medianByte(samples []queueing) time.Duration {
-	slices.SortFunc(samples, func(a, b queueing) int { return cmp.Compare(a.delay, b.delay) })
-	var half float64
-	for _, sample := range samples {
-		half += sample.bytesPerSecond / 2
+func (f *flow) lossy() bool { return f.lossyBytes*lossyBytes > f.bytes }
+
+// backlogSince measures the queue that stood at both looks: a burst that drains is no sign of a full link.
+func (now socketState) backlogSince(before socketState, elapsed time.Duration) backlog {
+	sent := now.out.bytes - before.out.bytes
+	if sent == 0 || now.heldByReader > before.heldByReader {
+		return backlog{}
 	}
-	for _, sample := range samples {
-		half -= sample.bytesPerSecond
-		if half <= 0 {
-			return sample.delay
+	standing := time.Duration(float64(min(now.queuedBytes, before.queuedBytes)) / float64(sent) * float64(elapsed))
+	return backlog{delay: max(standing-now.shortestRoundTrip, 0), bytes: sent}
+}
+
+// backlog returns that of the median byte.
+func (f *flow) backlog() time.Duration {
+	slices.SortFunc(f.waits, func(a, b backlog) int { return cmp.Compare(a.delay, b.delay) })
+	var all, passed uint64
+	for _, wait := range f.waits {
+		all += wait.bytes
+	}
+	for _, wait := range f.waits {
+		passed += wait.bytes
+		if 2*passed >= all {
+			return wait.delay
 		}
 	}
 	return 0

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func readSendState(conn syscall.RawConn) (sendState, error) {
+func readSocketState(conn syscall.RawConn) (socketState, error) {
 	var info *unix.TCPInfo
 	var queued int
 	var infoErr, queuedErr error
@@ -17,10 +17,12 @@ func readSendState(conn syscall.RawConn) (sendState, error) {
 		queued, queuedErr = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 	})
 	if err := cmp.Or(err, infoErr, queuedErr); err != nil {
-		return sendState{}, err
+		return socketState{}, err
 	}
-	return sendState{
-		ackedBytes: info.Bytes_acked, queuedBytes: uint64(queued),
+	return socketState{
+		in:           flowCounts{bytes: info.Bytes_received, packets: info.Data_segs_in, troubled: info.Rcv_ooopack},
+		out:          flowCounts{bytes: info.Bytes_acked, packets: info.Data_segs_out, troubled: info.Total_retrans},
+		queuedBytes:  uint64(queued),
 		heldByReader: time.Duration(info.Rwnd_limited) * time.Microsecond, shortestRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, nil
 }

@@ -7,4 +7,6 @@ import (
 	"syscall"
 )
 
-func readSendState(syscall.RawConn) (sendState, error) { return sendState{}, errors.ErrUnsupported }
+func readSocketState(syscall.RawConn) (socketState, error) {
+	return socketState{}, errors.ErrUnsupported
+}

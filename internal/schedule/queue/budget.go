@@ -25,8 +25,10 @@ type Budget[T Costly] struct {
 	// credit is the bytes that may go, as of creditAt.
 	credit   float64
 	creditAt time.Duration
-	memory   int64
-	used     Cost
+	// savingFor is the most that a task in turn has cost since none waited. Small tasks that pass it leave its savings alone.
+	savingFor int64
+	memory    int64
+	used      Cost
 	// served is each class's bytes over its weight.
 	served [Classes]float64
 }
@@ -56,10 +58,14 @@ func (b *Budget[T]) Settle(extra Cost) {
 // which is Forever if nothing waits, or memory is short.
 func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
 	b.accrue(now)
-	t, dearest := b.pick()
+	t := b.pick()
 	// Tasks are saved up for, since a debt would hold up a repair that comes next.
-	b.credit = min(b.credit, float64(dearest)+b.bytesPerSecond*burst.Seconds())
+	if t != nil {
+		b.savingFor = max(b.savingFor, t.Value.Cost().Bytes)
+	}
+	b.credit = min(b.credit, float64(b.savingFor)+b.bytesPerSecond*burst.Seconds())
 	if t == nil {
+		b.savingFor = 0
 		return nil, Forever
 	}
 	cost := t.Value.Cost()
@@ -81,17 +87,14 @@ func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
 }
 
 // pick is the whole ordering rule for a budget: the lane in turn of the class that would
-// then have had the least for its weight. It also returns the most bytes that any class asks for next.
-func (b *Budget[T]) pick() (best *Task[T], dearest int64) {
+// then have had the least for its weight.
+func (b *Budget[T]) pick() (best *Task[T]) {
 	for class := range Classes {
-		if t := b.inTurnOf(class); t != nil {
-			dearest = max(dearest, t.Value.Cost().Bytes)
-			if best == nil || b.servedWith(t) < b.servedWith(best) {
-				best = t
-			}
+		if t := b.inTurnOf(class); t != nil && (best == nil || b.servedWith(t) < b.servedWith(best)) {
+			best = t
 		}
 	}
-	return best, dearest
+	return best
 }
 
 func (b *Budget[T]) servedWith(t *Task[T]) float64 {

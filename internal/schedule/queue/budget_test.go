@@ -94,3 +94,18 @@ func TestABudgetLendsOnlyTheMemoryItHas(t *testing.T) {
 		t.Errorf("with half free, a row larger than the budget goes, and nothing after it; it has lent %d", budget.Used().Memory)
 	}
 }
+
+func TestSmallTasksThatKeepComingDoNotStarveALargeOne(t *testing.T) {
+	budget := queue.NewBudget[*spender](mb, 0)
+	large := newSpender(queue.Lane{}, 2, mb/2, 0)
+	budget.Add(&large.task)
+	for now := time.Duration(0); large.task.Waiting(); now += 10 * time.Millisecond {
+		if now > 2*time.Second {
+			t.Fatal("half of the rate is unused, and the large task still waits")
+		}
+		budget.Add(&newSpender(queue.Lane{}, 1, mb/200, 0).task)
+		for task, _ := budget.Next(now); task != nil; {
+			task, _ = budget.Next(now)
+		}
+	}
+}
