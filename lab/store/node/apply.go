@@ -29,7 +29,9 @@ func (n *node) keepTime(ctx context.Context) error {
 		gap = idleGap
 		if n.workload != nil {
 			n.advanceLocked()
-			if n.recorder.Registrations > 0 && n.due.dueBy(n.frontier+workload.Ticks(gap)) || n.transactionsDueLocked(gap) {
+			// A short catch-up must not slip between the writes to keys that look raw.
+			watched := n.recorder.Registrations > 0 || !n.layout.Raw().Empty()
+			if watched && n.due.dueBy(n.frontier+workload.Ticks(gap)) || n.transactionsDueLocked(gap) {
 				gap = stepGap
 			}
 		}
