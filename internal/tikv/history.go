@@ -13,10 +13,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// A history read of a fragile shard is given up when writes have ended it this often in a row, with nothing gained.
+// Writes may end a history read of a fragile shard this often in vain, and as often again for each time that
+// it got further. Giving up loses all that it has read, so the more it has, the longer it persists.
 const maxInterruptions = 8
 
-var interruptionBackoff = wait.Backoff{First: 10 * time.Millisecond, Max: 200 * time.Millisecond}
+var interruptionBackoff = wait.Backoff{First: 5 * time.Millisecond, Max: 50 * time.Millisecond}
 
 // ErrInterrupted means that a shard's unfed keys are written too often for a catch-up to get anywhere.
 var ErrInterrupted = errors.New(`writes to keys that begin with "r" end every catch-up`)
@@ -68,14 +69,14 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
 
 	read := historyRead{HistoryRequest: request, stream: stream, visit: visit}
-	for fruitless := 0; fruitless < maxInterruptions; {
+	for fruitless, tries := 0, maxInterruptions; tries > 0; tries-- {
 		before := read.visited
 		err := read.resume()
 		if refusal, ok := errors.AsType[*ShardError](err); !ok || refusal.Reason != ShardNotFound || !request.Route.Fragile() {
 			return err
 		}
 		if read.visited > before {
-			fruitless = 0
+			fruitless, tries = 0, min(tries+maxInterruptions, maxInterruptions*maxInterruptions)
 			continue
 		}
 		fruitless++
@@ -83,7 +84,9 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 		if _, _, err := s.ScanLocks(ctx, request.Route, 0); err != nil {
 			return err
 		}
-		interruptionBackoff.Sleep(ctx, fruitless)
+		if !interruptionBackoff.Sleep(ctx, fruitless) {
+			return ctx.Err()
+		}
 	}
 	return ErrInterrupted
 }

@@ -122,6 +122,7 @@ func New(config Config) *Feed {
 		nodes:   make(map[uint64]*node),
 		backoff: retryBackoff,
 		watches: make(map[*Watch]struct{}),
+		blocked: make(map[uint64]map[uint64]tikv.Route),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}

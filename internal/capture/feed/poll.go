@@ -12,8 +12,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// pollInterval is the rest between the polls of a shard that is being written. An idle one rests for its node's resolved interval.
-const pollInterval = 200 * time.Millisecond
+const (
+	// pollInterval is the rest between the polls of a shard that is being written.
+	pollInterval = 200 * time.Millisecond
+	// So many polled neighbours make an idle shard rest for a second, which is TiKV's default resolved interval.
+	crowdOfPolls = maxLeafShards / 2
+)
 
 // poll advances a shard for which a registration is of no use: it has unfed keys, or writes
 // to its neighbouring unfed keys end its registrations. See journal/r-keys.md.
@@ -97,8 +101,10 @@ func (n *node) endPollLocked(s *shard, p *poll, err error) {
 		n.logPollLocked(s, p)
 	}
 	rest := pollInterval
-	if len(p.rows) == 0 {
-		rest = max(rest, time.Duration(n.pulse.roundTicks)*tickInterval)
+	if len(p.rows) == 0 && p.to == p.now {
+		// An idle shard is kept as fresh as its node's others, unless it is one of so many that the polls would be a load.
+		crowd := min(time.Duration(s.leaf.summarize().states[polled])*time.Second/crowdOfPolls, time.Second)
+		rest = max(rest, crowd, time.Duration(n.pulse.roundTicks)*tickInterval)
 	}
 	*a = attempt{began: time.Now().Add(rest), hinted: true, pollUntil: a.pollUntil}
 	if p.to < p.now && tso.Sub(p.now, p.to) >= resolveAfter {

@@ -39,17 +39,18 @@ func (f *Feed) resolveLocks(ctx context.Context) {
 	blockers := make(map[uint64]*blocker)
 	for f.wakeResolver.Wait(ctx) {
 		maps.DeleteFunc(blockers, func(_ uint64, b *blocker) bool { return !b.busy.Load() && time.Since(b.next) > resolveAfter })
-		for startTS, routes := range f.takeBlocked() {
+		for startTS, routes := range f.takeBlocked(blockers) {
 			b := blockers[startTS]
 			if b == nil {
 				b = new(blocker)
 				blockers[startTS] = b
 			}
-			if b.busy.Load() || time.Until(b.next) > 0 {
+			if time.Until(b.next) > 0 {
 				continue
 			}
 			b.busy.Store(true)
 			running.Go(func() error {
+				defer f.wakeResolver.Raise()
 				defer b.busy.Store(false)
 				alive, err := f.resolveTransaction(ctx, startTS, slices.Collect(maps.Values(routes)), lockTimeout.Delay(b.failures+1))
 				b.next = time.Now().Add(min(alive, resolveAfter))
@@ -64,12 +65,18 @@ func (f *Feed) resolveLocks(ctx context.Context) {
 	_ = running.Wait()
 }
 
-func (f *Feed) takeBlocked() map[uint64]map[uint64]tikv.Route {
+// takeBlocked leaves the shards of busy blockers for their next turn.
+func (f *Feed) takeBlocked(blockers map[uint64]*blocker) map[uint64]map[uint64]tikv.Route {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	blocked := f.blocked
-	f.blocked = nil
-	return blocked
+	taken := make(map[uint64]map[uint64]tikv.Route)
+	for startTS, routes := range f.blocked {
+		if b := blockers[startTS]; b == nil || !b.busy.Load() {
+			taken[startTS] = routes
+			delete(f.blocked, startTS)
+		}
+	}
+	return taken
 }
 
 // resolveTransaction asks one shard whether the transaction is alive, and clears the others if not.

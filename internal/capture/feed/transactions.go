@@ -83,9 +83,6 @@ func (n *node) heldForLocked(ts uint64) time.Duration {
 }
 
 func (f *Feed) blockLocked(s *shard, startTS uint64) {
-	if f.blocked == nil {
-		f.blocked = make(map[uint64]map[uint64]tikv.Route)
-	}
 	if f.blocked[startTS] == nil {
 		f.blocked[startTS] = make(map[uint64]tikv.Route)
 	}

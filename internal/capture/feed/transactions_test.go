@@ -31,7 +31,7 @@ func TestEveryOldTransactionOfAShardGoesToTheResolver(t *testing.T) {
 		locks := []tikv.Row{prewrite("b", "1", first), prewrite("c", "1", first+1), prewrite("d", "1", young)}
 		r.send(left, locks...)
 		r.hold(3, first, locks...)
-		if blocked := r.takeBlocked(); len(blocked) != 2 || blocked[young] != nil {
+		if blocked := r.takeBlocked(nil); len(blocked) != 2 || blocked[young] != nil {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -57,7 +57,7 @@ func TestOldLockInACatchUpGoesToTheResolverAtOnce(t *testing.T) {
 		r.start(left)
 		old := tso.Add(r.Now(), -resolveAfter)
 		r.send(left, prewrite("b", "1", old), prewrite("c", "1", r.Now()), initialized)
-		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[old]) != 1 {
+		if blocked := r.takeBlocked(nil); len(blocked) != 1 || len(blocked[old]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})

@@ -96,7 +96,7 @@ func TestLongTransactionIsSetApartOnceAndReported(t *testing.T) {
 		if registrations != 1 || r.groups[left.Shard] == r.groups[right.Shard] {
 			r.t.Fatalf("%d registrations left the shards in groups %v", registrations, r.groups)
 		}
-		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+		if blocked := r.takeBlocked(nil); len(blocked) != 1 || len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 		if slowest := r.Slowest(set("a", "q"), 1)[0]; !strings.Contains(slowest.WaitingFor, "transaction") {
@@ -122,7 +122,7 @@ func TestDeadTransactionThatStopsAWholeStreamGoesToTheResolver(t *testing.T) {
 				}
 			}
 		}
-		if blocked := r.takeBlocked(); len(blocked[startTS]) != 1 {
+		if blocked := r.takeBlocked(nil); len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -137,7 +137,7 @@ func TestShardHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 			r.resolve(startTS, left)
 			r.round(right)
 		}
-		if blocked := r.takeBlocked(); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+		if blocked := r.takeBlocked(nil); len(blocked) != 1 || len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -151,7 +151,7 @@ func TestWholeStreamHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 			r.resolve(startTS, left, right)
 			r.round()
 		}
-		if blocked := r.takeBlocked(); len(blocked[startTS]) != 2 {
+		if blocked := r.takeBlocked(nil); len(blocked[startTS]) != 2 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
