@@ -44,7 +44,7 @@ func parse(text string) (destination.Destination, error) {
 	case err != nil || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return nil, errors.New("it is not SCHEME://HOST:PORT/PATH?NAME=VALUE")
 	case kinds[uri.Scheme] == nil:
-		return nil, errors.New("it must begin with kafka://, https://, http://, s3:// or file:")
+		return nil, errors.New("it must begin with kafka://, https://, http://, file: or s3://")
 	case uri.User != nil:
 		return nil, errors.New("it holds a user name or password, which would be stored and shown; give a parameter the value secret:NAME instead")
 	case uri.Fragment != "":

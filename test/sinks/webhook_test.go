@@ -1,0 +1,132 @@
+package sinks
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+)
+
+var signingSecret = "whsec_" + base64.StdEncoding.EncodeToString([]byte("thirty-two bytes that sign hooks"))
+
+// receiver keeps the requests whose signatures the Standard Webhooks library accepts.
+type receiver struct {
+	rig      *rig
+	address  string
+	verifier *standardwebhooks.Webhook
+	failing  atomic.Bool
+	requests atomic.Int64
+	// flaky makes it take some requests, and answer that it has not.
+	flaky atomic.Bool
+	// unordered lets requests be read in parallel, with none dropped.
+	unordered bool
+
+	mu     sync.Mutex
+	byPath map[string][]request
+}
+
+type request struct {
+	id   string
+	body []byte
+}
+
+func startReceiver(r *rig, route func(string) string) *receiver {
+	rc := &receiver{rig: r, verifier: must(standardwebhooks.NewWebhook(signingSecret)), byPath: map[string][]request{}}
+	server := httptest.NewServer(rc)
+	r.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	rc.address = route(server.Listener.Addr().String())
+	return rc
+}
+
+func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, body); err != nil {
+		return // The sender has died.
+	}
+	if err := rc.verifier.Verify(body, r.Header); err != nil {
+		rc.rig.Errorf("the verifier refused a request: %v", err)
+	}
+	count := rc.requests.Add(1)
+	if rc.failing.Load() {
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader([]int{http.StatusTooManyRequests, http.StatusServiceUnavailable}[count%2])
+		return
+	}
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	rc.byPath[r.URL.Path] = append(rc.byPath[r.URL.Path], request{r.Header.Get("Webhook-Id"), body})
+	if rc.flaky.Load() && count%200 == 0 {
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+}
+
+func (rc *receiver) uri(name, params string) string {
+	return fmt.Sprintf("http://%s/%s?signing-secret=%s&%s", rc.address, name, rc.rig.secret("signing", signingSecret), params)
+}
+
+func (rc *receiver) fail() func() {
+	rc.failing.Store(true)
+	return func() { rc.failing.Store(false) }
+}
+
+func (rc *receiver) received(name string) []request {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	return rc.byPath["/"+name]
+}
+
+func (rc *receiver) read(name string, begin func() func(record)) {
+	requests := rc.received(name)
+	if !rc.unordered {
+		apply(requests, begin())
+		return
+	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	for share := range slices.Chunk(requests, len(requests)/runtime.NumCPU()+1) {
+		visit := begin()
+		reading.Go(func() { apply(share, visit) })
+	}
+}
+
+type batch struct {
+	notice
+	Payload []jsonChange
+	Length  int
+}
+
+// apply does what the manual asks of a receiver: it drops a repeated id, and a session below the part's highest.
+func apply(requests []request, visit func(record)) {
+	var marks watermarks
+	seen, sessions := map[string]bool{}, map[int]uint64{}
+	for _, request := range requests {
+		var b batch
+		check(json.Unmarshal(request.body, &b))
+		if b.Length != len(b.Payload) {
+			panic(fmt.Sprintf("a wrong length in %s", request.body))
+		}
+		if seen[request.id] || b.Session < sessions[b.Part] {
+			continue
+		}
+		seen[request.id], sessions[b.Part] = true, b.Session
+		for _, c := range b.Payload {
+			r := c.record()
+			r.watermark = marks.lowest
+			visit(r)
+		}
+		if b.Watermark != 0 {
+			marks.add(b.notice)
+		}
+	}
+}
