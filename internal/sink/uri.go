@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -18,6 +19,8 @@ import (
 
 // maxURIBytes keeps a subscription's record small, since each takeover rewrites it.
 const maxURIBytes = 4096
+
+var brokerList = regexp.MustCompile(`^kafka://([^/?#@]*)([/?#].*)?$`)
 
 var kinds = map[string]func(*url.URL, *destination.Params) (destination.Destination, error){
 	"kafka": kafka.Parse,
@@ -39,7 +42,7 @@ func Parse(text string) (destination.Destination, error) {
 }
 
 func parse(text string) (destination.Destination, error) {
-	uri, err := url.Parse(text)
+	uri, err := parseURL(text)
 	switch {
 	case err != nil || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return nil, errors.New("it is not SCHEME://HOST:PORT/PATH?NAME=VALUE")
@@ -56,4 +59,17 @@ func parse(text string) (destination.Destination, error) {
 		return nil, err
 	}
 	return parsed, params.Err()
+}
+
+// parseURL also takes a list of hosts, which url.Parse refuses unless it looks like one host.
+func parseURL(text string) (*url.URL, error) {
+	match := brokerList.FindStringSubmatch(text)
+	if match == nil {
+		return url.Parse(text)
+	}
+	uri, err := url.Parse("kafka://" + match[2])
+	if err == nil {
+		uri.Host = match[1]
+	}
+	return uri, err
 }

@@ -194,11 +194,11 @@ func BenchmarkBesideLarkspur(b *testing.B) {
 }
 
 func runSinkBeside(b *testing.B, r *rig, outage bool) {
-	at := func(seconds time.Duration) time.Time { return workload.Time(r.truth.Zero()).Add(seconds * time.Second) }
+	at := workload.Time(r.truth.Zero()).Add
 	var refused atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
-		if now := time.Now(); outage && now.After(at(10)) && now.Before(at(130)) {
+		if now := time.Now(); outage && now.After(at(10*time.Second)) && now.Before(at(130*time.Second)) {
 			refused.Add(1)
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}

@@ -36,7 +36,7 @@ func (e Environment) Read(secret Secret) (string, error) {
 		return "", nil
 	}
 	if e.SecretDir == "" {
-		return "", fmt.Errorf("secret %q cannot be read, since the process was started without --sink-secrets", secret)
+		return "", errors.New("the URI names a secret, but the process was started without --sink-secrets")
 	}
 	data, err := os.ReadFile(filepath.Join(e.SecretDir, string(secret)))
 	// The name is left out, since the likeliest wrong name is the secret itself.

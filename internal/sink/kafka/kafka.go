@@ -84,8 +84,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		params.Failf("sasl-mechanism, sasl-user and sasl-password go together")
 	}
 	for host := range strings.SplitSeq(uri.Host, ",") {
-		broker := url.URL{Host: host}
-		if broker.Hostname() == "" {
+		broker, err := url.Parse("//" + host)
+		if err != nil || broker.Hostname() == "" {
 			return nil, errors.New("it lacks a broker; write kafka://HOST:PORT,HOST:PORT/TOPIC")
 		}
 		k.brokers = append(k.brokers, net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPort)))

@@ -3,7 +3,9 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"net"
 	"slices"
@@ -21,6 +23,7 @@ import (
 
 const (
 	transactionTimeout = time.Minute
+	abortTimeout       = 2 * time.Second
 	bufferedBytes      = 8 << 20
 	bufferedRecords    = 32 << 10
 	linger             = 5 * time.Millisecond
@@ -67,13 +70,16 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 
 func (w *writer) start(connection []kgo.Opt, transactionalID string) error {
 	topic, err := w.describeTopic(w.ctx, connection)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: the broker hung up, as it does when TLS or SASL is missing or wrong", err)
+	}
 	if err != nil {
 		return err
 	}
 	w.partitionCount.Store(int32(topic.partitions))
 	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), topic.maxMessageBytes)
 	w.client, err = kgo.NewClient(append(connection,
-		kgo.WithContext(w.ctx), kgo.MetadataMinAge(metadataAge),
+		kgo.MetadataMinAge(metadataAge),
 		kgo.TransactionalID(transactionalID), kgo.TransactionTimeout(transactionTimeout),
 		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
 		kgo.ProducerBatchMaxBytes(int32(topic.maxMessageBytes)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
@@ -207,10 +213,17 @@ func (w *writer) commit() error {
 	return w.client.EndTransaction(w.ctx, kgo.TryCommit)
 }
 
-// Close leaves an open transaction to be aborted by the next producer, or else by its timeout.
+// Close tries to abort an open transaction, which holds up its partitions' readers
+// until the part's next producer starts, or else until it times out.
 func (w *writer) Close() {
 	w.fail(nil)
-	if w.client != nil {
-		w.client.Close()
+	if w.client == nil {
+		return
+	}
+	defer w.client.Close()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), abortTimeout)
+	defer cancel()
+	if w.inTransaction && w.client.AbortBufferedRecords(ctx) == nil {
+		_ = w.client.EndTransaction(ctx, kgo.TryAbort)
 	}
 }

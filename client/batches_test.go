@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+)
+
+func playEvents(events ...Event) func(context.Context) (Event, error) {
+	return func(context.Context) (Event, error) {
+		if len(events) == 0 {
+			return Event{}, io.EOF
+		}
+		event := events[0]
+		events = events[1:]
+		return event, nil
+	}
+}
+
+func rowsEvent(changes ...Change) Event {
+	event := Event{Kind: Rows}
+	for _, c := range changes {
+		event.encoded = change.Append(event.encoded, &c)
+	}
+	return event
+}
+
+func putAt(key string, ts uint64) Change {
+	return Change{Key: []byte(key), Value: []byte("value"), CommitTS: ts, Op: Put}
+}
+
+// nextBatch returns the next batch's changes as key@timestamp.
+func nextBatch(t rapid.TB, batches *Batches) (batch *Batch, changes []string) {
+	batch, err := batches.Next(context.Background())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for c, err := range batch.Changes() {
+		if err != nil {
+			t.Fatal(err)
+		}
+		changes = append(changes, fmt.Sprintf("%s@%03d", c.Key, c.CommitTS))
+	}
+	return batch, changes
+}
+
+// Each of three keys changes at every timestamp. They run ahead of the checkpoints unevenly, and are rewound and reopened.
+func TestEachBatchHoldsExactlyWhatItsPositionAdds(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		var (
+			events     []Event
+			checkpoint uint64
+			names      = []string{"a", "b", "c"}
+			sent       = make([]uint64, len(names))
+		)
+		for range rapid.IntRange(1, 60).Draw(t, "events") {
+			key := rapid.IntRange(0, len(names)-1).Draw(t, "key")
+			switch rapid.IntRange(0, 9).Draw(t, "kind") {
+			case 0:
+				events, sent = append(events, Event{Kind: Opened, TS: checkpoint}), []uint64{checkpoint, checkpoint, checkpoint}
+			case 1:
+				sent[key] = rapid.Uint64Range(checkpoint, sent[key]).Draw(t, "rewind")
+				only := &fairfeedv1.KeyRange{Start: []byte(names[key]), End: []byte(names[key] + "\x00")}
+				events = append(events, Event{Kind: Rewind, TS: sent[key], Ranges: []*fairfeedv1.KeyRange{only}})
+			case 2, 3, 4:
+				checkpoint = rapid.Uint64Range(checkpoint, slices.Min(sent)).Draw(t, "checkpoint")
+				events = append(events, Event{Kind: Checkpoint, TS: checkpoint, Watermark: checkpoint})
+			default:
+				var changes []Change
+				for _, key := range rapid.SliceOfN(rapid.IntRange(0, len(names)-1), 1, 8).Draw(t, "keys") {
+					sent[key]++
+					changes = append(changes, putAt(names[key], sent[key]))
+				}
+				events = append(events, rowsEvent(changes...))
+			}
+		}
+		memory := rapid.SampledFrom([]int64{1, 300, 1 << 20}).Draw(t, "memory")
+		batches := newBatches(playEvents(events...), BatchOptions{MemoryBytes: memory, Dir: dir})
+		var covered uint64
+		for _, event := range events {
+			if event.Kind != Checkpoint {
+				continue
+			}
+			var want []string
+			for _, name := range names {
+				for ts := covered + 1; ts <= event.TS; ts++ {
+					want = append(want, fmt.Sprintf("%s@%03d", name, ts))
+				}
+			}
+			batch, got := nextBatch(t, batches)
+			slices.SortStableFunc(got, func(a, b string) int { return int(a[0]) - int(b[0]) })
+			if covered = event.TS; batch.Watermark != event.Watermark || !slices.Equal(got, want) || batches.held.memoryLeft < 0 {
+				t.Fatalf("the batch up to %d holds %v, want %v; %d bytes of memory are left", batch.TS, got, want, batches.held.memoryLeft)
+			}
+		}
+		batches.Close()
+		if left, _ := os.ReadDir(dir); len(left) > 0 || batches.held.memoryLeft != memory {
+			t.Fatalf("Close left %d files, and %d of %d bytes of memory", len(left), batches.held.memoryLeft, memory)
+		}
+	})
+}
+
+func TestASnapshotRowGoesWithThePositionThatCoversIt(t *testing.T) {
+	row := Change{Key: []byte("row"), Value: []byte("value"), CommitTS: 9, Op: Snapshot}
+	batches := newBatches(playEvents(
+		rowsEvent(putAt("early", 4), putAt("late", 7), row), Event{Kind: Checkpoint, TS: 5}, Event{Kind: Checkpoint, TS: 9, Watermark: 9},
+	), BatchOptions{Dir: t.TempDir()})
+	defer batches.Close()
+	first, got := nextBatch(t, batches)
+	if want := []string{"early@004", "row@009"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if _, got := nextBatch(t, batches); !slices.Equal(got, []string{"late@007"}) {
+		t.Errorf("then got %v", got)
+	}
+	var errs []error
+	for _, err := range first.Changes() {
+		errs = append(errs, err)
+	}
+	if !slices.Equal(errs, []error{errExpired}) {
+		t.Errorf("reading an earlier batch gave %v", errs)
+	}
+}
+
+func TestBatchesFailForGoodWhenTheDiskIsFull(t *testing.T) {
+	large := putAt("large", 1)
+	large.Value = make([]byte, 1000)
+	batches := newBatches(playEvents(rowsEvent(large), Event{Kind: Checkpoint, TS: 1}), BatchOptions{MemoryBytes: 100, DiskBytes: 500, Dir: t.TempDir()})
+	defer batches.Close()
+	for range 2 {
+		if batch, err := batches.Next(t.Context()); !errors.Is(err, scratch.ErrFull) {
+			t.Errorf("got %v and %v, after a change was dropped", batch, err)
+		}
+	}
+}

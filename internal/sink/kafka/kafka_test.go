@@ -1,0 +1,149 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+var (
+	must    = sinktest.Must
+	changes = sinktest.Changes
+	noEnv   destination.Environment
+	nowhere destination.Checkpoint
+)
+
+type fixture struct {
+	*testing.T
+	*kfake.Cluster
+}
+
+func newFixture(t *testing.T, options ...kfake.Opt) fixture {
+	t.Parallel()
+	cluster := kfake.MustCluster(options...)
+	t.Cleanup(cluster.Close)
+	return fixture{t, cluster}
+}
+
+func (f fixture) sink(params string) destination.Destination {
+	return sinktest.Parse(f, Parse, "kafka://"+f.ListenAddrs()[0]+"/orders?partition-num=1&write-timeout=20s&"+params)
+}
+
+func (f fixture) open(part destination.Part) destination.Writer {
+	return sinktest.Open(f, f.sink(""), noEnv, part)
+}
+
+// expect reads what is committed, up to the value "end".
+func (f fixture) expect(want ...string) {
+	f.Helper()
+	client, err := kgo.NewClient(kgo.SeedBrokers(f.ListenAddrs()...), kgo.ConsumeTopics("orders"), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	must(f, err)
+	defer client.Close()
+	var got []string
+	for !slices.Contains(got, "k=end") {
+		client.PollFetches(f.Context()).EachRecord(func(r *kgo.Record) { got = append(got, string(r.Key)+"="+string(r.Value)) })
+	}
+	if !slices.Equal(got, want) {
+		f.Errorf("the topic holds %.40q, want %.40q", got, want)
+	}
+}
+
+func deliver(w destination.Writer, texts ...string) error {
+	if err := w.Write(changes(texts...)); err != nil {
+		return err
+	}
+	return w.Flush(nowhere)
+}
+
+func TestKafkaFencesAFormerOwnerWhoHasNotHeard(t *testing.T) {
+	f := newFixture(t)
+	former := f.open(sinktest.Part(1))
+	must(t, deliver(former, "k=1"))
+	successor := f.open(sinktest.Part(2))
+	must(t, deliver(successor, "k=2", "k=3"))
+	if deliver(former, "k=2") == nil {
+		t.Error("the former owner could write")
+	}
+	must(t, deliver(successor, "k=end"))
+	f.expect("k=1", "k=2", "k=3", "k=end")
+}
+
+func TestAFormerOwnerWhoStartsLastWritesNothing(t *testing.T) {
+	f := newFixture(t)
+	stale := sinktest.Part(1)
+	stale.Confirm = func(context.Context) error { return errors.New("another owner") }
+	_, err := f.sink("").Open(t.Context(), noEnv, stale)
+	sinktest.Fails(t, err, "another owner")
+}
+
+// A change of parts gives a key to a producer with another transactional id.
+func TestAFormerOwnerWithAnotherIDCannotCommit(t *testing.T) {
+	f := newFixture(t)
+	var displaced error
+	part := sinktest.Part(1)
+	part.Number, part.Confirm = 1, func(context.Context) error { return displaced }
+	former := f.open(part)
+	displaced = errors.New("another owner")
+	successor := f.open(sinktest.Part(2))
+	must(t, deliver(successor, "k=2"))
+	sinktest.Fails(t, deliver(former, "k=1"), "another owner")
+	former.Close()
+	must(t, deliver(successor, "k=end"))
+	f.expect("k=2", "k=end")
+}
+
+func TestARowOverTheTopicsLimitStopsTheSink(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "2000000"}))
+	fits := "k=" + strings.Repeat("x", 2_000_000-framingBytes-1)
+	w := sinktest.Open(t, f.sink("compression=none"), noEnv, sinktest.Part(1))
+	must(t, deliver(w, fits))
+	sinktest.Stops(t, deliver(w, "a=1", fits+"x", "k=later"), `key "k" at 2 takes 2000001 bytes, over the limit of 2000000`)
+	must(t, deliver(f.open(sinktest.Part(2)), "k=end"))
+	f.expect(fits, "k=end")
+
+	w = sinktest.Open(t, f.sink("max-message-bytes=2048"), noEnv, sinktest.Part(3))
+	sinktest.Stops(t, deliver(w, fits), "over the limit of 2048")
+}
+
+func TestARefusedRecordFailsTheFlush(t *testing.T) {
+	f := newFixture(t)
+	w := f.open(sinktest.Part(1))
+	f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Err: kerr.TopicAuthorizationFailed, Count: -1})
+	sinktest.Fails(t, deliver(w, "k=1"), "TOPIC_AUTHORIZATION_FAILED")
+}
+
+func TestCheckSaysWhatIsWrong(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	certified.TLS.NextProtos = nil
+	f := newFixture(t, kfake.TLS(certified.TLS), kfake.EnableSASL(),
+		kfake.Superuser("PLAIN", "feed", "right"), kfake.Superuser("SCRAM-SHA-256", "feed", "right"), kfake.Superuser("SCRAM-SHA-512", "feed", "right"))
+	env := sinktest.Environment(t, map[string]string{"ca": sinktest.Authority(certified), "right": "right", "wrong": "hunter2"})
+	check := func(params string) error { return f.sink(params).Check(t.Context(), env, sinktest.Source) }
+	login := func(mechanism, password string) string {
+		return "ca=secret:ca&sasl-user=feed&sasl-password=secret:" + password + "&sasl-mechanism=" + cmp.Or(mechanism, "plain")
+	}
+	sinktest.Fails(t, check("enable-tls=true"), "certificate signed by unknown authority")
+	sinktest.Fails(t, check(""), "TLS")
+	sinktest.Fails(t, check("ca=secret:ca"), "SASL")
+	sinktest.Fails(t, check(login("", "wrong")), "SASL")
+	sinktest.Fails(t, check(login("", "right")+"&auto-create-topic=false"), "UNKNOWN_TOPIC")
+	sinktest.Fails(t, check(login("", "right")+"&replication-factor=9"), "INVALID_REPLICATION_FACTOR")
+	for _, mechanism := range []string{"plain", "scram-sha-256", "SCRAM-SHA-512"} {
+		must(t, check(login(mechanism, "right")))
+		must(t, deliver(sinktest.Open(t, f.sink(login(mechanism, "right")), env, sinktest.Part(1)), "k=1"))
+	}
+}

@@ -1,0 +1,83 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+type eventQueue chan client.Event
+
+func (q eventQueue) Next(ctx context.Context) (client.Event, error) {
+	select {
+	case event := <-q:
+		return event, nil
+	case <-ctx.Done():
+		return client.Event{}, ctx.Err()
+	}
+}
+
+// diary is a writer that notes its calls, and fails to flush once it is broken.
+type diary struct {
+	destination.Writer
+	calls  []string
+	broken error
+}
+
+func (d *diary) Write(iter.Seq[client.Change]) error {
+	d.calls = append(d.calls, "write")
+	return nil
+}
+
+func (d *diary) Flush(checkpoint destination.Checkpoint) error {
+	d.calls = append(d.calls, fmt.Sprintf("flush %q", checkpoint.Position))
+	return d.broken
+}
+
+func TestOnlyWhatIsFlushedIsAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, events, ended := new(diary), make(eventQueue), make(chan error)
+		p := &pump{writer: d, interval: time.Second, flushed: func(position []byte, _ int) {
+			d.calls = append(d.calls, fmt.Sprintf("ack %q", position))
+		}}
+		go func() { ended <- p.run(t.Context(), p.events(events)) }()
+		expect := func(step string, want ...string) {
+			t.Helper()
+			synctest.Wait()
+			if !slices.Equal(d.calls, want) {
+				t.Errorf("%s: got %q, want %q", step, d.calls, want)
+			}
+			d.calls = nil
+		}
+
+		events <- client.Event{Kind: client.Rows}
+		expect("a row is written at once", "write")
+		time.Sleep(time.Second)
+		expect("and flushed though no checkpoint comes", `flush ""`, `ack ""`)
+
+		events <- client.Event{Kind: client.Checkpoint, Position: []byte("1")}
+		events <- client.Event{Kind: client.Checkpoint, Position: []byte("2")}
+		events <- client.Event{Kind: client.Rows}
+		time.Sleep(time.Second)
+		expect("one flush serves an interval", "write", `flush "2"`, `ack "2"`)
+
+		events <- client.Event{Kind: client.Heartbeat}
+		time.Sleep(time.Hour)
+		expect("an idle stream costs nothing")
+
+		d.broken = errors.New("the destination is down")
+		events <- client.Event{Kind: client.Checkpoint, Position: []byte("3")}
+		expect("a failed flush acknowledges nothing", `flush "3"`)
+		if err := <-ended; !errors.Is(err, d.broken) {
+			t.Errorf("the pump ended with %v", err)
+		}
+	})
+}
