@@ -34,12 +34,37 @@ func (p *pump) run(ctx context.Context, next step) error {
 		if err := p.fill(ctx, next); err != nil {
 			return err
 		}
-		if err := p.writer.Flush(p.checkpoint); err != nil {
+		if err := p.flush(); err != nil {
 			return err
 		}
-		p.flushed(p.checkpoint.Position, p.unflushed)
-		p.unflushed, p.dirty = 0, false
 	}
+}
+
+func (p *pump) flush() error {
+	if !p.dirty {
+		return nil
+	}
+	if err := p.writer.Flush(p.checkpoint); err != nil {
+		return err
+	}
+	p.flushed(p.checkpoint.Position, p.unflushed)
+	p.unflushed, p.dirty = 0, false
+	return nil
+}
+
+// clear flushes first, so that it cannot be taken to precede what was written before it.
+func (p *pump) clear(all ...client.Keys) error {
+	if len(all) == 0 {
+		return nil
+	}
+	err := p.flush()
+	for _, cleared := range all {
+		if err == nil {
+			err = p.writer.Clear(cleared)
+		}
+	}
+	p.dirty = true
+	return err
 }
 
 // fill returns once the interval has passed and there is something to flush.
@@ -59,7 +84,7 @@ func (p *pump) fill(ctx context.Context, next step) (err error) {
 	return cmp.Or(ctx.Err(), err)
 }
 
-// events writes changes as they arrive, ahead of the watermark.
+// events writes changes as they arrive, ahead of the watermark. The parts share one destination, so Reassigned means nothing.
 func (p *pump) events(stream interface {
 	Next(context.Context) (client.Event, error)
 }) step {
@@ -72,6 +97,8 @@ func (p *pump) events(stream interface {
 			p.checkpoint, p.dirty = destination.Checkpoint{Position: event.Position, ResumeTS: event.TS, Watermark: event.Watermark}, true
 		case event.Kind == client.Rows:
 			return p.write(event.Changes())
+		case event.Kind == client.Clear:
+			return p.clear(*event.Keys)
 		}
 		return nil
 	}
@@ -83,6 +110,9 @@ func (p *pump) batches(batches *client.Batches) step {
 		batch, err := batches.Next(ctx)
 		if err != nil {
 			return waitError(ctx, err)
+		}
+		if err := p.clear(batch.Clear...); err != nil {
+			return err
 		}
 		var readErr error
 		err = p.write(func(yield func(client.Change) bool) {

@@ -125,7 +125,7 @@ func (r *runner) subscribe(ctx context.Context, api *client.Client, session uint
 }
 
 // adopt acknowledges a position that an earlier owner stored in the destination, and may have died before
-// acknowledging. It returns that position's watermark, or 0 if a seek has made the position void.
+// acknowledging. It returns that position's watermark, or 0 if a seek, an import or a change of parts has voided the position.
 func (r *runner) adopt(ctx context.Context, api *client.Client, session uint64, stored destination.Checkpoint) (uint64, error) {
 	if stored.Position == nil {
 		return 0, nil
@@ -133,9 +133,6 @@ func (r *runner) adopt(ctx context.Context, api *client.Client, session uint64, 
 	reader, at, err := position.Decode(stored.Position)
 	if err != nil {
 		return 0, destination.Permanentf("the last marker: %w", err)
-	}
-	if reader.Generation != r.Generation {
-		return 0, nil
 	}
 	reader.Session = session
 	token, err := position.Encode(reader, at)
@@ -145,6 +142,10 @@ func (r *runner) adopt(ctx context.Context, api *client.Client, session uint64, 
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
 	_, err = api.Ack(ctx, &fairfeedv1.AckRequest{Name: r.Name, Position: token})
+	if status.Code(err) == codes.Aborted {
+		// Either the position is void or the session is, and then the stream is refused too.
+		return 0, nil
+	}
 	return stored.Watermark, err
 }
 

@@ -35,7 +35,6 @@ var (
 
 // BenchmarkThroughput offers a steady rate, measures what is acknowledged, and then checks every row that was.
 func BenchmarkThroughput(b *testing.B) {
-	direct := func(address string) string { return address }
 	kafka := func(r *rig) destination { return startKafka(r, direct) }
 	webhook := func(r *rig) destination {
 		rc := startReceiver(r, direct)

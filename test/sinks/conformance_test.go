@@ -150,8 +150,7 @@ func failDestinations(r *rig, subjects []subject, meanwhile func()) {
 
 func auditSubject(t *testing.T, r *rig, s subject) {
 	r.run("subscription", "pause", s.name)
-	running := anyPart(func(s *fairfeedv1.SinkStatus) bool { return s.Runner != "" })
-	r.awaitStatus("stop", func(sub *fairfeedv1.Subscription) bool { return !running(sub) }, s.name)
+	r.awaitStopped(s.name)
 	sub := r.describe(s.name)
 	a := &audit{truth: r.truth, start: sub.StartTs, end: sub.CheckpointTs, once: s.once, previous: sub.Spec.PreviousValues, keys: map[string]*keyAudit{}}
 	s.to.read(s.name, a.begin)

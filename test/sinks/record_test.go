@@ -49,7 +49,10 @@ type notice struct {
 	Part, Parts int
 	Session     uint64
 	Watermark   uint64 `json:",string"`
-	Clear       []struct{ Start, End []byte }
+	Clear       []struct {
+		Start, End []byte
+		Hashed     bool
+	}
 }
 
 func parseChange(text []byte) (c jsonChange) {

@@ -51,7 +51,7 @@ func TestMain(m *testing.M) {
 // rig is a running lab, with the directories and the network of the processes that a test adds to it.
 type rig struct {
 	testing.TB
-	dir, fileDir, secretDir string
+	dir, labDir, fileDir, secretDir string
 
 	lab        *child
 	pd, server string
@@ -60,20 +60,20 @@ type rig struct {
 	truth      *workload.Workload
 
 	network *proxy.Network
-	mu      sync.Mutex
+	mu      *sync.Mutex
 	hosts   []*child
 }
 
 // startRig runs `fairfeed-lab up` on a scenario, with some of its fields set.
 func startRig(t testing.TB, file string, sets []string, labFlags ...string) *rig {
 	r := newRig(t)
-	r.startLab(slices.Concat([]string{"up", "--free-ports", file}, setFlags(sets), labFlags)...)
+	r.startLab(slices.Concat([]string{"up", "--free-ports", "--keep", r.labDir, file}, setFlags(sets), labFlags)...)
 	r.learnTruth(file, append(sets, "duration_s=86400"))
 	return r
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{TB: t, dir: t.TempDir(), fileDir: t.TempDir(), secretDir: t.TempDir(), network: proxy.NewNetwork()}
+	r := &rig{TB: t, dir: t.TempDir(), fileDir: t.TempDir(), secretDir: t.TempDir(), labDir: t.TempDir(), network: proxy.NewNetwork(), mu: new(sync.Mutex)}
 	t.Cleanup(r.network.Close)
 	return r
 }
@@ -120,7 +120,10 @@ func (r *rig) sinkEnvironment() []string {
 
 // secret stores one, and returns the reference to it.
 func (r *rig) secret(name, value string) string {
-	check(os.WriteFile(filepath.Join(r.secretDir, name), []byte(value+"\n"), 0o600))
+	// A sink may be reading it, so it is replaced whole.
+	staged := filepath.Join(r.dir, name)
+	check(os.WriteFile(staged, []byte(value+"\n"), 0o600))
+	check(os.Rename(staged, filepath.Join(r.secretDir, name)))
 	return "secret:" + name
 }
 
@@ -262,6 +265,13 @@ func (r *rig) awaitDelivery(names ...string) {
 	r.Helper()
 	now := r.now()
 	r.awaitStatus("deliver", func(sub *fairfeedv1.Subscription) bool { return sub.Scan == nil && sub.CheckpointTs >= now }, names...)
+}
+
+// awaitStopped waits until no process runs a paused subscription's sink.
+func (r *rig) awaitStopped(name string) {
+	r.Helper()
+	running := anyPart(func(s *fairfeedv1.SinkStatus) bool { return s.Runner != "" })
+	r.awaitStatus("stop", func(sub *fairfeedv1.Subscription) bool { return !running(sub) }, name)
 }
 
 func anyPart(test func(*fairfeedv1.SinkStatus) bool) func(*fairfeedv1.Subscription) bool {

@@ -9,8 +9,8 @@ import (
 	"iter"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Destination is a parsed sink URI. It holds no connection and no secret.
@@ -28,8 +28,8 @@ type Destination interface {
 type Writer interface {
 	// Write may buffer, and blocks to slow the stream. It keeps each key's order.
 	Write(changes iter.Seq[change.Change]) error
-	// Clear tells readers to drop the rows that they hold in ranges.
-	Clear(ranges []*fairfeedv1.KeyRange) error
+	// Clear tells readers to drop the rows that they hold of some keys. Nothing is unflushed before it.
+	Clear(cleared keys.Share) error
 	// Flush returns once all that was written is durable. That covers at least checkpoint.
 	Flush(checkpoint Checkpoint) error
 	Close()

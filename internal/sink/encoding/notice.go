@@ -2,8 +2,9 @@ package encoding
 
 import (
 	"encoding/json"
+	"slices"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -24,6 +25,8 @@ type Notice struct {
 type Range struct {
 	Start []byte `json:"start"`
 	End   []byte `json:"end"`
+	// Hashed limits it to the keys whose CRC-32, modulo the notice's Parts, is its Part.
+	Hashed bool `json:"hashed,omitempty"`
 }
 
 // NewNotice returns one that only says whom it is from.
@@ -31,11 +34,12 @@ func NewNotice(part destination.Part) Notice {
 	return Notice{Subscription: part.Name, Part: part.Number, Parts: part.Count, Generation: part.Generation, Session: part.Session}
 }
 
-// AddClear adds ranges to n.Clear.
-func (n *Notice) AddClear(ranges []*fairfeedv1.KeyRange) {
-	for _, r := range ranges {
-		n.Clear = append(n.Clear, Range{Start: append([]byte{}, r.Start...), End: append([]byte{}, r.End...)})
+// Ranges lists the ranges of share.
+func Ranges(share keys.Share) (ranges []Range) {
+	for i, r := range slices.Concat(share.Ranges, share.HashedRanges) {
+		ranges = append(ranges, Range{Start: []byte(r.Start), End: append([]byte{}, r.EndBytes()...), Hashed: i >= len(share.Ranges)})
 	}
+	return ranges
 }
 
 // JSON returns n as one object.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"pgregory.net/rapid"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -185,6 +187,35 @@ func TestParquetKeepsEveryRowAcrossRowGroups(t *testing.T) {
 	if !slices.Equal(got, texts) {
 		t.Errorf("%d rows came back of %d, or they differ", len(got), len(texts))
 	}
+}
+
+func TestParquetKeepsNullsInAnyPattern(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var texts []string
+		for i, length := range rapid.SliceOf(rapid.IntRange(0, 70)).Draw(t, "runs") {
+			texts = append(texts, slices.Repeat([]string{[]string{"k", "k=1"}[i%2]}, length)...)
+		}
+		var file bytes.Buffer
+		format := rapid.SampledFrom([]encoding.Format{encoding.Bytes, encoding.Text, encoding.JSON}).Draw(t, "format")
+		w := newParquetWriter(encoding.New(encoding.Options{Values: format}, sinktest.Source))
+		w.begin(&file)
+		var err error
+		for c := range sinktest.Changes(texts...) {
+			err = errors.Join(err, w.write(&c))
+		}
+		if err := errors.Join(err, w.end()); err != nil {
+			t.Fatal(err)
+		}
+		rows := make([]parquet.Row, len(texts))
+		if n, err := parquet.NewGenericReader[any](bytes.NewReader(file.Bytes())).ReadRows(rows); n != len(texts) {
+			t.Fatalf("read %d rows of %d: %v", n, len(texts), err)
+		}
+		for i, row := range rows {
+			if value := row[valueColumn]; value.IsNull() != (texts[i] == "k") {
+				t.Fatalf("row %d was %s, and has the value %+v", i, texts[i], value)
+			}
+		}
+	})
 }
 
 // BenchmarkParquet writes values of 100 random bytes.

@@ -2,19 +2,30 @@ package files
 
 import (
 	"io"
-	"reflect"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
+// The columns, in the order of their names, which is how parquet.Group stores them.
 const (
-	// Rows go to the library in runs, which end at runRows or writeBytes.
+	commitTimeColumn = iota
+	commitTSColumn
+	keyColumn
+	opColumn
+	previousColumn
+	valueColumn
+	columnCount
+)
+
+const (
+	// Rows go to the columns in runs, which end at runRows or writeBytes.
 	runRows = 512
 	// rowGroupBytes bounds the writer's memory, since a row group is held until it is whole.
 	rowGroupBytes = 16 << 20
@@ -22,23 +33,14 @@ const (
 	rowOverheadBytes = 16
 )
 
-// parquetRow is the schema, but for the types that follow the formats. With a schema that
-// is not a struct's own, the library falls back on reflection and takes three times as long.
-type parquetRow struct {
-	Op         string `parquet:"op,dict"`
-	Key        []byte
-	Value      []byte
-	Previous   []byte
-	CommitTS   int64 `parquet:"commit_ts"`
-	CommitTime int64 `parquet:"commit_time,timestamp(millisecond)"`
-}
-
+// parquetWriter fills the columns itself. Given structs, parquet-go v0.32 is faster, but writes some nil slices as empty values.
 type parquetWriter struct {
 	encoder *encoding.Encoder
-	writer  *parquet.GenericWriter[parquetRow]
+	writer  *parquet.GenericWriter[any]
 	out     countingWriter
+	ops     map[fairfeedv1.Change_Op]parquet.Value
 
-	run []parquetRow
+	run [columnCount][]parquet.Value
 	// These count the rows' bytes before compression.
 	runBytes, groupBytes int
 }
@@ -55,9 +57,19 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 }
 
 func newParquetWriter(encoder *encoding.Encoder) *parquetWriter {
-	w := &parquetWriter{encoder: encoder}
-	w.writer = parquet.NewGenericWriter[parquetRow](&w.out,
-		column("Key", "key", encoder.Keys), column("Value", "value,optional", encoder.Values), column("Previous", "previous_value,optional", encoder.Values),
+	w := &parquetWriter{encoder: encoder, ops: map[fairfeedv1.Change_Op]parquet.Value{}}
+	for op := range fairfeedv1.Change_Op_name {
+		w.ops[fairfeedv1.Change_Op(op)] = parquet.ValueOf(encoding.OpName(fairfeedv1.Change_Op(op))).Level(0, 0, opColumn)
+	}
+	schema := parquet.NewSchema("change", parquet.Group{
+		"commit_time":    parquet.Timestamp(parquet.Millisecond),
+		"commit_ts":      parquet.Int(64),
+		"key":            leaf(encoder.Keys),
+		"op":             parquet.Encoded(parquet.String(), &parquet.RLEDictionary),
+		"previous_value": parquet.Optional(leaf(encoder.Values)),
+		"value":          parquet.Optional(leaf(encoder.Values)),
+	})
+	w.writer = parquet.NewGenericWriter[any](&w.out, schema,
 		parquet.Compression(&parquet.Snappy), parquet.CreatedBy("fairfeed", version.String(), ""), parquet.WriteBufferSize(writeBytes),
 		// The bounds of values help no query, and would put two whole values in the footer for each row group.
 		parquet.SkipPageBounds("value"), parquet.SkipPageBounds("previous_value"),
@@ -65,10 +77,15 @@ func newParquetWriter(encoder *encoding.Encoder) *parquetWriter {
 	return w
 }
 
-// column tags one of parquetRow's fields.
-func column(field, tag string, format encoding.Format) parquet.WriterOption {
-	logicalType := map[encoding.Format]string{encoding.Text: ",string", encoding.Base64: ",string", encoding.JSON: ",json"}[format]
-	return parquet.StructTag(reflect.StructTag(`parquet:"`+tag+logicalType+`"`), field)
+func leaf(format encoding.Format) parquet.Node {
+	switch format {
+	case encoding.Bytes:
+		return parquet.Leaf(parquet.ByteArrayType)
+	case encoding.JSON:
+		return parquet.JSON()
+	default:
+		return parquet.String()
+	}
 }
 
 func (w *parquetWriter) begin(out io.Writer) {
@@ -84,12 +101,19 @@ func (w *parquetWriter) write(c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	w.run = append(w.run, parquetRow{
-		CommitTime: tso.Time(c.CommitTS).UnixMilli(), CommitTS: int64(c.CommitTS), Op: encoding.OpName(c.Op),
-		Key: fields.Key, Value: fields.Value, Previous: fields.Previous,
-	})
+	row := [columnCount]parquet.Value{
+		commitTimeColumn: parquet.Int64Value(tso.Time(c.CommitTS).UnixMilli()).Level(0, 0, commitTimeColumn),
+		commitTSColumn:   parquet.Int64Value(int64(c.CommitTS)).Level(0, 0, commitTSColumn),
+		keyColumn:        parquet.ByteArrayValue(fields.Key).Level(0, 0, keyColumn),
+		opColumn:         w.ops[c.Op],
+		previousColumn:   optional(fields.Previous, previousColumn),
+		valueColumn:      optional(fields.Value, valueColumn),
+	}
+	for column := range row {
+		w.run[column] = append(w.run[column], row[column])
+	}
 	w.runBytes += len(fields.Key) + len(fields.Value) + len(fields.Previous) + rowOverheadBytes
-	if len(w.run) < runRows && w.runBytes < writeBytes {
+	if len(w.run[keyColumn]) < runRows && w.runBytes < writeBytes {
 		return nil
 	}
 	if err := w.endRun(); err != nil || w.groupBytes < rowGroupBytes {
@@ -99,11 +123,23 @@ func (w *parquetWriter) write(c *change.Change) error {
 	return w.writer.Flush()
 }
 
+func optional(data []byte, column int) parquet.Value {
+	if data == nil {
+		return parquet.NullValue().Level(0, 0, column)
+	}
+	return parquet.ByteArrayValue(data).Level(0, 1, column)
+}
+
 func (w *parquetWriter) endRun() error {
-	_, err := w.writer.Write(w.run)
-	clear(w.run)
-	w.run, w.groupBytes, w.runBytes = w.run[:0], w.groupBytes+w.runBytes, 0
-	return err
+	for column, writer := range w.writer.ColumnWriters() {
+		if _, err := writer.WriteRowValues(w.run[column]); err != nil {
+			return err
+		}
+		clear(w.run[column])
+		w.run[column] = w.run[column][:0]
+	}
+	w.groupBytes, w.runBytes = w.groupBytes+w.runBytes, 0
+	return nil
 }
 
 func (w *parquetWriter) end() error {

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
@@ -117,9 +117,9 @@ func (w *writer) roll() error {
 	return context.Cause(w.ctx)
 }
 
-// Clear comes only at the start of a stream, so it precedes every file of its marker.
-func (w *writer) Clear(ranges []*fairfeedv1.KeyRange) error {
-	w.next.AddClear(ranges)
+// Clear goes in the next marker, where it precedes every file.
+func (w *writer) Clear(cleared keys.Share) error {
+	w.next.Clear = append(w.next.Clear, encoding.Ranges(cleared)...)
 	return nil
 }
 

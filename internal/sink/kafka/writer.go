@@ -15,8 +15,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
@@ -169,13 +169,13 @@ func (w *writer) broadcast(kind string, notice encoding.Notice) error {
 	return nil
 }
 
-func (w *writer) Clear(ranges []*fairfeedv1.KeyRange) error {
+func (w *writer) Clear(cleared keys.Share) error {
 	return w.patiently(func() error {
 		// Even the longest keys then fit a record of the default size.
 		const rangesPerNotice = 32
-		for some := range slices.Chunk(ranges, rangesPerNotice) {
+		for some := range slices.Chunk(encoding.Ranges(cleared), rangesPerNotice) {
 			notice := encoding.NewNotice(w.part)
-			notice.AddClear(some)
+			notice.Clear = some
 			if err := w.broadcast("clear", notice); err != nil {
 				return err
 			}

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
@@ -68,9 +68,9 @@ func (w *writer) Write(changes iter.Seq[change.Change]) (err error) {
 	return nil
 }
 
-func (w *writer) Clear(ranges []*fairfeedv1.KeyRange) error {
+func (w *writer) Clear(cleared keys.Share) error {
 	notice := encoding.NewNotice(w.part)
-	notice.AddClear(ranges)
+	notice.Clear = encoding.Ranges(cleared)
 	return w.announce(notice)
 }
 
