@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/lab/proxy"
 )
 
 func TestReplicaIsExactAfterEveryKill(t *testing.T) {
@@ -47,15 +49,50 @@ func readReplica(t *testing.T, path string) (rows []string, watermark uint64) {
 	return rows, watermark
 }
 
-func TestPythonConsumerResumesFromItsAcknowledgement(t *testing.T) {
-	sh := newShell(t)
+// newPythonShell returns the command line that runs the Python example, less its arguments.
+func newPythonShell(t *testing.T) (sh shell, tail string) {
+	sh = newShell(t)
 	sh.env = append(sh.env, "PYTHONPATH="+sh.dir)
 	// Debian's modules belong to its own interpreter, which may not be the first on PATH.
 	const findPython = `for python in $(type -ap python3); do $python -c 'import grpc, google.protobuf' && echo $python && exit; done; echo python3-with-grpcio`
 	testtool.Find(t, "protoc")
-	tail := "exec " + testtool.Find(t, strings.TrimSpace(sh.ok(findPython))) + ` "$REPOSITORY/examples/python/tail.py" python "$FAIRFEED_SERVER"`
-	sh.ok(`protoc -I "$REPOSITORY/api/fairfeed/v1" --python_out=. fairfeed.proto
-		put python/1 old; fairfeed subscription create python --prefix python/`)
+	sh.ok(`protoc -I "$REPOSITORY/api/fairfeed/v1" --python_out=. fairfeed.proto`)
+	return sh, "exec " + testtool.Find(t, strings.TrimSpace(sh.ok(findPython))) + ` "$REPOSITORY/examples/python/tail.py" `
+}
+
+// The first puller in its list falls silent, as a frozen one does: once while the
+// program reads from it, and once with the request of a program that is just starting.
+func TestPythonConsumerLeavesASilentPuller(t *testing.T) {
+	sh, tail := newPythonShell(t)
+	network := proxy.NewNetwork()
+	defer network.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.Forward(listener, demo.server, proxy.Endpoint{}, func(net.Conn) proxy.Endpoint { return proxy.Endpoint{} })
+	tail += "silent " + listener.Addr().String() + `,"$FAIRFEED_SERVER"`
+	sh.ok(`put silent/1 a; fairfeed subscription create silent --prefix silent/`)
+
+	first := sh.start(tail)
+	first.await("b'silent/1'")
+	heal := network.Stall(func(_, _ proxy.Endpoint) bool { return true })
+	sh.ok(`put silent/2 b`)
+	first.await("b'silent/2'")
+	first.Kill()
+
+	second := sh.start(tail)
+	sh.ok(`put silent/3 c`)
+	second.await("b'silent/3'")
+	heal()
+	sh.ok(`put silent/4 d`)
+	second.await("b'silent/4'")
+}
+
+func TestPythonConsumerResumesFromItsAcknowledgement(t *testing.T) {
+	sh, tail := newPythonShell(t)
+	tail += `python "$FAIRFEED_SERVER"`
+	sh.ok(`put python/1 old; fairfeed subscription create python --prefix python/`)
 	putLarge(t, "python/large", bytes.Repeat([]byte("x"), 5<<20))
 
 	first := sh.start(tail)

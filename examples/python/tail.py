@@ -1,14 +1,19 @@
 """Prints a subscription's changes over plain gRPC, and acknowledges what it has printed.
 
-Usage: tail.py NAME [HOST:PORT]
+Usage: tail.py NAME [HOST:PORT,HOST:PORT...]
 
-It needs the packages grpcio and protobuf, and the API's messages:
+It moves to the next puller when one fails or falls silent. It needs the
+packages grpcio and protobuf, and the API's messages:
 
     protoc -I api/fairfeed/v1 --python_out=examples/python fairfeed.proto
 """
 
+import itertools
+import re
 import sys
+import threading
 import time
+from collections.abc import Iterator
 
 import grpc
 
@@ -18,8 +23,11 @@ import fairfeed_pb2 as pb
 MAX_MESSAGE_BYTES = 64 << 20
 # Each acknowledgement is a write to etcd.
 ACK_INTERVAL_S = 1.0
+# A working stream has an event every second, if only a heartbeat.
+SILENCE_S = 4.0
 RETRY_S = 0.5
-TEMPORARY = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
+# CANCELLED is how a silent stream ends.
+TEMPORARY = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED)
 
 
 def acknowledge(channel: grpc.Channel, name: str, position: bytes) -> None:
@@ -32,15 +40,29 @@ def acknowledge(channel: grpc.Channel, name: str, position: bytes) -> None:
             raise
 
 
-def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
-    """Reads one stream, keeping request up to date so that it resumes the next."""
-    subscribe = channel.unary_stream(
+def subscribe(channel: grpc.Channel, request: pb.SubscribeRequest) -> Iterator[pb.SubscribeResponse]:
+    """Yields one stream's events. A frozen puller raises no error, so silence ends the stream."""
+    stream = channel.unary_stream(
         "/fairfeed.v1.Fairfeed/Subscribe",
         pb.SubscribeRequest.SerializeToString,
         pb.SubscribeResponse.FromString,
-    )
+    )(request)
+    while True:
+        watchdog = threading.Timer(SILENCE_S, stream.cancel)
+        watchdog.start()
+        try:
+            event = next(stream, None)
+        finally:
+            watchdog.cancel()
+        if event is None:
+            return
+        yield event
+
+
+def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
+    """Reads one stream, keeping request up to date so that it resumes the next."""
     acked_at = 0.0
-    for event in subscribe(request):
+    for event in subscribe(channel, request):
         kind = event.WhichOneof("event")
         if kind == "opened":
             request.session = event.opened.session
@@ -57,17 +79,27 @@ def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
                 acked_at = time.monotonic()
 
 
-def main(name: str, server: str = "127.0.0.1:7480") -> None:
-    options = [("grpc.max_receive_message_length", MAX_MESSAGE_BYTES)]
-    channel = grpc.insecure_channel(server, options)
-    request = pb.SubscribeRequest(name=name)
+def read_from(channel: grpc.Channel, request: pb.SubscribeRequest) -> str:
+    """Follows one puller until it fails, and returns why."""
     while True:
         try:
             follow(channel, request)
+            return "the stream ended"
         except grpc.RpcError as error:
-            if error.code() not in TEMPORARY:
+            if error.code() in TEMPORARY:
+                return error.details()
+            current = re.search(r"the current session is (\d+)", error.details())
+            if error.code() != grpc.StatusCode.ABORTED or not current:
                 sys.exit(f"{error.code().name}: {error.details()}")
-            print("reconnecting:", error.details(), file=sys.stderr)
+            request.replaces_session = int(current[1])
+
+
+def main(name: str, servers: str = "127.0.0.1:7480") -> None:
+    # Naming the session to replace keeps a request that a frozen puller gets to late from displacing this program.
+    request = pb.SubscribeRequest(name=name, replaces_session=0)
+    for server in itertools.cycle(servers.split(",")):
+        with grpc.insecure_channel(server, [("grpc.max_receive_message_length", MAX_MESSAGE_BYTES)]) as channel:
+            print(f"leaving {server}: {read_from(channel, request)}", file=sys.stderr)
         time.sleep(RETRY_S)
 
 
