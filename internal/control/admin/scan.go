@@ -62,7 +62,8 @@ func releasedSpan(leg *peerv1.LegReport) keys.Range {
 // scanStatus describes the snapshot and what it waits for. It returns nil once that is finished.
 func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	activity := o.scanActivity()
-	if len(activity.heldBack) == 0 && len(activity.legs) == 0 {
+	sent := len(activity.heldBack) == 0 && len(activity.legs) == 0
+	if sent && !o.sinkOwesSnapshot() {
 		return nil, ""
 	}
 	census, acked := o.sub.Census, o.progress.Snapshot()
@@ -82,6 +83,9 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
 	estimateTotals(scan, census.Total(), progress.Left)
+	if sent {
+		return scan, "waiting for the sink to make the snapshot durable"
+	}
 
 	// A census is coarse, and may see no shard in a short span.
 	held := max(census.Count(activity.heldBack), min(uint64(len(activity.heldBack)), 1))

@@ -62,6 +62,12 @@ func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscrip
 	return err
 }
 
+// sinkOwesSnapshot reports whether the destination still lacks rows. Whoever waits for a sink's snapshot means to read them there.
+func (o *observation) sinkOwesSnapshot() bool {
+	uri, _ := o.sub.Sink()
+	return uri != "" && len(o.progress.Snapshot().Unscanned) > 0
+}
+
 // addSinkStatus completes the status of a subscription that has a sink.
 func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subscription) {
 	if out.Spec.Sink == "" {
