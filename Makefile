@@ -10,9 +10,10 @@ RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 build:
 	go build -ldflags '$(STAMP)' -o bin/ ./cmd/...
 
-# A stand-in store, three pullers and a large scan, until Ctrl-C.
+# A stand-in store, three pullers and a large scan, until Ctrl-C. File sinks write to bin/files.
 demo: build
-	bin/fairfeed-lab up
+	rm -rf bin/files && mkdir bin/files
+	FAIRFEED_SINK_DIR=bin/files bin/fairfeed-lab up
 
 # Most of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
 # The tests mostly wait, so more run than there are cores. The long ones go first, but for

@@ -54,15 +54,20 @@ func runWithDemo(m *testing.M) error {
 // lab is a running `fairfeed-lab up`.
 type lab struct {
 	bin, pd, server string
-	process         *proc.Process
-	printed         output
+	// files is where file sinks write, as bin/files is under `make demo`.
+	files   string
+	process *proc.Process
+	printed output
 }
 
 // startLab runs the programs in bin, from outside the repository.
 func startLab(bin string, args ...string) (_ *lab, err error) {
-	l := &lab{bin: bin}
+	l := &lab{bin: bin, files: filepath.Join(bin, "files")}
+	if err := os.MkdirAll(l.files, 0o700); err != nil {
+		return nil, err
+	}
 	cmd := exec.Command(filepath.Join(bin, "fairfeed-lab"), append([]string{"up", "--free-ports"}, args...)...)
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = bin, cleanEnvironment(), &l.printed, &l.printed
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = bin, append(cleanEnvironment(), "FAIRFEED_SINK_DIR="+l.files), &l.printed, &l.printed
 	if l.process, err = proc.Start(cmd); err != nil {
 		return nil, err
 	}

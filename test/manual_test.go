@@ -27,18 +27,18 @@ func readPage(t *testing.T, page string) string {
 
 // It runs alone, because the manual changes the whole cluster's settings.
 func TestManualCommandsWork(t *testing.T) {
-	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/reference.md", "docs/operating.md", "docs/http.md", "docs/monitoring.md"} {
+	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/sinks.md", "docs/reference.md", "docs/operating.md", "docs/http.md", "docs/monitoring.md"} {
 		for _, block := range shellBlock.FindAllStringSubmatch(readPage(t, page), -1) {
 			if block[1] != "" {
 				continue
 			}
 			t.Run(filepath.Base(page), func(t *testing.T) {
-				for _, tool := range []string{"grpcurl", "curl", "jq"} {
+				for _, tool := range []string{"grpcurl", "curl", "jq", "duckdb"} {
 					if strings.Contains(block[2], tool+" ") {
 						testtool.Find(t, tool)
 					}
 				}
-				demo.shell(t).ok(strings.NewReplacer("127.0.0.1:7480", demo.server, "bin/fairfeed", "fairfeed").Replace(block[2]))
+				demo.shell(t).ok(strings.NewReplacer("127.0.0.1:7480", demo.server, "bin/fairfeed", "fairfeed", "bin/files", demo.files).Replace(block[2]))
 			})
 		}
 	}

@@ -47,7 +47,7 @@ func TestSecuredCluster(t *testing.T) {
 	var pullers [2]*job
 	var addresses [2]string
 	for i := range pullers {
-		pullers[i] = sh.start(fmt.Sprintf(`fairfeed serve --pd https://%s --listen 127.0.0.1:0 --data-dir data%d \
+		pullers[i] = sh.start(fmt.Sprintf(`fairfeed serve --pd https://%s --listen 127.0.0.1:0 --data-dir data%d --sink-dir . \
 			--tls-cert feed1.pem --tls-key feed1.key --tls-ca ca.pem --access-file access.txt \
 			--store-ca ca.pem --store-cert feed1.pem --store-key feed1.key`, securePD, i))
 		pullers[i].await("msg=serving")
@@ -67,6 +67,10 @@ func TestSecuredCluster(t *testing.T) {
 		consumer.await("snapshot\tbefore")
 		consumer.await("put\tafter")
 	}
+
+	const sink = ` --sink 'file:copy?key-format=text&flush-interval=100ms'`
+	sh.fails(`fairfeed subscription update orders`+sink, "may not use")
+	sh.prints(`fairfeed subscription create copy --prefix before --wait --token-file admin.token`+sink+`; cat copy/*/*/*.ndjson`, `"key":"before"`)
 
 	metrics := sh.ok(`curl -sSf --cacert ca.pem -u :$(cat monitor.token) https://` + addresses[1] + `/metrics`)
 	if !strings.Contains(metrics, `fairfeed_pullers{state="serving"} 2`) {
