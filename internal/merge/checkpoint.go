@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"slices"
 	"sort"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -17,26 +18,34 @@ type scannedPages struct {
 	rows, bytes uint64
 }
 
-func (m *merger) noteScanned(message *pullerv1.ReadResponse) {
+func (m *merger) noteScanned(p *piece, message *pullerv1.ReadResponse) {
 	pages := scannedPages{rows: uint64(message.Rows), bytes: uint64(len(message.Changes))}
 	for _, page := range message.Pages {
-		pages.ranges, m.snapshotTS = append(pages.ranges, keys.FromProto(page.Range)), max(m.snapshotTS, page.Ts)
+		pages.ranges, pages.ts = append(pages.ranges, keys.FromProto(page.Range)), max(pages.ts, page.Ts)
 	}
-	pages.ts = m.snapshotTS
-	m.scanned = append(m.scanned, pages)
+	if !p.merged.scanning { // its last page stands for all that came before
+		pages.ts = max(pages.ts, m.snapshotTS)
+	}
+	m.snapshotTS = max(m.snapshotTS, pages.ts)
+	m.scanned = slices.Insert(m.scanned, m.countedAt(pages.ts), pages)
+}
+
+// countedAt returns how many of the scanned pages a position at ts counts.
+func (m *merger) countedAt(ts uint64) int {
+	return sort.Search(len(m.scanned), func(i int) bool { return m.scanned[i].ts > ts })
 }
 
 // moved reports whether a checkpoint would say anything new.
 func (m *merger) moved() bool {
 	ts := m.slowest().merged.ts
-	return ts > m.at.TS || len(m.scanned) > 0 && m.scanned[0].ts <= ts
+	return ts > m.at.TS || m.countedAt(ts) > 0
 }
 
 // checkpoint reports the position. It is the same for every piece, however far
 // ahead some are, so that it promises a consumer no more than its watermark does.
 func (m *merger) checkpoint() error {
 	m.at.TS = m.slowest().merged.ts
-	counted := sort.Search(len(m.scanned), func(i int) bool { return m.scanned[i].ts > m.at.TS })
+	counted := m.countedAt(m.at.TS)
 	var scanned []keys.Range
 	for _, pages := range m.scanned[:counted] {
 		scanned, m.at.Rows, m.at.Bytes = append(scanned, pages.ranges...), m.at.Rows+pages.rows, m.at.Bytes+pages.bytes

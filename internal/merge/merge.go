@@ -69,7 +69,7 @@ type merger struct {
 	pieces  []*piece
 
 	at position.Position
-	// scanned is the snapshot's pages that at does not count yet, and snapshotTS the latest timestamp of any page.
+	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
 	scanned    []scannedPages
 	snapshotTS uint64
 	lastEvent  time.Time
@@ -139,12 +139,11 @@ func (m *merger) handle(r report) error {
 			return err
 		}
 	}
+	merged.ts, merged.scanning = max(merged.ts, message.ResolvedTs), r.scanning
 	if message.Snapshot {
-		m.noteScanned(message)
+		m.noteScanned(r.piece, message)
 	}
-	merged.ts = max(merged.ts, message.ResolvedTs)
 	// A position is large during a snapshot, so until its last piece ends it waits for a tick.
-	merged.scanning = r.scanning
 	if (message.ResolvedTs != 0 || message.Snapshot) && !slices.ContainsFunc(m.pieces, func(p *piece) bool { return p.merged.scanning }) && m.moved() {
 		return m.checkpoint()
 	}

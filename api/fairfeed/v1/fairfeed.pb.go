@@ -2759,7 +2759,8 @@ func (x *Change) GetPreviousValue() []byte {
 	return nil
 }
 
-// Covers every event before it on the stream.
+// Covers every event before it on the stream, up to resume_ts. A page of a rolling snapshot
+// counts once resume_ts has passed its rows, and every change that stands in for one.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque. Resuming from it replays the unfinished part of the snapshot and every change above resume_ts.
