@@ -35,7 +35,11 @@ var resources = []resource{
 	{regexp.MustCompile(`\binbound link`), func(_ *judge, p *Puller, w Window) bool { return p.linkShort(inbound, w) }},
 	{regexp.MustCompile(`\boutbound link`), func(_ *judge, p *Puller, w Window) bool { return p.linkShort(outbound, w) }},
 	{regexp.MustCompile(`\bCPU\b`), func(_ *judge, p *Puller, w Window) bool {
-		return p.Cores > 0 && growth(p.Demand, w) >= busyShare*p.Cores
+		available := p.Cores
+		if p.RivalCPU != nil {
+			available = min(available, growth(p.RivalCPU, w))
+		}
+		return available > 0 && growth(p.Demand, w) >= busyShare*available
 	}},
 	{regexp.MustCompile(`\bmemory\b`), func(j *judge, p *Puller, w Window) bool {
 		i := sort.Search(len(p.RSS), func(i int) bool { return p.RSS[i][0] >= w[0] })

@@ -19,6 +19,12 @@ func limitLink(e *Evidence, outBytesPerS float64) {
 func TestAShortageCountsOnlyIfTheLabSawIt(t *testing.T) {
 	full := func(e *Evidence) { limitLink(e, 900) }
 	busy := func(e *Evidence) { e.Pullers[0].Cores, e.Pullers[0].Demand = 2, [][2]float64{{0, 0}, {35, 70}} }
+	rivalled := func(rivalCPU float64) func(*Evidence) {
+		return func(e *Evidence) {
+			p := &e.Pullers[0]
+			p.Cores, p.Demand, p.RivalCPU = 1, [][2]float64{{0, 0}, {35, 10}}, [][2]float64{{0, 0}, {35, rivalCPU}}
+		}
+	}
 	for _, c := range []struct {
 		reason string
 		record func(*Evidence)
@@ -33,6 +39,8 @@ func TestAShortageCountsOnlyIfTheLabSawIt(t *testing.T) {
 		{"over capacity: an outbound link", full, false},
 		{"over capacity: queued on host:7480", fillSlots, false},
 		{"over capacity: CPU on host:7480", busy, true},
+		{"over capacity: CPU on host:7480", rivalled(10), true},
+		{"over capacity: CPU on host:7480", rivalled(20), false},
 		{"over capacity: memory on host:7480", busy, false},
 		{"over capacity: memory on host:7480", func(e *Evidence) { leak(e.Pullers[0].RSS, 1e9) }, true},
 		{"waiting for spare capacity on an outbound link", full, true},

@@ -69,7 +69,7 @@ type Store struct {
 type Puller struct {
 	Index   int
 	Address string
-	// Cores is how many it can use at once, less its rivals' share.
+	// Cores is how many it can use at once.
 	Cores                       float64
 	CPUS                        float64
 	PeakRSSBytes, PeakDiskBytes int64
@@ -79,7 +79,9 @@ type Puller struct {
 	CPU, RSS, LiveHeap, Goroutines [][2]float64
 	// Demand is the seconds for which its threads have run or, unless it has rivals, waited for a core.
 	Demand [][2]float64
-	Link   []LinkSample
+	// RivalCPU is the CPU time that one rival on each of its cores has had, which is also its own fair share.
+	RivalCPU [][2]float64
+	Link     []LinkSample
 }
 
 // LinkSample is a puller's link at one moment.

@@ -75,17 +75,19 @@ func (r *pullerRole) confine(ctx context.Context, p *puller) error {
 		return fmt.Errorf("pinned_cores was not run: %w", err)
 	}
 	usable := cmp.Or(len(cores), runtime.NumCPU())
-	p.rivals = int(limits.CPURivals.Of(index))
-	p.measured.Cores = min(float64(usable)/float64(1+p.rivals), float64(cmp.Or(limits.Cores, usable)))
+	p.measured.Cores = float64(min(usable, cmp.Or(limits.Cores, usable)))
 	if len(cores) > 0 {
 		p.confinements = append(p.confinements, proc.OnCores(cores...))
 	}
-	for i := range len(cores) * p.rivals {
+	for i := range len(cores) * int(limits.CPURivals.Of(index)) {
 		rival, err := r.newLabService(fmt.Sprintf("%s-rival-%d", p.name, i), RivalCommand, nil, 1)
 		if err != nil {
 			return err
 		}
 		rival.confinements = []proc.Confinement{proc.OnCores(cores[i%len(cores)])}
+		if i < len(cores) {
+			p.rivals = append(p.rivals, rival)
+		}
 		if err := rival.start(ctx); err != nil {
 			return err
 		}

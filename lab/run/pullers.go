@@ -49,8 +49,8 @@ type puller struct {
 	dataDir         string
 	// link is nil unless the scenario has links.
 	link *link
-	// rivals is how many busy processes share each of its cores.
-	rivals int
+	// rivals holds one of the busy processes on each of its cores, if there are any.
+	rivals []*service
 
 	exiting  sync.Mutex // guards measured.Exits
 	measured judge.Puller
@@ -303,8 +303,12 @@ func (p *puller) sampleUsage(at float64) {
 	usage, m := p.usage(), &p.measured
 	m.CPUS, m.PeakRSSBytes, m.PeakDiskBytes = usage.CPU.Seconds(), usage.PeakRSSBytes, max(m.PeakDiskBytes, diskBytes(p.dataDir))
 	m.CPU, m.RSS = append(m.CPU, [2]float64{at, m.CPUS}), append(m.RSS, [2]float64{at, float64(usage.RSSBytes)})
-	if p.rivals > 0 { // each wake-up waits behind them, even with CPU to spare
-		p.demand = usage.CPU
+	if len(p.rivals) > 0 { // each wake-up waits behind them, even with CPU to spare
+		var share time.Duration
+		for _, rival := range p.rivals {
+			share += rival.usage().CPU
+		}
+		p.demand, m.RivalCPU = usage.CPU, append(m.RivalCPU, [2]float64{at, share.Seconds()})
 	} else if p.running() {
 		// A restart, or a thread that ends, lowers the kernel's total.
 		now := p.process().Demand()
