@@ -126,10 +126,12 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 		moved := old.division.Moved(division, ranges.Subtract(added))
 		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved)
 	}
-	// The clearing that a seek still owes must not depend on what the parts look like afterwards.
-	for part, progress := range e.progress {
-		unseen := sub.due(part, progress.position(sub.Parts[part].Ranges), sub.Edition).clear
-		edit.scan, edit.clear = edit.scan.Union(unseen.Intersect(ranges)), edit.clear.Union(unseen)
+	// A part that owes every row is known to owe a seek's clearing. Keys that come to it unscanned would hide that.
+	if edit.divided || change.ChangesOnly {
+		for part, progress := range e.progress {
+			unseen := sub.due(part, progress.position(sub.Parts[part].Ranges), sub.Edition).clear
+			edit.scan, edit.clear = edit.scan.Union(unseen.Intersect(ranges)), edit.clear.Union(unseen)
+		}
 	}
 	var owed keys.Set
 	for _, progress := range e.carry(next, edit) {

@@ -160,7 +160,7 @@ func (e editions) rescans(unscanned keys.Set) (rescan keys.Set, askedTS uint64) 
 func (s *Subscription) due(part int, at position.Position, edition uint64) edit {
 	due := s.shape.editions.since(edition)
 	// After a seek the copy may hold keys that have since been deleted. Clearing is safe while every row is still to come.
-	if ranges := s.Parts[part].Ranges; s.Generation > 1 && len(ranges.Subtract(at.Unscanned)) == 0 {
+	if ranges := s.Parts[part].Ranges; s.Generation > 1 && len(ranges.Subtract(due.advance(at).Unscanned)) == 0 {
 		due.clear = due.clear.Union(ranges)
 	}
 	return due
