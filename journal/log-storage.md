@@ -43,3 +43,16 @@ a half-written one or another cluster's can never be served. There is no fsync, 
 The price is one catch-up from the store after a restart: the puller registers its shards again, and a consumer that is further
 behind reads its own history, which the GC hold has kept. With a standby, streams do not notice: lag stayed at 0.25 s while
 a puller [came back with an empty disk](standby.md). Keeping the disk was reasoned against, not built.
+
+## Losing a block, not the log
+
+A review found two ways in which the whole log on disk was dropped at once. A hot key's spill took the last of a shared disk budget, and the log answered the failed write
+by dropping everything before that block (60 MiB to 0). And a burst freed memory by dropping the oldest blocks, which were on disk and freed none (50 MiB to 3).
+
+| Option for a disk that is behind | Verdict |
+|---|---|
+| Make the feeds wait | Not built. One slow disk would delay every live subscription |
+| Spill from half of the memory | Not built. At Larkspur's rate the log would write all the time |
+| **Allow a quarter more memory, then lose the oldest block in memory alone** | Chosen. Cursors that are behind still read up to the hole, and the floor keeps new ones above it |
+
+A full disk gives up its oldest file. The first version did so after a failed write, and looped for ever on a small disk: each try left part of the block in a new file. The log now makes room first.

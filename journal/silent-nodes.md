@@ -39,3 +39,21 @@ shards over. Four of the sixteen polled in one tick must now have moved.
 
 A node that restarts within the failover time still costs all of its registrations, 15 to 20 s at this size. Each takes 2 ms in the
 node and about 10 ms in all on a busy machine, most of it in handing the slot on. The cap forbids asking ahead.
+
+## Patience follows evidence
+
+The wait above still grew with a node's shards, so a small node was dropped after 1.4 s. One that stalls for 2 s in every 3 then never got its shards back
+(`stuttering-node.yaml`: lag of 6 to 40 s). A frozen peer delays a sound TiKV's rounds by 6 s, and a catch-up over tombstones was restarted at 10 s, again and again.
+
+Silence alone now ends a stream only after 20 s, by when the keepalive has ended a dead connection. Before that it takes evidence: a quarter of a sample of the node's
+shards led elsewhere. The sample stays registered, so a stall costs one registration rather than sixteen. It is also taken of a node that has only catch-ups, which is
+what lets a quiet catch-up wait a minute.
+
+| Three seeds each, on a busy machine | Result |
+|---|---|
+| `stuttering-node.yaml`, lag p99 | 2.13 to 2.33 s, of which the store's stall is 2 |
+| `tombstone-catch-up.yaml`, live at | 23.2 to 23.4 s, over a floor of 23 |
+| `store/tikv-rounds.yaml`, lag added to the store's (one seed) | 0.02 s |
+
+The price: a connection that is silently lost costs 15 s rather than 1 to 11, and a registration that a node loses before its catch-up ends costs 60 s rather than 10.
+A shard that goes silent after its catch-up is noticed as before.

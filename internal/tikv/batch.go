@@ -70,8 +70,6 @@ type Resolved struct {
 type Batch struct {
 	Events   []Event
 	Resolved Resolved
-	// Bytes is its size on the wire.
-	Bytes int
 
 	rows   []Row
 	buffer mem.Buffer
@@ -101,7 +99,7 @@ func (feedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 // decode reads a cdcpb.ChangeDataEvent.
 func (b *Batch) decode(data []byte) error {
 	clear(b.rows) // or they would pin the buffers of earlier, larger messages
-	b.Events, b.rows, b.Bytes = b.Events[:0], b.rows[:0], len(data)
+	b.Events, b.rows = b.Events[:0], b.rows[:0]
 	b.Resolved = Resolved{Shards: b.Resolved.Shards[:0]}
 	f := fields{message: data}
 	for f.next() {

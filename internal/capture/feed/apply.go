@@ -13,7 +13,6 @@ import (
 // apply takes one message from the node. An error ends the stream. The work is
 // done under the node's mutex alone, so nodes run in parallel.
 func (n *node) apply(batch *tikv.Batch) error {
-	n.feed.receivedBytes.Add(uint64(batch.Bytes))
 	n.mu.Lock()
 	defer n.unlockAndYield()
 	n.pulse.quietTicks = 0

@@ -72,6 +72,3 @@ func (f *Feed) measureDelay() {
 // InboundDelay returns how much longer than usual the storage nodes' messages take to be applied here,
 // as of a tenth of a second ago. It rises when this puller's inbound link or its processors are full.
 func (f *Feed) InboundDelay() time.Duration { return time.Duration(f.inboundDelay.Load()) }
-
-// ReceivedBytes returns the size of all messages so far on the storage nodes' streams.
-func (f *Feed) ReceivedBytes() uint64 { return f.receivedBytes.Load() }

@@ -84,8 +84,7 @@ type Feed struct {
 	standby atomic.Pointer[keys.Set]
 	served  atomic.Pointer[keys.Timeline]
 
-	inboundDelay  atomic.Int64
-	receivedBytes atomic.Uint64
+	inboundDelay atomic.Int64
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context

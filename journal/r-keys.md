@@ -1,0 +1,63 @@
+# Keys that begin with `r`
+
+## The problem
+
+TiKV's feed parses every live write to such a key as a raw value (`sink_put` in `components/cdc/src/delegate.rs`). If that works the
+row goes to nobody. If not, every registration of the shard ends with `region_not_found`, those for its other keys too. Catch-ups do carry the keys.
+
+`1092ed5` had each leg poll their history up to the feed's resolved timestamp. That lost changes for good: a leg with only `r` keys read the log with
+an empty set of ranges, and the minimum over no stamps was 2^64-1. It also stopped the leg's other keys during each poll, polled once for each
+subscription, and did nothing for `order/` in a shard where `receipt/` is written.
+
+## What timestamp is safe
+
+| Candidate | Verdict |
+|---|---|
+| The registration's resolved timestamp | No. The locks of missed writes do not hold it. And a lock that a shard's first registration finds holds it for ever, if its commit is missed |
+| What the node had resolved for other shards, short of the catch-up's locks | Safe, but the node may have no other shard |
+| A fresh timestamp, short of the catch-up's locks | No. A one-phase or async commit takes its timestamp from the highest that the node has seen, which can be lower |
+| **A fresh timestamp, given first to `KvScanLock`** | Safe |
+
+`KvScanLock` raises the node's highest timestamp, fails if a one-phase or async write below it is in flight, and then lists the locks from a leader's
+snapshot (`scan_lock` in `src/storage/mod.rs`). That is how a node resolves, done for one range. Every commit at or below the result is then on disk, so a
+catch-up is the last word on it, for the feed and for any leg. It also shows a lock that is still open before a catch-up is paid for.
+This was read in tikv/tikv `8e964719db0d`, and has not been run on a real TiKV.
+
+## The options
+
+- **Refuse the keys.** A shop has `refund/` and `review/`, and `order/` would still stall.
+- **Register the whole shard again and again** (not built). It needs the least code. But a range that only spans `r`, as "all of TiDB" does, would walk a real shard
+  five times a second, and a catch-up that a write ends leaves nothing behind.
+- **Cut shards where the `r` keys begin and end, and poll the middle.** Built. A poll is `KvScanLock` and a history read, in one slot, and its changes go into the log.
+  The pieces on either side are registered as usual, and are polled only for ten seconds after a write has ended their registration.
+
+A shard can then be registered twice on one stream, so the piece below `r` sets the top bit of its request id.
+`Store.History` resumes at the key where a write ended it. Without that a backlog that takes longer to send than the pause between two writes is never read.
+
+## Results
+
+On a machine with a load of 60 to 200 on 32 cores, one run each, so the figures are rough.
+
+| `r-keys-beside-a-heavy-writer.yaml`: a fatal write every 8 ms | Lag p99 from 10 s on |
+|---|---|
+| As written: a catch-up needs 2 ms to start | 0.35 s; 1.08 s in an earlier run |
+| It needs 5 ms, and a read gives up after eight tries in vain | 11 s and rising |
+| It needs 5 ms, and each advance earns eight more tries | 1.2 s |
+| It needs 200 ms | **No progress** |
+| One `r` key is written 600 times a second | **No progress** |
+
+| `r-keys-in-many-shards.yaml`: 2,000 polled shards, two pullers, 30 s | Pullers' CPU | Lag p99 beside a scan | Other keys' |
+|---|---|---|---|
+| Idle shards rest for one resolved interval | 116 s | 1.1 s | 0.23 s |
+| Idle shards in a crowd rest for a second | 30 s | MANYLAG | 0.28 s |
+
+## What no client can do
+
+A catch-up makes progress only between two writes to the shard's `r` keys. It must start in that time, and send one key's whole unread history,
+which comes newest first. Otherwise the shard's watermark stands still until the writes pause, and status says why. Nothing is lost.
+A real catch-up takes longer to start than the stand-in's, so expect that limit at tens of writes a second to one shard, not hundreds.
+`MvccGetByKey` could read a hot key without a registration. It was not built, since it cannot find which keys changed.
+
+## What we got wrong
+
+The first runs passed even with a 30 ms catch-up. A stand-in node with no registration applied its writes only every 50 ms, so catch-ups slipped between them.
