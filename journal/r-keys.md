@@ -49,7 +49,7 @@ On a machine with a load of 60 to 200 on 32 cores, one run each, so the figures 
 | `r-keys-in-many-shards.yaml`: 2,000 polled shards, two pullers, 30 s | Pullers' CPU | Lag p99 beside a scan | Other keys' |
 |---|---|---|---|
 | Idle shards rest for one resolved interval | 116 s | 1.1 s | 0.23 s |
-| Idle shards in a crowd rest for a second | 30 s | MANYLAG | 0.28 s |
+| Idle shards in a crowd rest for a second | 79 s | 1.8 s; 6.4 s in a run that got only 30 s of CPU | 0.23 s |
 
 ## What no client can do
 
