@@ -67,7 +67,7 @@ func (l *leg) awaitTurn(ctx context.Context, t turn, due time.Time, bytes int, l
 
 // AwaitRelay waits until a gateway can spare its link, in and out, for bytes that a newcomer gets from another puller.
 func (s *Service) AwaitRelay(ctx context.Context, reader *pullerv1.Reader, bytes int) error {
-	sub, err := s.admit(ctx, reader)
+	sub, err := s.identify(ctx, reader) // A gateway keeps its first reader through changes in place.
 	if err != nil {
 		return err
 	}
