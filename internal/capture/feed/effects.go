@@ -50,7 +50,7 @@ func (n *node) publishLocked() {
 	o.encoded = append(bufpool.Grow(o.encoded, len(e.encoded)), e.encoded...)
 	o.changes, o.highTS = o.changes+e.changes, max(o.highTS, e.highTS)
 	o.previousSince = max(o.previousSince, e.bareTS)
-	if e.bareTS != 0 && o.previousValues.Load() { // they were asked for a moment too late
+	if e.bareTS != 0 && o.previousValues.Load() { // a watch began to want previous values after these were encoded
 		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
 	}
 	f.memoryBytes += e.memoryBytes

@@ -25,13 +25,13 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -47,8 +47,12 @@ type Store interface {
 	Disconnect(node uint64)
 	Resolve(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error)
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
-	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
-	ClearLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (alive time.Duration, _ error)
+	locks.Store
+}
+
+type lockResolver interface {
+	Report(route tikv.Route, startTS uint64)
+	Run(ctx context.Context)
 }
 
 // Config connects a feed to its surroundings.
@@ -72,6 +76,7 @@ type Feed struct {
 	slots       *slots.Broker
 	log         *changelog.Log
 	memoryLimit int64
+	resolver    lockResolver
 	pollMemory  *budget.Bytes
 	lost        func(context.Context, keys.Range, uint64, string) error
 	logger      *slog.Logger
@@ -91,8 +96,8 @@ type Feed struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	wakeRouter, wakeVerifier, wakeResolver wait.Signal
-	outdatedRoutes                         chan tikv.Route
+	wakeRouter, wakeVerifier wait.Signal
+	outdatedRoutes           chan tikv.Route
 
 	mu      sync.Mutex
 	table   table
@@ -106,8 +111,6 @@ type Feed struct {
 	output      output
 	// forgottenTS is the highest timestamp that may be in the log for keys that are no longer followed.
 	forgottenTS uint64
-	// blocked holds the shards whose locks the resolver is to look at next, by transaction.
-	blocked map[uint64]map[uint64]tikv.Route
 }
 
 // New returns a feed that follows nothing yet.
@@ -116,12 +119,12 @@ func New(config Config) *Feed {
 		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
 		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, outdatedRoutes: make(chan tikv.Route),
 		logger: config.Logger, metrics: newMetrics(config.Metrics),
-		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(), wakeResolver: wait.NewSignal(),
-		table:   newTable(),
-		nodes:   make(map[uint64]*node),
-		backoff: retryBackoff,
-		watches: make(map[*Watch]struct{}),
-		blocked: make(map[uint64]map[uint64]tikv.Route),
+		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(),
+		resolver: locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, Logger: config.Logger}),
+		table:    newTable(),
+		nodes:    make(map[uint64]*node),
+		backoff:  retryBackoff,
+		watches:  make(map[*Watch]struct{}),
 	}
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}
@@ -135,7 +138,7 @@ func New(config Config) *Feed {
 
 // Run works until ctx ends.
 func (f *Feed) Run(ctx context.Context) {
-	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolveLocks, f.detectLoss, f.publish} {
+	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolver.Run, f.detectLoss, f.publish} {
 		f.workers.Go(func() { loop(f.life) })
 	}
 	<-ctx.Done()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -29,7 +30,7 @@ func (f *Feed) detectLoss(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case route := <-f.outdatedRoutes:
-			limited, cancel := context.WithTimeout(ctx, resolveAfter)
+			limited, cancel := context.WithTimeout(ctx, locks.Lifetime)
 			_, _, err := f.store.ScanLocks(limited, route, 0)
 			cancel()
 			if err == nil {

@@ -10,6 +10,15 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
+type answeringStore struct {
+	Store
+	refusal error
+}
+
+func (s answeringStore) ScanLocks(context.Context, tikv.Route, uint64) ([]*tikv.Lock, keys.Range, error) {
+	return nil, keys.Range{}, s.refusal
+}
+
 func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		refusal error
@@ -24,7 +33,7 @@ func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
 				r.startLive(old, right)
 				bereaved, spared := r.Watch(set("b", "c"), 100, false), r.Watch(set("n", "o"), 100, false)
 				catalogUp, failed := make(chan struct{}), make(chan keys.Range, 1)
-				r.store = &lockedStore{Store: r.store, refusal: test.refusal}
+				r.store = answeringStore{r.store, test.refusal}
 				r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
 					select {
 					case <-catalogUp:
@@ -40,7 +49,6 @@ func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
 				persist := func() {
 					for began := time.Now(); time.Since(began) < 2*flapWindow; {
 						r.reroute()
-						r.pass(tickInterval)
 						if len(r.requests(1)) > 0 {
 							r.reject(old, tikv.ShardError{Reason: tikv.ShardNotFound})
 						}

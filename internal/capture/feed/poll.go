@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -67,7 +68,7 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 func (p *poll) read(ctx context.Context, f *Feed) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(lockTimeout.Delay(p.failures+1), cancel)
+	silence := time.AfterFunc(locks.Timeout.Delay(p.failures+1), cancel)
 	defer silence.Stop()
 	p.to, err = f.store.Resolve(ctx, p.route, p.from, p.now)
 	if err != nil || p.to == p.from {
@@ -107,9 +108,9 @@ func (n *node) endPollLocked(s *shard, p *poll, err error) {
 		rest = max(rest, crowd, time.Duration(n.pulse.roundTicks)*tickInterval)
 	}
 	*a = attempt{began: time.Now().Add(rest), hinted: true, pollUntil: a.pollUntil}
-	if p.to < p.now && tso.Sub(p.now, p.to) >= resolveAfter {
+	if p.to < p.now && tso.Sub(p.now, p.to) >= locks.Lifetime {
 		a.cause = heldByTransaction
-		f.blockLocked(s, p.to)
+		f.resolver.Report(s.route, p.to)
 	}
 	s.setState(polled)
 	f.wakeAtLocked(s, a.began)

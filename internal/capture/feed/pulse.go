@@ -24,7 +24,7 @@ type roundSummary struct {
 	lowTS, began uint64
 }
 
-// lagging reports whether it listed a shard that was already well behind.
+// lagging reports whether the round listed a shard that was already well behind.
 func (r roundSummary) lagging() bool { return tso.Sub(r.began, r.lowTS) >= regroupAfter/2 }
 
 // newPulse assumes TiKV's default interval until one is measured.

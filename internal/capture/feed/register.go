@@ -79,13 +79,13 @@ func (n *node) registerLocked(g grant) {
 		g.ticket.Release()
 		if n.refuses(g.attempt) {
 			n.parkLocked(s)
-		} else { // one of the two has a stale route, and the store will say which
+		} else { // either s or the registered shard has a stale route, and the store will say which
 			n.feed.failLocked(s, "another range is registered under its shard id")
 		}
 		return
 	}
 	if served := n.feed.servedElsewhere(s); s.checkpoint() < served && s.attempt.cause != heldByTransaction {
-		// Catching up on those changes would only slow the standby down.
+		// The owner has served the changes so far, and catching up on them would only slow the standby down.
 		n.gapLocked(s, served, "standby_behind")
 		s.start = served
 	}

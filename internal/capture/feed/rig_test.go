@@ -38,7 +38,20 @@ type rig struct {
 	// sent is the requests that each node has yet to read.
 	sent map[uint64][]tikv.Request
 	// groups is the name under which each shard was last registered.
-	groups map[uint64]uint64
+	groups  map[uint64]uint64
+	blocked reports
+}
+
+// reports is the shards that the lock resolver has been told of, by transaction.
+type reports map[uint64]map[uint64]bool
+
+func (reports) Run(context.Context) {}
+
+func (r reports) Report(route tikv.Route, startTS uint64) {
+	if r[startTS] == nil {
+		r[startTS] = make(map[uint64]bool)
+	}
+	r[startTS][route.Shard] = true
 }
 
 // idleStream stands for a connection that the test reads and writes by hand.
@@ -58,6 +71,8 @@ func withRig(t *testing.T, memoryBytes int64, test func(*rig)) {
 			MemoryBytes: memoryBytes, Now: tso.FromTime(time.Now()), Logger: quiet,
 		})}
 		r.cursor, _ = r.log.Seek(keys.Set{keys.Everything}, 0)
+		r.blocked = make(reports)
+		r.resolver = r.blocked
 		r.stop() // so that it dials no node
 		r.pass(5 * time.Second)
 		test(r)

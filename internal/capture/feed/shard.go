@@ -47,7 +47,7 @@ type shard struct {
 	round       uint16
 	state       state
 	initialized bool
-	// recovered says that it last went live, at liveAt, after an error.
+	// recovered says that the shard last went live, at liveAt, after an error.
 	recovered bool
 	// behindLock says that a transaction may have held it when it was last registered.
 	behindLock bool

@@ -3,15 +3,13 @@ package feed
 import (
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
-	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
 	// regroupAfter is the age at which a transaction's shards stop holding back their group.
 	regroupAfter = time.Second
-	// resolveAfter is the age at which a lock's transaction may be dead: the store's shortest lock lifetime.
-	resolveAfter = 3 * time.Second
 	// hiddenLockAfter is how far a shard with no known lock may trail before one is looked for.
 	hiddenLockAfter = 30 * time.Second
 	// reregisterAfter is the least time between registrations behind a lock: five seconds, by a clock that is read ten times a second.
@@ -28,8 +26,8 @@ func (n *node) examineLocksLocked(s *shard) {
 	if startTS == never {
 		// The store hides the prewrites of some transactions, but not their hold. A
 		// shard that has only just caught up is as far behind, and a slow start has millions.
-		if n.heldForLocked(s.checkpoint()) >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= resolveAfter {
-			f.blockLocked(s, s.checkpoint())
+		if n.heldForLocked(s.checkpoint()) >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= locks.Lifetime {
+			f.resolver.Report(s.route, s.checkpoint())
 		}
 		return
 	}
@@ -58,8 +56,8 @@ func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 	var last uint64
 	report := func(startTS, seenTS uint64) {
 		age := n.heldForLocked(seenTS)
-		if startTS != last && age >= resolveAfter {
-			n.feed.blockLocked(s, startTS)
+		if startTS != last && age >= locks.Lifetime {
+			n.feed.resolver.Report(s.route, startTS)
 			last = startTS
 		}
 		oldest = max(oldest, age)
@@ -76,16 +74,8 @@ func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 // heldForLocked returns the age of ts. A stream may itself be behind, so it goes
 // by the stream's own clock, unless a lock has stopped that.
 func (n *node) heldForLocked(ts uint64) time.Duration {
-	if age := tso.Sub(n.feed.Now(), ts); age >= resolveAfter && n.pulse.stopped() {
+	if age := tso.Sub(n.feed.Now(), ts); age >= locks.Lifetime && n.pulse.stopped() {
 		return age
 	}
 	return tso.Sub(n.pulse.highTS, ts)
-}
-
-func (f *Feed) blockLocked(s *shard, startTS uint64) {
-	if f.blocked[startTS] == nil {
-		f.blocked[startTS] = make(map[uint64]tikv.Route)
-	}
-	f.blocked[startTS][s.route.Name()] = s.route
-	f.wakeResolver.Raise()
 }

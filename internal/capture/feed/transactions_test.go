@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -31,7 +32,7 @@ func TestEveryOldTransactionOfAShardGoesToTheResolver(t *testing.T) {
 		locks := []tikv.Row{prewrite("b", "1", first), prewrite("c", "1", first+1), prewrite("d", "1", young)}
 		r.send(left, locks...)
 		r.hold(3, first, locks...)
-		if blocked := r.takeBlocked(nil); len(blocked) != 2 || blocked[young] != nil {
+		if blocked := r.blocked; len(blocked) != 2 || blocked[young] != nil {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -55,9 +56,9 @@ func TestOldLockInACatchUpGoesToTheResolverAtOnce(t *testing.T) {
 		r.startLive(right)
 		r.resolve(r.Now(), right)
 		r.start(left)
-		old := tso.Add(r.Now(), -resolveAfter)
+		old := tso.Add(r.Now(), -locks.Lifetime)
 		r.send(left, prewrite("b", "1", old), prewrite("c", "1", r.Now()), initialized)
-		if blocked := r.takeBlocked(nil); len(blocked) != 1 || len(blocked[old]) != 1 {
+		if blocked := r.blocked; len(blocked) != 1 || len(blocked[old]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})

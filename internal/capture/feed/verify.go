@@ -45,7 +45,7 @@ func (n *node) admitVerifiedLocked() {
 		if !s.initialized {
 			n.initializeLocked(s)
 		}
-		if !s.shedding() { // or else it has forgotten its locks
+		if !s.shedding() { // a shard that is shedding has forgotten its locks
 			n.raiseLocked(s, min(s.irregular.pendingTS, s.oldestLock()))
 			n.feed.showResolvedLocked(s)
 		}

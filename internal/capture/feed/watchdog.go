@@ -99,7 +99,7 @@ func (n *node) sweepLocked() {
 		case n.pulse.round-s.round <= silentRounds:
 			held = append(held, s)
 		case n.pulse.highTS <= s.liveAt:
-			// Its catch-up overtook a backlog of rounds that were cut before it existed.
+			// The stream is behind, and its rounds so far were made before this shard went live.
 			s.round = n.pulse.round - 1
 		default:
 			silent = append(silent, s)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -96,7 +97,7 @@ func TestLongTransactionIsSetApartOnceAndReported(t *testing.T) {
 		if registrations != 1 || r.groups[left.Shard] == r.groups[right.Shard] {
 			r.t.Fatalf("%d registrations left the shards in groups %v", registrations, r.groups)
 		}
-		if blocked := r.takeBlocked(nil); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+		if blocked := r.blocked; len(blocked) != 1 || len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 		if slowest := r.Slowest(set("a", "q"), 1)[0]; !strings.Contains(slowest.WaitingFor, "transaction") {
@@ -122,7 +123,7 @@ func TestDeadTransactionThatStopsAWholeStreamGoesToTheResolver(t *testing.T) {
 				}
 			}
 		}
-		if blocked := r.takeBlocked(nil); len(blocked[startTS]) != 1 {
+		if blocked := r.blocked; len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -137,7 +138,7 @@ func TestShardHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 			r.resolve(startTS, left)
 			r.round(right)
 		}
-		if blocked := r.takeBlocked(nil); len(blocked) != 1 || len(blocked[startTS]) != 1 {
+		if blocked := r.blocked; len(blocked) != 1 || len(blocked[startTS]) != 1 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -151,7 +152,7 @@ func TestWholeStreamHeldByUnseenLocksGoesToTheResolver(t *testing.T) {
 			r.resolve(startTS, left, right)
 			r.round()
 		}
-		if blocked := r.takeBlocked(nil); len(blocked[startTS]) != 2 {
+		if blocked := r.blocked; len(blocked[startTS]) != 2 {
 			r.t.Fatalf("the lock resolver is given %v", blocked)
 		}
 	})
@@ -170,7 +171,7 @@ func TestLateStarterIsNotTakenForAHiddenLock(t *testing.T) {
 		if len(r.blocked) > 0 {
 			r.t.Fatalf("it looks for the locks of %v", r.blocked)
 		}
-		for began := time.Now(); time.Since(began) <= resolveAfter; {
+		for began := time.Now(); time.Since(began) <= locks.Lifetime; {
 			r.resolve(100, right)
 			r.round(left)
 		}

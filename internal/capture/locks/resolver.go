@@ -1,0 +1,170 @@
+// Package locks clears the locks of dead transactions. The store's feed never does,
+// and until someone has, they hold their shards' resolved timestamps.
+package locks
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// Lifetime is the store's shortest for a lock, and so the age at which its transaction may be dead.
+	Lifetime = 3 * time.Second
+	// maxResolving bounds the transactions that are resolved at once, and the shards of each.
+	maxResolving = 32
+)
+
+// Timeout is for a scan for locks, by the number of the try. It starts short, since the node may be frozen and just failing over.
+var Timeout = wait.Backoff{First: 250 * time.Millisecond, Max: 30 * time.Second}
+
+// Store is the part of tikv.Store that a Resolver uses.
+type Store interface {
+	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
+	ClearLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (alive time.Duration, _ error)
+}
+
+// Config connects a Resolver to its surroundings.
+type Config struct {
+	Store Store
+	Slots *slots.Broker
+	// Owner is whom its scans take turns for at the scheduler.
+	Owner  uint64
+	Logger *slog.Logger
+}
+
+// Resolver does not retry: a shard that is still blocked is reported again, with a fresh route. It is safe for concurrent use.
+type Resolver struct {
+	config Config
+	wake   wait.Signal
+
+	mu           sync.Mutex
+	transactions map[uint64]*transaction // by start timestamp
+}
+
+type transaction struct {
+	// blocked is the shards that have been reported since its last try began.
+	blocked map[uint64]tikv.Route
+	busy    bool
+	// Until aliveUntil it is not asked after.
+	aliveUntil time.Time
+	failures   int
+}
+
+// NewResolver returns a resolver that starts nothing before Run.
+func NewResolver(config Config) *Resolver {
+	return &Resolver{config: config, wake: wait.NewSignal(), transactions: make(map[uint64]*transaction)}
+}
+
+// Report says that locks at or below startTS have held route's shard for long. It never blocks.
+func (r *Resolver) Report(route tikv.Route, startTS uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.transactions[startTS]
+	if t == nil {
+		t = &transaction{blocked: make(map[uint64]tikv.Route)}
+		r.transactions[startTS] = t
+	}
+	if time.Until(t.aliveUntil) <= 0 {
+		t.blocked[route.Name()] = route
+		r.wake.Raise()
+	}
+}
+
+// Run works until ctx ends.
+func (r *Resolver) Run(ctx context.Context) {
+	var running errgroup.Group
+	running.SetLimit(maxResolving)
+	for r.wake.Wait(ctx) {
+		for _, try := range r.takeTries(ctx) {
+			running.Go(func() error { try(); return nil })
+		}
+	}
+	_ = running.Wait()
+}
+
+// takeTries returns one for each reported transaction that has none under way, and forgets those that are no longer reported.
+func (r *Resolver) takeTries(ctx context.Context) (tries []func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for startTS, t := range r.transactions {
+		switch {
+		case t.busy:
+		case len(t.blocked) > 0:
+			routes, timeout := slices.Collect(maps.Values(t.blocked)), Timeout.Delay(t.failures+1)
+			t.busy, t.blocked = true, make(map[uint64]tikv.Route)
+			tries = append(tries, func() {
+				alive, err := r.resolve(ctx, startTS, routes, timeout)
+				if err != nil && ctx.Err() == nil {
+					r.config.Logger.Warn("cannot resolve a transaction's locks yet", "transaction", startTS, "error", err)
+				}
+				r.finish(t, alive, err)
+			})
+		case time.Since(t.aliveUntil) > Lifetime:
+			delete(r.transactions, startTS)
+		}
+	}
+	return tries
+}
+
+func (r *Resolver) finish(t *transaction, alive time.Duration, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.busy, t.aliveUntil = false, time.Now().Add(min(alive, Lifetime))
+	if err != nil {
+		t.failures++
+	}
+	if alive > 0 {
+		clear(t.blocked)
+	}
+	r.wake.Raise()
+}
+
+// resolve asks one shard whether the transaction is alive, and clears the others if not.
+func (r *Resolver) resolve(ctx context.Context, startTS uint64, routes []tikv.Route, timeout time.Duration) (alive time.Duration, _ error) {
+	alive, err := r.clearShard(ctx, routes[0], startTS, timeout)
+	if err != nil || alive > 0 {
+		return alive, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxResolving)
+	for _, route := range routes[1:] {
+		group.Go(func() error { _, err := r.clearShard(ctx, route, startTS, timeout); return err })
+	}
+	return 0, group.Wait()
+}
+
+// clearShard resolves a shard's locks at or below startTS, and stops if it finds the transaction alive.
+func (r *Resolver) clearShard(ctx context.Context, route tikv.Route, startTS uint64, timeout time.Duration) (alive time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for err == nil && alive == 0 && !route.Range.Empty() {
+		var locks []*tikv.Lock
+		locks, route.Range, err = r.scan(ctx, route, startTS)
+		if len(locks) > 0 {
+			alive, err = r.config.Store.ClearLocks(ctx, locks, startTS)
+		}
+	}
+	return alive, err
+}
+
+// scan waits for a slot, like every read of a shard.
+func (r *Resolver) scan(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error) {
+	ticket, err := r.config.Slots.Acquire(ctx, slots.Task{Node: route.Node, Class: queue.Recovery, Owner: r.config.Owner})
+	if err != nil {
+		return nil, rest, err
+	}
+	defer ticket.Release()
+	return r.config.Store.ScanLocks(ctx, route, ts)
+}

@@ -1,0 +1,90 @@
+package locks
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const shards, slotsPerNode = 100, 4
+
+// lockedStore has one transaction's lock in every shard.
+type lockedStore struct {
+	alive, scanTakes time.Duration
+
+	mu                    sync.Mutex
+	scans, scanning, peak int
+	cleared               map[uint64]bool
+}
+
+func (s *lockedStore) ScanLocks(ctx context.Context, route tikv.Route, _ uint64) ([]*tikv.Lock, keys.Range, error) {
+	s.mu.Lock()
+	s.scans, s.scanning, s.peak = s.scans+1, s.scanning+1, max(s.peak, s.scanning+1)
+	s.mu.Unlock()
+	select {
+	case <-time.After(s.scanTakes):
+	case <-ctx.Done():
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.scanning--
+	if ctx.Err() != nil {
+		return nil, keys.Range{}, ctx.Err()
+	}
+	return []*tikv.Lock{{TxnSize: route.Shard}}, keys.Range{}, nil
+}
+
+func (s *lockedStore) ClearLocks(_ context.Context, locks []*tikv.Lock, _ uint64) (time.Duration, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.alive == 0 {
+		s.cleared[locks[0].TxnSize] = true
+	}
+	return s.alive, nil
+}
+
+// report does as a feed would, twice a second for a minute, for the shards that are still locked.
+func (s *lockedStore) report(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s.cleared = make(map[uint64]bool)
+		quiet := slog.New(slog.DiscardHandler)
+		broker := slots.New(slots.Config{Self: "self", Cap: slotsPerNode, Logger: quiet})
+		broker.SetMembers([]string{"self"})
+		resolver := NewResolver(Config{Store: s, Slots: broker, Logger: quiet})
+		go func() { _ = broker.Run(t.Context()) }()
+		go resolver.Run(t.Context())
+		for range 120 {
+			s.mu.Lock()
+			for shard := range uint64(shards) {
+				if !s.cleared[shard] {
+					resolver.Report(tikv.Route{Range: keys.Everything, Shard: shard, Node: 1}, 100)
+				}
+			}
+			s.mu.Unlock()
+			time.Sleep(time.Second / 2)
+		}
+	})
+}
+
+func TestLiveTransactionIsAskedAfterInOneShardOnceALifetime(t *testing.T) {
+	store := &lockedStore{alive: 20 * time.Second, scanTakes: time.Millisecond}
+	if store.report(t); store.scans < 10 || store.scans > int(time.Minute/Lifetime) {
+		t.Errorf("%d scans in a minute", store.scans)
+	}
+}
+
+func TestDeadTransactionIsClearedWithinTheScanCap(t *testing.T) {
+	for _, scanTakes := range []time.Duration{time.Millisecond, 2 * Timeout.First} {
+		store := &lockedStore{scanTakes: scanTakes}
+		if store.report(t); len(store.cleared) != shards || store.peak > slotsPerNode+1 { // with the puller's spare
+			t.Errorf("with scans of %v, %d shards were cleared, and up to %d scanned at once", scanTakes, len(store.cleared), store.peak)
+		}
+	}
+}
