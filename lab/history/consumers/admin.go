@@ -181,7 +181,7 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 }
 
 func noteAnswer(g *record.Generation, answer *fairfeedv1.Subscription) {
-	g.Number, g.StartTS, g.Parts = answer.Generation, answer.StartTs, sharesOf(answer.Parts)
+	g.Number, g.StartTS, g.Edition, g.Parts = answer.Generation, answer.StartTs, answer.Edition, sharesOf(answer.Parts)
 }
 
 func sharesOf(parts []*fairfeedv1.Part) (shares []record.Share) {

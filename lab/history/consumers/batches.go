@@ -57,6 +57,12 @@ func (f *batchFeed) fill() error {
 		rows.Rows = append(rows.Rows, clientRow(c))
 	}
 	f.queue, f.opened = f.opened, nil
+	if batch.Reassigned != nil {
+		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Reassigned, Asked: asked, Keys: shareOf(batch.Reassigned.Proto())}})
+	}
+	for _, keys := range batch.Clear {
+		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Clear, Asked: asked, Keys: shareOf(keys.Proto())}})
+	}
 	if len(rows.Rows) > 0 {
 		f.queue = append(f.queue, event{Event: rows})
 	}

@@ -34,7 +34,9 @@ func All() Set {
 }
 
 // Default returns the extras that a run has unless it names its own.
-func Default() Set { return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Batches} }
+func Default() Set {
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Batches}
+}
 
 // Has reports whether the set holds an extra.
 func (s Set) Has(name Name) bool { return slices.Contains(s, name) }

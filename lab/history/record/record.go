@@ -148,9 +148,9 @@ type Generation struct {
 	// EarliestTS and LatestTS bound the start that was asked for.
 	EarliestTS, LatestTS uint64
 
-	// Number, StartTS and Parts are the answer.
-	Number, StartTS uint64
-	Parts           []Share
+	// Number, StartTS, Edition and Parts are the answer.
+	Number, StartTS, Edition uint64
+	Parts                    []Share
 	// Retried says that a seek got no answer, so it may take effect once more, later.
 	Retried bool
 	// LastNumber is the subscription's generation when the run ended, if this was the last and that is known.

@@ -8,9 +8,10 @@ import (
 
 // edition is a generation's keys and parts between two changes in place.
 type edition struct {
-	// ts is 0 before any change, and edit then empty.
 	ts   uint64
 	edit record.Edit
+	// edited is false of the edition that a create, seek or import began with.
+	edited bool
 	// snapshot says that snapshot rows may come, and rolling that they may be as of any time.
 	snapshot, rolling bool
 	parts             []*part
@@ -48,7 +49,7 @@ func (p *part) overlaps(other *part) bool {
 
 func (g *generation) makeEditions() {
 	if g.Divides == nil {
-		g.addEdition(record.Edit{Keys: g.Keys, Parts: g.Parts}, nil)
+		g.addEdition(record.Edit{Keys: g.Keys, Edition: g.Edition, Parts: g.Parts}, nil)
 	} else {
 		g.addEdition(*g.Divides, g.previous().lastEdition())
 	}
@@ -59,7 +60,7 @@ func (g *generation) makeEditions() {
 
 func (g *generation) addEdition(edit record.Edit, before *edition) {
 	edited := before != nil
-	e := &edition{ts: edit.Edition, edit: edit, snapshot: g.Snapshot || edited, rolling: g.Rolling || edited, keys: map[string]followed{}}
+	e := &edition{ts: edit.Edition, edit: edit, edited: edited, snapshot: g.Snapshot || edited, rolling: g.Rolling || edited, keys: map[string]followed{}}
 	for _, share := range edit.Parts {
 		e.parts = append(e.parts, g.newPart(edit.Keys, share, g.Snapshot && !edited))
 	}

@@ -81,7 +81,7 @@ func (s *stream) receive(index int) {
 		}
 		s.handOut(e)
 	case record.Clear, record.Reassigned:
-		if s.edition.ts == 0 && len(s.g.earlier) == 0 {
+		if !s.edition.edited && len(s.g.earlier) == 0 {
 			s.fail(Edits, "%s came with no change or seek", e.Kind)
 		}
 		s.handOut(e)
@@ -208,7 +208,7 @@ func (s *stream) book(key string, value record.Value) {
 
 // checkBank adds up the consumer's own copy. The whole bank always holds 0; a part of it holds what the writers say.
 func (s *stream) checkBank(watermark uint64) {
-	if s.edition.ts != 0 {
+	if s.edition.edited {
 		return // checkCopies compares every key instead
 	}
 	got, want, whole := 0, 0, len(s.part.accounts) == len(s.g.truth.accounts)
