@@ -168,8 +168,8 @@ func TestRollingSnapshots(t *testing.T) {
 		{"rolling rows that nobody asked for", verify.Genuine, func(p *play) { p.g.Rolling = false }},
 		{"a lost row", verify.Snapshot, func(p *play) { p.second.Events[1].Rows = nil }},
 		{"a row later than the first watermark", verify.Snapshot, func(p *play) { p.second.Events[1].Rows[0].TS = 36 }},
-		{"such a row before a crash", verify.Snapshot, func(p *play) {
-			p.first.Events[2].Rows[0], p.second.Events[1].Rows = snapshotRow("still", 36, "same"), nil
+		{"a position that counts a row above it", verify.Snapshot, func(p *play) {
+			p.first.Events[2].Rows[0], p.second.Events[1].Rows = snapshotRow("still", 26, "same"), nil
 		}},
 		{"a row replaced by a change above the first watermark", verify.Snapshot, func(p *play) {
 			p.first.Events[2].Rows, p.second.Events[1].Rows[0].TS, p.second.Events[4], p.third.From = nil, 28, watermark(29), nil

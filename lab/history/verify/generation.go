@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -32,8 +33,9 @@ type generation struct {
 
 // checkpoint is what a position stands for. Its snapshot rows are known once its stream has been checked that far.
 type checkpoint struct {
-	ts      uint64
-	covered coverage
+	ts uint64
+	// covered and certain are as a scan's settled and certain.
+	covered, certain big.Int
 	// edition is its stream's, and whole that of the last watermark that led up to it, if known.
 	edition, whole *edition
 	// applied is how much had been done to its part's forgetful copy.

@@ -20,7 +20,8 @@ func (s *stream) checkResume(e *record.Event) {
 	}
 	if s.place != nil {
 		s.whole = s.place.whole
-		s.scanned.add(&s.place.covered)
+		s.scanned.certain.Set(&s.place.certain)
+		s.scanned.settled.Set(&s.place.covered)
 		if want := s.place.ts; e.TS != want {
 			s.fail(Resume, "it opened at %d from a position at %d", e.TS, want)
 		}
@@ -28,7 +29,7 @@ func (s *stream) checkResume(e *record.Event) {
 	}
 	lowest, highest := g.acknowledged(s.Part, record.Period{Began: s.Began, Ended: e.At}, func(c *checkpoint) {
 		if c.ts <= e.TS {
-			s.scanned.add(&c.covered)
+			s.scanned.settled.Or(&s.scanned.settled, &c.covered)
 		}
 	})
 	if e.TS < lowest || e.TS > highest {

@@ -1,42 +1,26 @@
 package verify
 
 import (
-	"maps"
 	"math/big"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
-// coverage is the snapshot rows that a consumer has, by the numbers of their keys.
-type coverage struct {
-	rows big.Int
+// scan is the snapshot rows that a consumer has, by the numbers of their keys.
+type scan struct {
+	// settled holds those that a checkpoint may cover now, and certain leaves out any that rest on an acknowledgement in doubt.
+	settled, certain big.Int
 	// ahead holds the timestamps of the rolling rows that no checkpoint has reached yet.
 	ahead map[int]uint64
 }
 
-func (c *coverage) has(number int) bool { return c.rows.Bit(number) == 1 }
-
-func (c *coverage) note(number int, ts uint64) {
-	if c.ahead == nil {
-		c.ahead = map[int]uint64{}
+func (c *scan) settle(ts uint64) {
+	for number, rowTS := range c.ahead {
+		if rowTS <= ts {
+			c.settled.SetBit(&c.settled, number, 1)
+			delete(c.ahead, number)
+		}
 	}
-	if old, isAhead := c.ahead[number]; !c.has(number) || isAhead && ts < old {
-		c.ahead[number] = ts
-	}
-	c.rows.SetBit(&c.rows, number, 1)
-}
-
-// add takes in other's rows. Of two rows of a key, the older counts.
-func (c *coverage) add(other *coverage) {
-	for number, ts := range other.ahead {
-		c.note(number, ts)
-	}
-	maps.DeleteFunc(c.ahead, func(number int, _ uint64) bool { return other.has(number) && other.ahead[number] == 0 })
-	c.rows.Or(&c.rows, &other.rows)
-}
-
-func (c *coverage) settle(ts uint64) {
-	maps.DeleteFunc(c.ahead, func(_ int, rowTS uint64) bool { return rowTS <= ts })
 }
 
 // mayScanAt reports whether a snapshot row can have a timestamp.
@@ -46,7 +30,7 @@ func (s *stream) mayScanAt(ts uint64) bool {
 
 func (s *stream) lacksSnapshotRow(key string) bool {
 	number := s.g.truth.numbers[key]
-	return s.part.snapshot.Bit(number) == 1 && !s.scanned.has(number)
+	return s.part.snapshot.Bit(number) > s.scanned.settled.Bit(number)
 }
 
 // replaced reports whether a change of the key is settled, which in a rolling snapshot stands for its row.
@@ -74,7 +58,16 @@ func (s *stream) snapshotRow(row record.Row) {
 	if newer := s.g.truth.at(row.Key, s.settled).ts; newer > row.TS {
 		s.fail(Ordered, "the row of %q at %d came when the consumer had its change at %d", row.Key, row.TS, newer)
 	}
-	s.scanned.note(s.g.truth.numbers[row.Key], row.TS)
+	number := s.g.truth.numbers[row.Key]
+	if !s.edition.rolling && s.scanned.certain.Bit(number) == 1 {
+		s.fail(Replay, "the row of %q came again, although it had come before", row.Key)
+	}
+	s.scanned.certain.SetBit(&s.scanned.certain, number, 1)
+	if row.TS > s.settled {
+		s.scanned.ahead[number] = row.TS
+	} else {
+		s.scanned.settled.SetBit(&s.scanned.settled, number, 1)
+	}
 	s.book(row.Key, row.Value)
 }
 
@@ -84,7 +77,7 @@ func (s *stream) endSnapshot(by string) {
 	if s.edition.rolling {
 		return
 	}
-	if missing := new(big.Int).AndNot(&s.part.snapshot, &s.scanned.rows); missing.Sign() != 0 {
+	if missing := new(big.Int).AndNot(&s.part.snapshot, &s.scanned.settled); missing.Sign() != 0 {
 		s.fail(Snapshot, "the row of %q at %d did not come before %s", s.g.truth.keys[missing.TrailingZeroBits()], s.g.StartTS, by)
 	}
 }
@@ -95,14 +88,9 @@ func (s *stream) checkWhole() {
 	if s.compared || !s.edition.rolling {
 		return
 	}
-	for number, key := range s.g.truth.keys {
-		if s.part.snapshot.Bit(number) == 0 || s.replaced(key) {
-			continue
-		}
-		if !s.scanned.has(number) {
-			s.fail(Snapshot, "neither the row of %q nor a change up to watermark %d came before it", key, s.settled)
-		} else if ts := s.scanned.ahead[number]; ts != 0 {
-			s.fail(Snapshot, "at watermark %d the only row of %q is as of %d, which is later", s.settled, key, ts)
+	for _, key := range s.g.truth.keys {
+		if s.lacksSnapshotRow(key) && !s.replaced(key) {
+			s.fail(Snapshot, "neither a row nor a change of %q up to watermark %d came before it", key, s.settled)
 		}
 	}
 }

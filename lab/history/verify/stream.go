@@ -26,12 +26,12 @@ type stream struct {
 	// place is the position that a reconnection must resume from, if any.
 	place     *checkpoint
 	watermark uint64
-	scanned   coverage
 
 	// The rest starts afresh at each Opened.
 	edition  *edition
 	part     *part
 	scanning bool
+	scanned  scan
 	// settled is the timestamp at or below which nothing more may come, and owed the changes above it.
 	settled uint64
 	owed    []change
@@ -99,6 +99,7 @@ func (s *stream) receive(index int) {
 
 func (s *stream) open(e *record.Event) {
 	s.enterEdition(e)
+	s.scanned = scan{ahead: map[int]uint64{}}
 	s.checkResume(e)
 	s.forget(e)
 	s.scanning, s.compared, s.settled = true, false, e.TS
@@ -121,10 +122,12 @@ func (s *stream) row(row record.Row) {
 		return
 	}
 	last, isSnapshot := s.last[row.Key], row.Op == record.Snapshot
+	// Batches hide a reconnection, after which a rolling page that its position did not yet count is read again.
+	mayRepeat := s.Via == record.Batched && s.edition.rolling
 	switch {
 	case row.TS < last.ts:
 		s.fail(Ordered, "%s of %q at %d came after %d", row.Op, row.Key, row.TS, last.ts)
-	case isSnapshot && last.snapshot, !isSnapshot && row.TS == last.changeTS:
+	case isSnapshot && last.snapshot && !mayRepeat, !isSnapshot && row.TS == last.changeTS:
 		s.fail(Replay, "%s of %q at %d came again with no rewind", row.Op, row.Key, row.TS)
 	}
 	if isSnapshot {
@@ -196,7 +199,8 @@ func (s *stream) checkpoint(e *record.Event) {
 		s.whole, s.compared = s.edition, true
 	}
 	s.place = s.g.checkpoint(record.Place{Stream: s.index, Event: s.current})
-	s.place.covered.add(&s.scanned)
+	s.place.covered.Set(&s.scanned.settled)
+	s.place.certain.Set(&s.scanned.certain)
 	s.place.edition, s.place.whole, s.place.applied = s.edition, s.whole, len(s.g.copies.forgetful[s.Part].undo)
 }
 

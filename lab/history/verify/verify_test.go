@@ -105,8 +105,15 @@ func TestAllowedBehaviourPasses(t *testing.T) {
 		"a replay after a reconnection":  func(p *play) { insert(p.third, 2, p.third.Events[:2]...) },
 		"an ack in doubt took effect":    func(p *play) { p.g.Acks[0].Confirmed = false },
 		"an ack in doubt took no effect": func(p *play) { p.g.Acks = append(p.g.Acks, record.Ack{Place: record.Place{Event: 5}, Began: 170}) },
-		"history is gone":                func(p *play) { p.HoldsLapse, p.second.Code, p.second.SafePoint = true, codes.OutOfRange, 36 },
-		"a seek took effect twice":       func(p *play) { p.g.Retried, p.g.LastNumber, p.third.Code = true, 2, codes.Aborted },
+		"a row comes that an ack in doubt had covered": func(p *play) {
+			insert(p.first, 2, record.Event{Kind: record.Checkpoint, TS: 10})
+			p.g.Acks[0] = record.Ack{Place: record.Place{Event: 2}, Began: 150}
+			opened, rest := p.first.Events[0], p.first.Events[3:5]
+			p.second.Events = slices.Concat([]record.Event{opened, p.first.Events[2], opened, p.first.Events[1]}, rest, p.second.Events[1:])
+			p.third.From.Event = len(p.second.Events) - 1
+		},
+		"history is gone":          func(p *play) { p.HoldsLapse, p.second.Code, p.second.SafePoint = true, codes.OutOfRange, 36 },
+		"a seek took effect twice": func(p *play) { p.g.Retried, p.g.LastNumber, p.third.Code = true, 2, codes.Aborted },
 		"a replaced consumer opens while etcd is away": func(p *play) {
 			p.reopenFirst()
 			p.Outages = []record.Period{{Began: 255, Ended: 280}}
@@ -130,6 +137,14 @@ var bugs = []variation{
 	{"a lost snapshot row", verify.Snapshot, func(p *play) { p.first.Events[1].Rows = nil }},
 	{"a skipped snapshot", verify.Snapshot, func(p *play) { p.g.Acks, p.second.Events[0].TS = nil, 10 }},
 	{"a snapshot row after the end", verify.Snapshot, func(p *play) { insert(p.third, 1, p.first.Events[1]) }},
+	{"a snapshot row that a position covers", verify.Replay, func(p *play) {
+		insert(p.first, 2, record.Event{Kind: record.Checkpoint, TS: 10}, p.first.Events[0], p.first.Events[1])
+		p.g.Acks[0].Event += 3
+	}},
+	{"a snapshot row that does not come again after a reconnection", verify.Snapshot, func(p *play) {
+		insert(p.first, 2, p.first.Events[0])
+		p.g.Acks[0].Event++
+	}},
 	{"a snapshot row at another time", verify.Genuine, func(p *play) { p.first.Events[1].Rows[0].TS = 9 }},
 	{"a leaked rollback", verify.Genuine, func(p *play) { insert(p.first, 5, rows(put("row", 27, "rolled back", "old"))) }},
 	{"a wrong value", verify.Genuine, func(p *play) { p.second.Events[1].Rows[0].Value = "wen" }},
