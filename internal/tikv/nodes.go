@@ -18,9 +18,8 @@ const (
 	maxMessageBytes = 256 << 20
 	// windowBytes bounds what one stream buffers unread.
 	windowBytes = 1 << 20
-	// These bound what one connection has on the wire. Large pages come from many
-	// nodes at once, and would fill the network's queues ahead of the live feeds.
-	feedInFlightBytes, readsInFlightBytes = 16 << 20, 128 << 10
+	// These bound what one connection has on the wire. History comes at the node's own pace, and would otherwise fill the network's queues.
+	feedInFlightBytes, readsInFlightBytes = 16 << 20, 1 << 20
 	// readGrace allows for a feed that is silent only because its packets were lost.
 	// Reads that the node is still serving would give up their slots too early.
 	readGrace = time.Second

@@ -17,9 +17,11 @@ type packer struct {
 	*leg
 	request  *backfill.Request
 	snapshot bool
-	changes  [][]byte
-	bytes    int
-	done     []*pullerv1.Progress
+	// mostBytes bounds a message.
+	mostBytes int
+	changes   [][]byte
+	bytes     int
+	done      []*pullerv1.Progress
 	// rows counts those of a snapshot.
 	rows int
 }
@@ -27,7 +29,7 @@ type packer struct {
 // sendPages sends some pages of request in as few messages as it may.
 func (l *leg) sendPages(ctx context.Context, request *backfill.Request, pages []backfill.Page) (err error) {
 	_, snapshot := request.Source.(*backfill.Snapshot)
-	p := packer{leg: l, request: request, snapshot: snapshot}
+	p := packer{leg: l, request: request, snapshot: snapshot, mostBytes: l.messageBytes()}
 	for _, page := range pages {
 		if snapshot {
 			err = p.addSnapshot(ctx, page)
@@ -55,7 +57,7 @@ func (p *packer) addSnapshot(ctx context.Context, page backfill.Page) error {
 		if rowsPerSecond > 0 {
 			maxRows = int(min(rowsPerSecond/rateSteps+1, math.MaxInt32))
 		}
-		head, rest, rows := change.Cut(page.Changes, maxRows, maxMessageBytes)
+		head, rest, rows := change.Cut(page.Changes, maxRows, p.mostBytes)
 		page.Changes, done.End = rest, page.End
 		if len(rest) > 0 {
 			done.End = string(change.Key(rest))
@@ -74,8 +76,8 @@ func (p *packer) addSnapshot(ctx context.Context, page backfill.Page) error {
 // addHistory cuts a page to fit, in the midst of a key if need be. The reader
 // would have to remember any change that came without its progress.
 func (p *packer) addHistory(ctx context.Context, page backfill.Page) error {
-	for len(page.Changes) > maxMessageBytes {
-		head, rest, _ := change.Cut(page.Changes, math.MaxInt, maxMessageBytes)
+	for len(page.Changes) > p.mostBytes {
+		head, rest, _ := change.Cut(page.Changes, math.MaxInt, p.mostBytes)
 		if len(rest) == 0 {
 			break
 		}
@@ -102,7 +104,7 @@ func (p *packer) claim(done keys.Step) (steps []keys.Step) {
 
 // add takes changes, and the progress that they complete.
 func (p *packer) add(ctx context.Context, changes []byte, done ...keys.Step) error {
-	if len(changes) > 0 && p.bytes+len(changes) > maxMessageBytes || len(p.done) >= maxMessagePages {
+	if len(changes) > 0 && p.bytes+len(changes) > p.mostBytes || len(p.done) >= maxMessagePages {
 		if err := p.flush(ctx); err != nil {
 			return err
 		}
@@ -141,7 +143,7 @@ func (p *packer) flush(ctx context.Context) error {
 	}
 	p.service.snapshotRows.Add(float64(p.rows))
 	p.status.update(func() { p.status.snapshotRows += uint64(p.rows) })
-	*p = packer{leg: p.leg, request: p.request, snapshot: p.snapshot}
+	*p = packer{leg: p.leg, request: p.request, snapshot: p.snapshot, mostBytes: p.mostBytes}
 	return nil
 }
 

@@ -2,7 +2,6 @@ package leg
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -13,7 +12,7 @@ import (
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	// A message is at most these, unless one row is more. It then fits the queue of a thin link, and a stalled reader holds little.
+	// A message is at most these, unless one row is more. A stalled reader then holds little.
 	maxMessageBytes, maxMessagePages = 256 << 10, 256
 )
 
@@ -53,17 +52,7 @@ func (l *leg) refresh(ctx context.Context) error {
 	return err
 }
 
-// sendChanges sends message in as many parts as its changes need. Its progress goes with the last.
-func (l *leg) sendChanges(ctx context.Context, message *pullerv1.ReadResponse) error {
-	for len(message.Changes) > maxMessageBytes*3/2 { // a batch of the log is just over the limit
-		var head []byte
-		head, message.Changes, _ = change.Cut(message.Changes, math.MaxInt, maxMessageBytes)
-		if err := l.send(ctx, &pullerv1.ReadResponse{Changes: head}); err != nil {
-			return err
-		}
-	}
-	return l.send(ctx, message)
-}
+func (l *leg) messageBytes() int { return min(maxMessageBytes, l.service.config.Sends.Quantum()) }
 
 // send waits while the subscription is paused, and fails once its consumer may no longer read.
 func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {

@@ -69,9 +69,6 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 		case batch.LowTS <= max(l.ts, highestAhead) || batch.HasPrevious && !l.sub.Load().PreviousValues:
 			batch.Changes = l.trim(batch.Changes)
 		}
-		if err := pace.await(ctx, len(batch.Changes), cursor.Passed()-from); err != nil {
-			return err
-		}
 
 		message := &pullerv1.ReadResponse{Changes: batch.Changes}
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
@@ -80,7 +77,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 			message.ResolvedTs = resolved
 		}
 		if len(message.Changes) > 0 || message.ResolvedTs != 0 {
-			if err := l.sendChanges(ctx, message); err != nil {
+			if err := pace.send(ctx, message, cursor.Passed()-from); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -9,6 +10,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -101,15 +103,40 @@ func newReplayPace(l *leg) *replayPace {
 	return &replayPace{leg: l, turns: rate.Sometimes{Interval: probation}}
 }
 
-// await waits until a batch from so many blocks may be sent.
-func (p *replayPace) await(ctx context.Context, bytes int, blocks uint64) error {
+func (p *replayPace) live() bool { return p.leg.established.Load() && !p.behind }
+
+// send sends a batch from so many blocks, in parts if it is large. Its progress goes with the last.
+func (p *replayPace) send(ctx context.Context, batch *pullerv1.ReadResponse, blocks uint64) error {
+	l := p.leg
+	most := maxMessageBytes
+	if !p.live() {
+		most = l.messageBytes()
+	}
+	freeByteTime := float64(blocks) * float64(freeBlockTime) / float64(max(len(batch.Changes), 1))
+	for {
+		part := batch
+		if len(batch.Changes) > most*3/2 { // a batch of the log is just over the limit
+			part = new(pullerv1.ReadResponse)
+			part.Changes, batch.Changes, _ = change.Cut(batch.Changes, math.MaxInt, most)
+		}
+		if err := p.await(ctx, len(part.Changes), time.Duration(freeByteTime*float64(len(part.Changes)))); err != nil {
+			return err
+		}
+		if err := l.send(ctx, part); err != nil || part == batch {
+			return err
+		}
+	}
+}
+
+// await waits for a turn. An established leg has one anyway when freeAfter has passed since its last.
+func (p *replayPace) await(ctx context.Context, bytes int, freeAfter time.Duration) error {
 	l := p.leg
 	var latest <-chan time.Time
-	switch established := l.established.Load(); {
-	case bytes == 0, established && !p.behind:
+	switch {
+	case p.live():
 		return nil
-	case established:
-		latest = time.After(time.Duration(blocks)*freeBlockTime - time.Since(p.lastSent))
+	case l.established.Load():
+		latest = time.After(freeAfter - time.Since(p.lastSent))
 	}
 	p.turns.Do(func() { p.turn = l.changesTurn(l.ranges) })
 	defer func() { p.lastSent = time.Now() }()

@@ -2,19 +2,27 @@ package headroom
 
 import (
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-// plenty is how many like it a take that does not wait must leave room for.
-const plenty = 16
+const (
+	// plenty is how many like it a take that does not wait must leave room for.
+	plenty = 16
+	// A quantum is what the rate gives in quantumTime, within reason.
+	quantumTime, minQuantum = 30 * time.Millisecond, 4 << 10
+)
 
 // Gate runs a queue.Budget by the clock. It is safe for concurrent use.
 type Gate struct {
 	origin time.Time
 	memory int64
+	// quantum is unbounded unless the rate is short of something.
+	quantum atomic.Int64
 
 	mu     sync.Mutex
 	budget *queue.Budget[*Pass]
@@ -45,8 +53,12 @@ type Pass struct {
 func NewGate(bytesPerSecond float64, memory int64) *Gate {
 	g := &Gate{origin: time.Now(), memory: memory, budget: queue.NewBudget[*Pass](bytesPerSecond, memory), shortage: "spare capacity", memoryShortage: "memory"}
 	g.timer = time.AfterFunc(queue.Forever, func() { g.Settle(queue.Cost{}) })
+	g.quantum.Store(math.MaxInt32)
 	return g
 }
+
+// Quantum returns the most bytes to ask for at a time. They go in one burst, behind which live work must wait.
+func (g *Gate) Quantum() int { return int(g.quantum.Load()) }
 
 // Memory returns how much the gate lends in all.
 func (g *Gate) Memory() int64 { return g.memory }
@@ -126,6 +138,11 @@ func (g *Gate) setRate(bytesPerSecond float64, shortage string) {
 		g.budget.SetRate(bytesPerSecond, time.Since(g.origin))
 		g.shortage = shortage
 	})
+	quantum := int64(math.MaxInt32)
+	if shortage != "" {
+		quantum = max(int64(bytesPerSecond*quantumTime.Seconds()), minQuantum)
+	}
+	g.quantum.Store(quantum)
 }
 
 // Used returns all the bytes let through so far, and the memory that is lent now.
