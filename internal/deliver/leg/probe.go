@@ -72,7 +72,7 @@ func (s *Service) timeOnSpareCapacity(room headroom.Room, request *pullerv1.Leg,
 	case here == nil:
 		rivals++
 	case here.established.Load():
-		return 0 // it has its share
+		return behind // it has its share, unless the link is too full to give that
 	}
 	var snapshotBytes, changes float64
 	if request.Scanning {

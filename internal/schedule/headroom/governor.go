@@ -122,23 +122,26 @@ func (g *Governor) step() {
 	g.last = now
 	g.limitLocked(g.Reads, &g.inbound)
 	g.limitLocked(g.Sends, &g.outbound)
-
-	// A standby's feed takes nothing of the outbound link.
 	g.shedLocked(slices)
 }
 
+// shedLocked answers a full outbound link too, since a tunnel or a virtual card may have one limit for both directions.
 func (g *Governor) shedLocked(slices int) {
 	before, in := g.standbys.shed, &g.inbound
 	g.repairWait = (g.repairWait + 1) * min(g.Reads.Waiting(queue.History), 1)
-	overloaded := in.overloaded() || g.processors.overloaded() || in.scarce() && g.repairWait > scarceFor/2
+	overloaded := g.overloadedLocked() || in.scarce() && g.repairWait > scarceFor/2
 	// A puller owns about as many slices as it stands by for.
 	fits := !in.scarce() || in.spare() > in.live/float64(max(2*slices-before, 1))
 	g.standbys.step(overloaded, fits, slices)
 	if g.standbys.shed != before {
-		in.overloadedSteps, g.processors.overloadedSteps, g.repairWait = 0, 0, 0
+		in.overloadedSteps, g.outbound.overloadedSteps, g.processors.overloadedSteps, g.repairWait = 0, 0, 0, 0
 		g.config.Logger.Warn("changed how many standby slices are shed for want of capacity", "shed", g.standbys.shed, "of", slices)
 		g.ShedChanged.Raise()
 	}
+}
+
+func (g *Governor) overloadedLocked() bool {
+	return g.inbound.overloaded() || g.outbound.overloaded() || g.processors.overloaded()
 }
 
 // withLoss takes lost packets for a queue, since a policer or a small buffer drops what it would have delayed.
@@ -197,7 +200,7 @@ func (g *Governor) Room() Room {
 	defer g.mu.Unlock()
 	return Room{
 		Crowded: g.inbound.scarce() || g.outbound.scarce() || g.processors.scarce(),
-		Full:    g.standbys.shed > 0 || g.inbound.overloaded() || g.outbound.overloaded() || g.processors.overloaded(),
+		Full:    g.standbys.shed > 0 || g.overloadedLocked(),
 		Reads:   min(g.inbound.usual, g.processors.usual), Sends: min(g.outbound.usual, g.processors.usual), Inbound: g.inbound.live,
 	}
 }

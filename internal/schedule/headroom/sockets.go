@@ -13,8 +13,8 @@ import (
 const (
 	// socketsPerStep bounds the cost of sensing, however many consumers there are.
 	socketsPerStep = 256
-	// A connection is losing packets if over one in lossyFrom is, and a link if those carry over one byte in lossyBytes.
-	lossyFrom, lossyBytes = 500, 3
+	// A connection is losing packets if over one in lossyFrom is, and a link if those have over one packet in lossyLinkFrom.
+	lossyFrom, lossyLinkFrom = 500, 4
 )
 
 // Sockets senses the puller's link through the kernel's account of its connections. The zero value is ready.
@@ -45,10 +45,10 @@ type flowCounts struct {
 	packets, troubled uint32
 }
 
-// flow is what passed one way since the last step. Its judgements go by bytes, so one
+// flow is what passed one way since the last step. Its judgements go by volume, so one
 // consumer behind a bad link of its own does not pass for a full link here.
 type flow struct {
-	bytes, lossyBytes uint64
+	bytes, packets, lossyPackets uint64
 	// waits has the backlog of each connection that sent something.
 	waits []backlog
 }
@@ -106,12 +106,14 @@ func (s *Sockets) sense() (in, out flow) {
 
 func (f *flow) count(before, now flowCounts) {
 	f.bytes += now.bytes - before.bytes
-	if uint64(now.troubled-before.troubled)*lossyFrom > uint64(now.packets-before.packets) {
-		f.lossyBytes += now.bytes - before.bytes
+	packets := uint64(now.packets - before.packets)
+	f.packets += packets
+	if uint64(now.troubled-before.troubled)*lossyFrom > packets {
+		f.lossyPackets += packets
 	}
 }
 
-func (f *flow) lossy() bool { return f.lossyBytes*lossyBytes > f.bytes }
+func (f *flow) lossy() bool { return f.lossyPackets*lossyLinkFrom > f.packets }
 
 // backlogSince measures the queue that stood at both looks: a burst that drains is no sign of a full link.
 func (now socketState) backlogSince(before socketState, elapsed time.Duration) backlog {
