@@ -67,6 +67,9 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.delay, c.backlog = delay, backlog
 	c.stepsSinceFull++
 	if delay <= c.target {
+		if c.capacity > 0 && slices.Min(c.totals[:])*safeShare > c.capacity { // the last queue had some other cause
+			c.capacity, c.share, c.stepsSinceFull = 0, openingRate/c.floor(), scarceFor
+		}
 		c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
 		c.rate = max(min(c.share*c.spare(), c.proven), c.floor())
 		c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0

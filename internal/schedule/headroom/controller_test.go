@@ -56,6 +56,17 @@ func TestBulkWorkFollowsTheLiveLoadAndTheLink(t *testing.T) {
 	}
 }
 
+func TestAQueueOfAnotherCauseIsForgottenOnceMoreHasPassed(t *testing.T) {
+	l := newLink(1, 200e6, 0.01)
+	for range 3 {
+		l.step(5*linkTarget, 0, l.live, 0)
+	}
+	l.live = 50e6
+	if l.run(1500 * time.Millisecond); l.rate < openingRate || l.scarce() {
+		t.Errorf("the rate is %.0f and scarce is %t", l.rate, l.scarce())
+	}
+}
+
 func TestOverloadIsSaidWhileLiveWorkAloneQueues(t *testing.T) {
 	l := newLink(1, 100e6, 1.2)
 	if l.run(5 * time.Second); !l.overloaded() || l.rate != l.floor() {
