@@ -61,12 +61,12 @@ func releasedSpan(leg *peerv1.LegReport) keys.Range {
 
 // scanStatus describes the snapshot and what it waits for. It returns nil once that is finished.
 func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
-	activity := o.scanActivity()
+	activity, census, acked := o.scanActivity(), o.sub.Census, o.progress.Snapshot()
+	// Once it is all sent, only a consumer that acknowledges as it goes is waited for.
 	sent := len(activity.heldBack) == 0 && len(activity.legs) == 0
-	if sent && !o.sinkOwesSnapshot() {
+	if sent && (len(acked.Unscanned) == 0 || acked.Rows == 0) && !o.sinkOwesSnapshot() {
 		return nil, ""
 	}
-	census, acked := o.sub.Census, o.progress.Snapshot()
 	progress := census.Progress(acked.Unscanned, acked.Rows)
 	elapsed := max(tso.Time(o.now).Sub(o.sub.StartTime), 0)
 	consumerWait := min(o.sub.FirstConsumerWait()+admission.Seconds(o.consumerWait), elapsed)
@@ -83,7 +83,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
 	estimateTotals(scan, census.Total(), progress.Left)
-	if sent {
+	if sent && o.sinkOwesSnapshot() {
 		return scan, "waiting for the sink to make the snapshot durable"
 	}
 
@@ -102,7 +102,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	var pacing string
 	switch {
 	case o.sub.Paused || o.sub.Failure != "":
-	case limit.own && (limit.left > forecast.Left || limit.left == 0):
+	case limit.own && (limit.left > forecast.Left || limit.left == 0 || sent):
 		if o.connected() {
 			return scan, limit.reason
 		}
@@ -157,6 +157,8 @@ func (o *observation) tightestLimit(activity scanActivity, progress admission.Pr
 	}
 	keepsUp := func(leg *peerv1.LegReport) bool { return leg.ConsumerKeepsUp || leg.SecondsWaitingForConsumer < 1 }
 	switch {
+	case len(activity.legs) == 0 && len(activity.heldBack) == 0:
+		return scanLimit{byPast, "waiting for its consumer to acknowledge the last of the snapshot", true}
 	case len(activity.legs) > 0 && !slices.ContainsFunc(activity.legs, keepsUp):
 		return scanLimit{max(byPast, byRate), "waiting for its consumer, which reads more slowly than the store can scan", true}
 	case o.shortage != "" && byPast > byRate:

@@ -69,6 +69,8 @@ func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
 	w.reports["b"].Subscriptions = legs
 
 	leg.Phase = peerv1.LegReport_HISTORY
+	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "acknowledge the last")
+	w.consume("orders", start)
 	if sub = w.show("orders"); sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {
 		t.Errorf("with every leg past its snapshot, the status is %v", sub)
 	}
