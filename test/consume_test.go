@@ -45,7 +45,10 @@ func TestSecondConsumerTakesOverButAPeekDoesNot(t *testing.T) {
 	first := sh.start(`fairfeed consume over --ack`)
 	first.await("over/1")
 	sh.ok(`fairfeed consume over --until now; put over/2 two`)
+	sh.fails(`fairfeed consume over --ack`, "--take-over")
+	sh.ok(`put over/2a still`)
 	first.await("over/2")
+	first.await("over/2a")
 
 	second := sh.start(`fairfeed consume over --ack --take-over`)
 	first.fails("another consumer")

@@ -81,6 +81,22 @@ func startLab(bin string, args ...string) (_ *lab, err error) {
 	return nil, fmt.Errorf("the lab did not start:\n%s", l.printed.tail())
 }
 
+// newLab starts a small store and one puller for a test of its own, which runs in parallel with others.
+func newLab(t *testing.T, settings ...string) *lab {
+	t.Parallel()
+	const small = `{name: small, duration_s: 600, pullers: {count: 1}, ` +
+		`store: {nodes: 2, shards: 20, data: [{range: [0, 20], rows_per_shard: 1500, value_bytes: [[10, 1]]}]}}`
+	args := []string{filepath.Join(t.TempDir(), "small.yaml")}
+	check(t, os.WriteFile(args[0], []byte(small), 0o600))
+	for _, setting := range settings {
+		args = append(args, "--set", setting)
+	}
+	l, err := startLab(demo.bin, args...)
+	check(t, err)
+	t.Cleanup(l.stop)
+	return l
+}
+
 func (l *lab) stop() {
 	l.process.Terminate()
 	<-l.process.Done()

@@ -177,6 +177,19 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func TestASecondPullerWithOneAddressExits(t *testing.T) {
+	store := newLab(t)
+	sh := store.shell(t)
+	sh.fails(`fairfeed serve --data-dir data --listen 127.0.0.1:0 --advertise-addr `+store.server+` --pd `+store.pd, "another running puller advertises")
+	sh.prints(`fairfeed cluster status`, "serving")
+}
+
+func TestStoresThatCannotBeServedAreRefused(t *testing.T) {
+	sh := newLab(t, "store.api_version=2").shell(t)
+	sh.fails(`fairfeed subscription create keyspace --prefix 'x\x00\x00\x01'`, "API v2")
+	sh.ok(`fairfeed subscription create tables --prefix t`)
+}
+
 func TestServeNamesTheMistake(t *testing.T) {
 	sh := newShell(t)
 	serve := "fairfeed serve --data-dir data --listen 127.0.0.1:0 --pd " + unansweredAddress(t)
