@@ -29,7 +29,7 @@ func newListCommand() *cobra.Command {
 func newDescribeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe NAME", Aliases: []string{"info", "query"}, Short: "Show a subscription, and why its watermark is where it is"}
 	return remote(cmd, func(s *session, args []string) error {
-		sub, err := s.describe(args[0])
+		sub, err := call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0]})
 		if err != nil {
 			return err
 		}

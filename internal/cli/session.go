@@ -113,8 +113,9 @@ func call[Request, Reply, Option any](s *session, method func(context.Context, R
 	return method(ctx, request)
 }
 
+// describe leaves out the keys, which may be a million.
 func (s *session) describe(name string) (*fairfeedv1.Subscription, error) {
-	return call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: name})
+	return call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: name, WithoutKeys: true})
 }
 
 func (s *session) completeName(cmd *cobra.Command, args []string, typed string) (names []cobra.Completion, _ cobra.ShellCompDirective) {

@@ -35,7 +35,7 @@ func (s *session) waitUntilRunning(name string) (*fairfeedv1.Subscription, error
 		case err != nil:
 			return nil, err
 		case sub.GetState() == fairfeedv1.Subscription_RUNNING:
-			return sub, nil
+			return call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: name})
 		case sub.GetState() == fairfeedv1.Subscription_FAILED:
 			return nil, fmt.Errorf("subscription %s failed: %s", name, sub.GetStateReason())
 		default:

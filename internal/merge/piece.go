@@ -145,7 +145,7 @@ func (p *piece) leg() *pullerv1.Leg {
 
 func (p *piece) request() *pullerv1.ReadRequest {
 	request := &pullerv1.ReadRequest{
-		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.progress.owed().Proto(),
+		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
 		Rolling: p.merger.Plan.Rolling, MinPageTs: p.progress.highTS, Established: p.progress.established,
 	}
 	for _, step := range p.progress.ahead {

@@ -13,7 +13,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
+
+// relayWindowBytes is what another puller may send a stream beyond the message that is being read.
+// Each stalled reader of a gateway holds that much for each of its slices.
+const relayWindowBytes = 128 << 10
 
 // gateway is the public service: administration, and Subscribe, which merges a consumer's legs for it.
 type gateway struct {
@@ -39,9 +44,10 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	if plan.CurrentSession != nil {
 		return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), *plan.CurrentSession)
 	}
+	ranges := g.shareRanges(plan)
 	run := func(send lease.Send) error {
 		return merge.Follow(ctx, merge.Config{
-			Plan: plan, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: send,
+			Plan: plan, Ranges: ranges, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: send,
 			Changes: func(encoded []byte) error {
 				// Unknown fields are written out as they are, so nothing is decoded.
 				changes := new(fairfeedv1.Changes)
@@ -59,6 +65,17 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	return err
+}
+
+// shareRanges takes plan's ranges out of it, and returns the catalog's copy, unless that has changed meanwhile.
+func (g *gateway) shareRanges(plan *pullerv1.Plan) keys.Set {
+	reader := plan.Reader
+	sub := g.consumers.catalog.Cached(reader.Name)
+	if sub == nil || sub.ID != reader.SubscriptionId || sub.Generation != reader.Generation || sub.Edition != reader.Edition {
+		return nil
+	}
+	plan.Ranges = nil
+	return sub.Parts[reader.Part].Ranges
 }
 
 // gatewayCluster reaches this puller's own legs without a connection.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -130,7 +131,7 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 func keepConnecting(ctx context.Context, config Config, connect func(*Puller) error) (*Puller, error) {
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
 		p := &Puller{config: config}
-		p.peers = peers.New(append(p.sensed(), config.PeerOptions...)...)
+		p.peers = peers.New(slices.Concat(p.sensed(), config.PeerOptions, []grpc.DialOption{grpc.WithInitialWindowSize(relayWindowBytes)})...)
 		err := connect(p)
 		if err == nil {
 			return p, nil

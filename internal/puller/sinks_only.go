@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
 
 // SinkProcess runs sinks, and follows no shard. It is no member of the cluster.
@@ -53,3 +54,9 @@ func (s SinkProcess) Run(ctx context.Context) error {
 
 // Sense has nothing to sense: a process that runs only sinks serves no streams.
 func (SinkProcess) Sense(listener net.Listener) net.Listener { return listener }
+
+// HeapBytes returns the limit that the process has set for the runtime.
+func (s SinkProcess) HeapBytes() int64 { return s.p.HeapBytes() }
+
+// Copies returns nothing, since no answer here repeats the catalog.
+func (SinkProcess) Copies(any) memory.Size { return memory.Size{} }

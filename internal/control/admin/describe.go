@@ -31,7 +31,11 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 	if err != nil {
 		return nil, err
 	}
-	return s.describe(ctx, sub, cmp.Or(req.Slowest, defaultSlowest)), nil
+	slowest := cmp.Or(req.Slowest, defaultSlowest)
+	if req.WithoutKeys {
+		return s.describeWithoutKeys(ctx, sub, slowest), nil
+	}
+	return s.describe(ctx, sub, slowest), nil
 }
 
 // ListSubscriptions answers from the cache, by name.
@@ -56,7 +60,11 @@ func (s *Service) list(ctx context.Context, subs []*catalog.Subscription) *fairf
 }
 
 func (s *Service) describe(ctx context.Context, sub *catalog.Subscription, slowest uint32) *fairfeedv1.Subscription {
-	return withRanges(s.status(sub, s.inspect(ctx, []string{sub.Name}, slowest), slowest), sub)
+	return withRanges(s.describeWithoutKeys(ctx, sub, slowest), sub)
+}
+
+func (s *Service) describeWithoutKeys(ctx context.Context, sub *catalog.Subscription, slowest uint32) *fairfeedv1.Subscription {
+	return s.status(sub, s.inspect(ctx, []string{sub.Name}, slowest), slowest)
 }
 
 // describeAccepted describes a generation that no consumer can have opened yet.

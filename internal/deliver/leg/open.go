@@ -129,7 +129,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	}
 	at, ranges := start.At, sub.Parts[reader.Part].Ranges
 	return &pullerv1.Plan{
-		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: at.Unscanned.Intersect(ranges).Proto(),
+		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: ranges.Outline(at.Unscanned).Proto(),
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		WatermarkFloor: floor, Layout: s.config.Layout(),

@@ -4,6 +4,7 @@ package jsonapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -13,6 +14,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	routes "github.com/fairfeed/fairfeed/internal/front/jsonapi/routes"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
 
 // MaxBodyBytes leaves room for the largest gRPC request to grow as JSON.
@@ -21,33 +23,46 @@ const MaxBodyBytes = 128 << 20
 var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
 
 // New returns the handler for the paths under /v1/.
-func New(client fairfeedv1.FairfeedClient) (http.Handler, error) {
+func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, error) {
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, changesMarshaler{marshaler}),
 		// Otherwise `curl -d`, which labels JSON as a form, could turn a POST into a GET.
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithMetadata(memory.Annotate),
 		runtime.WithRoutingErrorHandler(noRoute),
 	)
 	if err := routes.RegisterFairfeedHandlerClient(context.Background(), mux, client); err != nil {
 		return nil, err
 	}
+	limit := min(MaxBodyBytes, guard.MaxRequestBytes())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength > MaxBodyBytes {
-			write(w, http.StatusRequestEntityTooLarge,
-				status.Newf(codes.ResourceExhausted, "the request is over the limit of %d MiB", MaxBodyBytes>>20))
+		if r.ContentLength > limit {
+			write(w, http.StatusRequestEntityTooLarge, tooLarge(limit))
 			return
 		}
 		r = r.Clone(r.Context())
-		r.Body = http.MaxBytesReader(w, r.Body, MaxBodyBytes)
+		r.Body = http.MaxBytesReader(w, r.Body, limit)
 		if r.Method == http.MethodGet {
 			// A link or an image must not be able to take a subscription from its consumer.
 			query := r.URL.Query()
 			query.Set("peek", "true")
 			r.URL.RawQuery = query.Encode()
 		}
-		mux.ServeHTTP(w, r)
+		switch err := guard.ServeJSON(mux, w, r); {
+		case errors.As(err, new(*http.MaxBytesError)):
+			write(w, http.StatusRequestEntityTooLarge, tooLarge(limit))
+		case err != nil:
+			WriteError(w, err)
+		}
 	}), nil
+}
+
+func tooLarge(limit int64) *status.Status {
+	if limit < MaxBodyBytes {
+		return status.Newf(codes.ResourceExhausted, "the request is over the %d MiB that this puller's --memory-limit allows", limit>>20)
+	}
+	return status.Newf(codes.ResourceExhausted, "the request is over the limit of %d MiB", limit>>20)
 }
 
 // WriteError answers with a gRPC status, in the form that the API's own errors have.

@@ -94,7 +94,7 @@ func (m *Monitor) Sample() Sample {
 func (m *Monitor) Describe(ctx context.Context, name string, slowest uint32) (*fairfeedv1.Subscription, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return m.api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, Slowest: slowest})
+	return m.api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, Slowest: slowest, WithoutKeys: true})
 }
 
 func (m *Monitor) fetch() (*fairfeedv1.ClusterStatus, []*fairfeedv1.Subscription, error) {

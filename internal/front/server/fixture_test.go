@@ -27,6 +27,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 )
 
@@ -66,6 +67,9 @@ func (p *fakePuller) Drain(context.Context) error {
 func (*fakePuller) Ready() error                        { return nil }
 func (p *fakePuller) Sense(l net.Listener) net.Listener { return l }
 func (p *fakePuller) API() fairfeedv1.FairfeedServer    { return p }
+
+func (*fakePuller) HeapBytes() int64       { return 2 << 30 }
+func (*fakePuller) Copies(any) memory.Size { return memory.Size{} }
 
 func (p *fakePuller) record(request proto.Message) {
 	p.calls.Add(1)

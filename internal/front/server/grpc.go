@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
 
 const (
@@ -20,7 +23,6 @@ const (
 )
 
 var grpcOptions = []grpc.ServerOption{
-	grpc.MaxRecvMsgSize(maxRequestBytes),
 	grpc.MaxHeaderListSize(maxHeaderBytes),
 	grpc.InitialWindowSize(4 << 20),
 	grpc.InitialConnWindowSize(16 << 20),
@@ -34,9 +36,10 @@ var grpcOptions = []grpc.ServerOption{
 	grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 500 * time.Millisecond, PermitWithoutStream: true}),
 }
 
-func (s *Server) newGRPCServer(puller Puller) *grpc.Server {
-	server := grpc.NewServer(append(s.config.Guard.ServerOptions(), grpcOptions...)...)
-	puller.Register(server)
+func (s *Server) newGRPCServer(puller Puller, rations *memory.Guard) *grpc.Server {
+	requestLimit := grpc.MaxRecvMsgSize(int(min(maxRequestBytes, rations.MaxRequestBytes())))
+	server := grpc.NewServer(slices.Concat(rations.ServerOptions(), s.config.Guard.ServerOptions(), grpcOptions, []grpc.ServerOption{requestLimit})...)
+	puller.Register(rations.Registrar(server))
 	reflection.Register(server)
 	return server
 }
@@ -47,7 +50,7 @@ func dialPipe(pipe *bufconn.Listener) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///self",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pipe.DialContext(ctx) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		// A fixed window bounds what a stalled HTTP reader holds.
-		grpc.WithInitialWindowSize(1<<20),
+		// The least window, since what a stalled HTTP reader holds there is not counted.
+		grpc.WithInitialWindowSize(64<<10), grpc.WithInitialConnWindowSize(pipeBytes*4),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 }

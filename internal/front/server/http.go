@@ -15,6 +15,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/front/jsonapi"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/front/statuspage"
@@ -22,8 +23,8 @@ import (
 
 const observers = security.Admin | security.Monitor
 
-func (s *Server) newHTTPServer(puller Puller, self fairfeedv1.FairfeedClient) (*http.Server, error) {
-	api, err := jsonapi.New(self)
+func (s *Server) newHTTPServer(puller Puller, rations *memory.Guard, self fairfeedv1.FairfeedClient) (*http.Server, error) {
+	api, err := jsonapi.New(self, rations)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 )
 
@@ -56,6 +57,9 @@ type Puller interface {
 	Ready() error
 	// API is nil in a process that runs only sinks.
 	API() fairfeedv1.FairfeedServer
+	// HeapBytes and Copies are as in memory.Config.
+	HeapBytes() int64
+	Copies(request any) memory.Size
 	// Sense wraps the listener of TCP connections, whose queues say when the link is full.
 	Sense(net.Listener) net.Listener
 }
@@ -102,12 +106,13 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 		return err
 	}
 	defer self.Close()
-	httpServer, err := s.newHTTPServer(puller, fairfeedv1.NewFairfeedClient(self))
+	rations := memory.New(memory.Config{HeapBytes: puller.HeapBytes(), Copies: puller.Copies, Logger: s.config.Logger, Metrics: s.config.Metrics})
+	httpServer, err := s.newHTTPServer(puller, rations, fairfeedv1.NewFairfeedClient(self))
 	if err != nil {
 		return err
 	}
-	grpcServer := s.newGRPCServer(puller)
-	mux := s.newMux(puller.Sense(s.listener))
+	grpcServer := s.newGRPCServer(puller, rations)
+	mux := s.newMux(rations.Listener(puller.Sense(s.listener)))
 	grpcListener, httpListener := mux.Match(cmux.HTTP2()), mux.Match(cmux.Any())
 
 	// The first part to return ends the others, and its error is the cause.
@@ -120,6 +125,7 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 	parts.Go(func() { stop(httpServer.Serve(httpListener)) })
 	parts.Go(func() { stop(puller.Run(working)) })
 	parts.Go(func() { s.config.Guard.Run(working, s.config.Logger) })
+	parts.Go(func() { rations.Run(working) })
 	// Not awaited: it would wait out greetingTimeout for a browser's spare connection.
 	go func() { stop(mux.Serve()) }()
 	s.config.Logger.Info("serving", "address", s.Advertise(), "listen", s.listener.Addr().String(),

@@ -1,0 +1,207 @@
+package memory
+
+import (
+	"context"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// smallBytes of a message, or of a request, are not counted: flow control bounds how many a stream has of those.
+	smallBytes = 16 << 10
+	// A read or write of under chatterBytes may be a mere ping, and is no progress.
+	chatterBytes = 1 << 10
+	// writeStep cuts a long write, so that its progress shows.
+	writeStep = 128 << 10
+)
+
+var (
+	errClosed  = status.Error(codes.Unavailable, "the connection is closed")
+	errCrowded = status.Error(codes.Unavailable, "more is waiting to be read from this puller than its --memory-limit allows; try again, or at another puller")
+	started    = time.Now()
+)
+
+// moment is a time that may be shared between goroutines.
+type moment struct{ sinceStart atomic.Int64 }
+
+func (m *moment) set()               { m.sinceStart.Store(int64(time.Since(started))) }
+func (m *moment) age() time.Duration { return time.Since(started) - time.Duration(m.sinceStart.Load()) }
+
+// Listener returns one whose connections g accounts for. Those past what the heap can hold are closed at once.
+func (g *Guard) Listener(inner net.Listener) net.Listener { return listener{inner, g} }
+
+type listener struct {
+	net.Listener
+	guard *Guard
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if c := l.guard.enrol(accepted); c != nil {
+			return c, nil
+		}
+		l.guard.refusals.WithLabelValues(refusedConnection).Inc()
+		l.guard.config.Logger.Warn("refused a connection, since --memory-limit allows no more", "remote", accepted.RemoteAddr().String())
+		_ = accepted.Close() // It was never used.
+	}
+}
+
+func (g *Guard) enrol(accepted net.Conn) *conn {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if int64(len(g.conns))*connectionBytes > int64(crowdedShare*float64(g.config.HeapBytes)) {
+		return nil
+	}
+	g.lastID++
+	c := &conn{Conn: accepted, guard: g, id: g.lastID}
+	c.open, c.markClosed = context.WithCancel(context.Background())
+	g.conns[c.id] = c
+	return c
+}
+
+// conn is a connection with an account of what it holds of the transit budget.
+type conn struct {
+	net.Conn
+	guard      *Guard
+	id         uint64
+	open       context.Context
+	markClosed context.CancelFunc
+
+	// movedAt is its last sizeable read or write, or when it began to hold anything. sentAt is when a send last began or ended.
+	movedAt, sentAt moment
+	sending         atomic.Int64
+	// work is what its present JSON request has been promised.
+	work promises
+
+	mu   sync.Mutex
+	held int64
+	// received is the bytes read since the last whole request, and receivedHeld what is held for them.
+	received, receivedHeld int64
+	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
+	relayed int64
+}
+
+// localAddr carries a conn through TLS, gRPC and net/http to the calls that arrive on it.
+type localAddr struct {
+	net.Addr
+	conn *conn
+}
+
+func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
+
+// take waits for bytes of the budget, and returns how many to give back. One message may have it all.
+// Whoever waits has its message in memory already, so it fails if others already wait for over queueBytes.
+func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error) {
+	g := c.guard
+	bytes = min(bytes, g.transitBytes)
+	if !g.transit.TryAcquire(bytes) {
+		defer g.wanted.Add(-bytes)
+		if g.wanted.Add(bytes)-bytes > queueBytes {
+			g.refusals.WithLabelValues(endedStream).Inc()
+			return 0, errCrowded
+		}
+		if err := g.transit.Acquire(ctx, bytes); err != nil {
+			return 0, status.FromContextError(err).Err()
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open.Err() != nil {
+		g.transit.Release(bytes)
+		return 0, errClosed
+	}
+	if c.held == 0 {
+		c.movedAt.set()
+	}
+	c.held += bytes
+	return bytes, nil
+}
+
+// giveBackLocked does nothing once the connection is closed, since that gave back everything.
+func (c *conn) giveBackLocked(bytes int64) {
+	if bytes = min(bytes, c.held); bytes > 0 {
+		c.held -= bytes
+		c.guard.transit.Release(bytes)
+	}
+}
+
+// send notes that a send is under way, until sent is called.
+func (c *conn) send() { c.sentAt.set(); c.sending.Add(1) }
+func (c *conn) sent() { c.sentAt.set(); c.sending.Add(-1) }
+
+// stalledFor returns how long the connection has held memory without progress.
+func (c *conn) stalledFor() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.held > 0:
+		return c.movedAt.age()
+	case c.sending.Load() > 0:
+		return min(c.sentAt.age(), c.movedAt.age())
+	}
+	return 0
+}
+
+// Read charges a request as it arrives, since neither gRPC nor HTTP need say beforehand how long it is.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n < chatterBytes {
+		return n, err
+	}
+	c.movedAt.set()
+	c.mu.Lock()
+	c.received += int64(n)
+	due := c.received - c.receivedHeld - smallBytes
+	c.mu.Unlock()
+	if due <= 0 {
+		return n, err
+	}
+	taken, refusal := c.take(c.open, max(due, smallBytes), math.MaxInt64)
+	if refusal != nil {
+		return 0, net.ErrClosed
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.receivedHeld += taken
+	return n, err
+}
+
+// requestReceived gives back what Read has charged.
+func (c *conn) requestReceived() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.giveBackLocked(c.receivedHeld)
+	c.received, c.receivedHeld = 0, 0
+}
+
+func (c *conn) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		var n int
+		n, err = c.Conn.Write(p[written:min(written+writeStep, len(p))])
+		if written += n; n >= chatterBytes {
+			c.movedAt.set()
+		}
+	}
+	return written, err
+}
+
+func (c *conn) Close() error {
+	c.guard.mu.Lock()
+	delete(c.guard.conns, c.id)
+	c.guard.mu.Unlock()
+	c.mu.Lock()
+	c.markClosed()
+	c.giveBackLocked(c.held)
+	c.mu.Unlock()
+	return c.Conn.Close()
+}

@@ -1,0 +1,75 @@
+package memory
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+)
+
+// connectionKey tells the gRPC server which connection a call of the JSON API is for.
+const connectionKey = "fairfeed-connection"
+
+func connOf(r *http.Request) *conn {
+	return r.Context().Value(http.LocalAddrContextKey).(localAddr).conn
+}
+
+// Annotate returns the metadata that the JSON API must add to its call for r.
+func Annotate(_ context.Context, r *http.Request) metadata.MD {
+	return metadata.Pairs(connectionKey, strconv.FormatUint(connOf(r).id, 10))
+}
+
+// ServeJSON passes a request, which came through Listener, to the JSON API once
+// there is room to decode it. If it returns an error, nothing has been written.
+func (g *Guard) ServeJSON(api http.Handler, w http.ResponseWriter, r *http.Request) error {
+	c := connOf(r)
+	defer c.writtenOut()
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		c.requestReceived()
+		return fmt.Errorf("reading the request: %w", err)
+	}
+	// Each element is an object, or else follows a comma.
+	elements := max(bytes.Count(body, []byte("{")), bytes.Count(body, []byte(","))/2)
+	done, err := g.promise(r.Context(), Size{Elements: int64(elements), Bytes: int64(len(body))}.times(jsonCost), 0)
+	c.requestReceived()
+	if err != nil {
+		return err
+	}
+	c.work.add(done)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	api.ServeHTTP(responseWriter{w, c}, r)
+	return nil
+}
+
+// writtenOut ends what the JSON API was promised and charged for the lines that it has written.
+func (c *conn) writtenOut() {
+	c.work.end()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.giveBackLocked(c.relayed)
+	c.relayed = 0
+}
+
+type responseWriter struct {
+	http.ResponseWriter
+	conn *conn
+}
+
+func (w responseWriter) Write(p []byte) (int, error) {
+	w.conn.send()
+	defer w.conn.sent()
+	return w.ResponseWriter.Write(p)
+}
+
+// FlushError follows each line of a stream.
+func (w responseWriter) FlushError() error {
+	w.conn.send()
+	defer w.conn.sent()
+	defer w.conn.writtenOut()
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}

@@ -1,0 +1,127 @@
+// Package memory keeps what callers can make a puller allocate within its limit.
+//
+// Two things are rationed. Bytes in transit, which are messages that a connection has yet to
+// take and requests that it has yet to finish, share a fixed budget. The work on a request, which
+// can be many times its size, is let in only while the heap has room for it. When either runs
+// short, the connections that hold memory and make no progress are closed. See journal/memory-limit.md.
+package memory
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const (
+	// One part in transitDivisor of the heap is for bytes in transit.
+	transitDivisor = 6
+	// connectionBytes is what an idle connection takes, in buffers and stacks.
+	connectionBytes = 48 << 10
+	// Stalled connections are closed once the heap is fuller than this.
+	crowdedShare = 0.8
+	// A connection may stall for maxPatience when memory first runs short, and for less as it gets shorter.
+	minPatience, maxPatience = 100 * time.Millisecond, time.Second
+	reviewInterval           = 25 * time.Millisecond
+)
+
+// Size describes a message, or what a call copies to make one.
+type Size struct {
+	// Elements counts the entries of its lists, such as key ranges.
+	Elements, Bytes int64
+}
+
+// Config sizes a Guard.
+type Config struct {
+	// HeapBytes is the runtime's memory limit.
+	HeapBytes int64
+	// Copies returns how much of the puller's own data a request will be answered with.
+	Copies  func(request any) Size
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Guard rations the memory behind one port.
+type Guard struct {
+	config Config
+	heap   *heap
+
+	transit      *semaphore.Weighted
+	transitBytes int64
+	// wanted is the bytes that wait for the transit budget.
+	wanted  atomic.Int64
+	streams atomic.Int64
+
+	refusals *prometheus.CounterVec
+
+	mu     sync.Mutex
+	conns  map[uint64]*conn
+	lastID uint64
+}
+
+// The reasons in the metric of refusals.
+const (
+	refusedConnection = "connection"
+	refusedRequest    = "request"
+	endedStream       = "message"
+	closedStalled     = "stalled"
+)
+
+// New returns a guard, which closes nothing until Run.
+func New(config Config) *Guard {
+	transitBytes := config.HeapBytes / transitDivisor
+	g := &Guard{
+		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{},
+		transit: semaphore.NewWeighted(transitBytes), transitBytes: transitBytes,
+		refusals: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
+		}, []string{"reason"}),
+	}
+	for _, reason := range []string{refusedConnection, refusedRequest, endedStream, closedStalled} {
+		g.refusals.WithLabelValues(reason)
+	}
+	return g
+}
+
+// MaxRequestBytes returns the size of the largest request that can be received.
+func (g *Guard) MaxRequestBytes() int64 { return g.transitBytes * 7 / 8 }
+
+// Run closes stalled connections whenever memory is short, until ctx ends.
+func (g *Guard) Run(ctx context.Context) {
+	for wait.Sleep(ctx, reviewInterval) {
+		if patience, short := g.patience(); short {
+			g.closeStalled(patience)
+		}
+	}
+}
+
+// patience returns how long a connection may stall, if memory is short. It falls with the
+// shortage, so that many stalled readers keep others waiting hardly longer than a few.
+func (g *Guard) patience() (_ time.Duration, short bool) {
+	wanted, fullness := g.wanted.Load(), g.heap.fullness()
+	share := min(float64(g.transitBytes)/float64(g.transitBytes+wanted), (1-fullness)/(1-crowdedShare))
+	return max(time.Duration(share*float64(maxPatience)), minPatience), share < 1
+}
+
+func (g *Guard) closeStalled(patience time.Duration) {
+	var stalled []*conn
+	g.mu.Lock()
+	for _, c := range g.conns {
+		if c.stalledFor() > patience {
+			stalled = append(stalled, c)
+		}
+	}
+	g.mu.Unlock()
+	for _, c := range stalled {
+		g.refusals.WithLabelValues(closedStalled).Inc()
+		g.config.Logger.Warn("closed a connection that had stopped reading or sending, to stay within --memory-limit", "remote", c.RemoteAddr().String())
+		_ = c.Close() // It is of no further use either way.
+	}
+}
