@@ -169,7 +169,7 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 	for _, ahead := range request.Ahead {
 		l.sent.Raise(keys.FromProto(ahead.Range), ahead.Ts)
 	}
-	l.owed, l.minPageTS = l.pages(keys.SetFromProto(request.Unscanned)), request.MinPageTs
+	l.owed, l.minPageTS = l.pages(keys.SetFromProto(request.Unscanned).Intersect(c.ranges)), request.MinPageTs
 	for !request.Rolling && len(l.owed) > 0 {
 		l.snapshot(request.ResumeTs)
 	}

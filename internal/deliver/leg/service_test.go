@@ -99,7 +99,7 @@ func TestOpenResumesFromThePositionOrElseTheAck(t *testing.T) {
 	start := f.sub.StartTS
 	want := func(plan *pullerv1.Plan, ts uint64, unscanned ...keys.Range) {
 		t.Helper()
-		if plan.ResumeTs != ts || !slices.Equal(keys.SetFromProto(plan.Unscanned), unscanned) {
+		if plan.ResumeTs != ts || !slices.Equal(keys.SetFromProto(plan.Unscanned).Intersect(keys.SetFromProto(plan.Ranges)), unscanned) {
 			t.Errorf("the plan is %v, want %d and %v", plan, ts, unscanned)
 		}
 	}

@@ -82,15 +82,23 @@ func (s Set) SpanIn(r Range) Range { return s.Meeting(r).Span().Intersect(r) }
 // Outline returns the fewest and narrowest ranges that select the same keys of s as part does.
 func (s Set) Outline(part Set) Set {
 	var outline Set
+	rest := s // after the outline so far
 	for _, r := range part {
-		r = s.SpanIn(r)
-		switch last := len(outline) - 1; {
+		last := len(outline) - 1
+		if last >= 0 && len(rest) > 0 && rest[0] == r { // This spares a million ranges a search each.
+			outline[last].End, rest = r.End, rest[1:]
+			continue
+		}
+		r = rest.SpanIn(r)
+		switch {
 		case r.Empty():
-		case last >= 0 && !s.Overlaps(Range{outline[last].End, r.Start}):
+			continue
+		case last >= 0 && !rest.Overlaps(Range{outline[last].End, r.Start}):
 			outline[last].End = r.End
 		default:
 			outline = append(outline, r)
 		}
+		rest = rest.From(r.End)
 	}
 	return outline
 }
@@ -123,12 +131,19 @@ func (s Set) Union(other Set) Set { return NewSet(slices.Concat(s, other)...) }
 
 // Intersect returns the keys in both sets.
 func (s Set) Intersect(other Set) Set {
+	if len(other) > len(s) {
+		s, other = other, s
+	}
 	if len(other) == 1 {
 		return s.Clip(other[0])
 	}
 	var both Set
 	for _, r := range other {
-		both = append(both, s.Clip(r)...)
+		if len(s) > 0 && s[0] == r { // This spares a million ranges a search each.
+			both, s = append(both, r), s[1:]
+			continue
+		}
+		both, s = append(both, s.Clip(r)...), s.From(r.End)
 	}
 	return both
 }
