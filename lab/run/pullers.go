@@ -168,7 +168,7 @@ func (r *pullerRole) add(index int) error {
 	args := []string{
 		"serve", "--pd", pd, "--listen", listen, "--advertise-addr", p.address, "--data-dir", p.dataDir,
 		"--scan-cap", strconv.Itoa(r.scenario.Store.ScanSlotsPerNode),
-		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fMiB", limits.DiskGiB*1024),
+		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fKiB", limits.DiskGiB*(1<<20)),
 	}
 	if !isLoopback(r.Host) {
 		args = append(args, "--insecure", "--allow-host", r.Host)
