@@ -17,7 +17,7 @@ const lineReuse = 2 * time.Millisecond
 type snapshotLine struct {
 	sync.Mutex
 	admission.Line
-	expires time.Time
+	firstCreated, expires time.Time
 }
 
 // Rivals returns the unfinished snapshots that the holder of ticket shares the store with. Paused
@@ -25,11 +25,31 @@ type snapshotLine struct {
 func (c *Catalog) Rivals(ticket admission.Ticket) admission.Rivals {
 	c.line.Lock()
 	defer c.line.Unlock()
-	if !time.Now().Before(c.line.expires) {
-		subs := c.All()
-		c.line.Line, c.line.expires = c.drawUpLine(subs), time.Now().Add(time.Duration(len(subs)/100)*lineReuse)
-	}
+	c.refreshLineLocked()
 	return c.line.Rivals(ticket)
+}
+
+// FirstCreated returns when the oldest subscription was created.
+func (c *Catalog) FirstCreated() time.Time {
+	c.line.Lock()
+	defer c.line.Unlock()
+	c.refreshLineLocked()
+	return c.line.firstCreated
+}
+
+func (c *Catalog) refreshLineLocked() {
+	now := time.Now()
+	if now.Before(c.line.expires) {
+		return
+	}
+	subs := c.All()
+	c.line.Line, c.line.firstCreated = c.drawUpLine(subs), now
+	for _, sub := range subs {
+		if sub.CreateTime.Before(c.line.firstCreated) {
+			c.line.firstCreated = sub.CreateTime
+		}
+	}
+	c.line.expires = time.Now().Add(time.Duration(len(subs)/100) * lineReuse)
 }
 
 func (c *Catalog) drawUpLine(subs []*Subscription) admission.Line {

@@ -134,8 +134,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		WatermarkFloor: floor, Layout: s.config.Layout(),
 		Rolling: start.Rolling, MinPageTs: start.MinPageTS,
-		// A scan that a change in place has added does not make a newcomer of a standing stream.
-		Established: at.TS > sub.StartTS && (len(at.Unscanned) == 0 || sub.Edition != 0),
+		Established: s.established(sub, at),
 	}, nil
 }
 

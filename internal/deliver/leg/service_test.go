@@ -38,6 +38,7 @@ type emptyCatalog struct{ Catalog }
 
 func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress { return nil }
 func (emptyCatalog) Rivals(admission.Ticket) admission.Rivals        { return admission.Rivals{} }
+func (emptyCatalog) FirstCreated() time.Time                         { return time.Time{} }
 
 func newService(c Catalog, store backfill.Store) *Service {
 	return NewService(Config{

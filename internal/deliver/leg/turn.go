@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -83,10 +84,20 @@ func (s *Service) AwaitRelay(ctx context.Context, reader *pullerv1.Reader, bytes
 const (
 	// probation is how long a newcomer must keep up on spare capacity before its changes count as live.
 	probation = 2 * time.Second
+	// Those created within firstCohort of the oldest subscription have nobody to give way to.
+	firstCohort = 5 * time.Second
 	// An established leg that is behind may send a block in this time without asking. That is
 	// its live share, and a little more, so it gains ground however little there is to spare.
 	freeBlockTime = feed.PublishInterval * 4 / 5
 )
+
+// established reports whether a stream that opens at a position needs no probation.
+func (s *Service) established(sub *catalog.Subscription, at position.Position) bool {
+	if len(at.Unscanned) > 0 && sub.Edition == 0 { // a scan that a change in place has added makes no newcomer
+		return false
+	}
+	return at.TS > sub.StartTS || sub.CreateTime.Sub(s.config.Catalog.FirstCreated()) < firstCohort
+}
 
 // replayPace decides which of a leg's changes from the log are live, and makes the others wait their turn.
 type replayPace struct {
