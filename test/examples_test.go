@@ -25,10 +25,14 @@ func TestReplicaIsExactAfterEveryKill(t *testing.T) {
 		replica.Kill()
 
 		rows, watermark := readReplica(t, filepath.Join(sh.dir, "replica.db"))
-		sh.equals(fmt.Sprintf(`fairfeed subscription create truth-%d --snapshot --start %d %s > /dev/null
-			fairfeed consume truth-%[1]d --until now --encoding hex | grep $'\tsnapshot\t' | cut -f4- | LC_ALL=C sort`,
-			round, watermark, backgroundKeys), rows...)
+		sh.equals(storeRows(fmt.Sprint("truth-", round), watermark, backgroundKeys), rows...)
 	}
+}
+
+// storeRows returns a script that prints the store's rows as of ts, as readReplica does.
+func storeRows(name string, ts uint64, keys string) string {
+	return fmt.Sprintf(`fairfeed subscription create %s --snapshot --start %d %s > /dev/null
+		fairfeed consume %[1]s --until now --encoding hex | grep $'\tsnapshot\t' | cut -f4- | LC_ALL=C sort`, name, ts, keys)
 }
 
 func readReplica(t *testing.T, path string) (rows []string, watermark uint64) {

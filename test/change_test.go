@@ -1,0 +1,58 @@
+package test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestChangeKeepsThePositionAndScansOnlyWhatIsAdded(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put grow/a/1 a; put grow/b/1 b; put grow/c/1 c
+		fairfeed subscription create grow --prefix grow/a/ --prefix grow/b/
+		fairfeed consume grow --ack --until now; put grow/a/2 unread`)
+	sh.fails(`fairfeed subscription change grow --remove-prefix grow/b/`, "not confirmed")
+	sh.prints(`fairfeed subscription change grow --add-prefix grow/c/ --remove-prefix grow/b/ --force`, "grow/a/  grow/c/")
+	const read = `fairfeed consume grow --ack --until now | cut -f3- | grep -v opened | sort -u`
+	sh.equals(read, "clear\tgrow/b/\tgrow/b0", "put\tgrow/a/2\tunread", "snapshot\tgrow/c/1\tc")
+
+	sh.ok(`curl -sS --fail-with-body $FAIRFEED_SERVER/v1/subscriptions/grow/change -d "{\"rescan\": {\"prefixes\": [\"$(printf grow/c/ | base64)\"]}}"`)
+	// A peek acknowledges nothing, and still gets through.
+	sh.equals(strings.Replace(read, "--ack", "--gateway", 1), "clear\tgrow/c/\tgrow/c0", "snapshot\tgrow/c/1\tc")
+	sh.ok(`fairfeed subscription create grow --prefix grow/a/ --prefix grow/b/`)
+}
+
+func TestPartsOfOneShardShareItsRowsAndNewIDs(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`for i in 10 11 12 13 14 15 16 17; do put product/$i old; done
+		fairfeed subscription create product --prefix product/ --parts 4
+		for i in 20 21 22 23 24 25 26 27; do put product/$i new; done`)
+	sh.equals(`for part in 0 1 2 3; do fairfeed consume product --part $part --until now | cut -f5 | sort | uniq -c; done | tr -s ' ' | sort | uniq -c | xargs -L1`,
+		"4 2 new", "4 2 old")
+}
+
+func TestReplicaStaysExactWhileItsKeysChange(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create changing --range k0000..k0040`)
+	for round, step := range []struct{ change, keys string }{
+		{"--add-range k7960..k8000", "--range k0000..k0040 --range k7960..k8000"},
+		{"--remove-range k0000..k0020 --rescan-range k7970..k7980", "--range k0020..k0040 --range k7960..k8000"},
+	} {
+		run := func() *job {
+			return sh.start(`exec replica -server "$FAIRFEED_SERVER" -subscription changing -file replica.db`)
+		}
+		replica := run()
+		replica.until("began", func() bool { return sh.describe("changing").Generation == 2 })
+		sh.awaitAcknowledgement("changing", replica)
+		sh.ok(`fairfeed subscription change changing --force ` + step.change)
+		replica.Kill()
+
+		replica = run()
+		replica.until("finished its scan", func() bool { return sh.describe("changing").State == "RUNNING" })
+		sh.awaitAcknowledgement("changing", replica)
+		replica.Kill()
+		rows, watermark := readReplica(t, filepath.Join(sh.dir, "replica.db"))
+		sh.equals(storeRows(fmt.Sprint("changing-truth-", round), watermark, step.keys), rows...)
+	}
+}
