@@ -17,8 +17,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-// renewInterval is how often leases are renewed, and how long a puller has to answer at first.
-const renewInterval = time.Second
+const (
+	renewInterval = time.Second
+	// renewPatience is how long a puller has to answer. It leaves time to turn to another before the leases lapse.
+	renewPatience = 2 * time.Second
+)
 
 var errNoLease = status.Error(codes.Unavailable, "the puller grants no leases")
 
@@ -91,20 +94,15 @@ func (h *leaseHolder) release(l *lease) {
 
 func (h *leaseHolder) run(ctx context.Context) {
 	defer close(h.done)
-	for patience := renewInterval; h.awaitLeases(ctx); {
+	for h.awaitLeases(ctx) {
 		address, _ := h.pullers.pick()
 		began := time.Now()
-		served, err := h.holdAt(ctx, address, patience)
-		switch code := status.Code(err); {
-		case err == nil:
+		err := h.holdAt(ctx, address)
+		if err == nil {
 			continue
-		case code == codes.Unauthenticated || code == codes.PermissionDenied:
+		}
+		if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
 			h.each(func(l *lease) { l.end(err) })
-		case served:
-			patience = renewInterval
-		case code == codes.Canceled:
-			// Perhaps every puller is slow, and not this one frozen.
-			patience = min(2*patience, callTimeout)
 		}
 		h.pullers.failed(address)
 		wait.Sleep(ctx, retryDelay-time.Since(began))
@@ -134,8 +132,8 @@ func (h *leaseHolder) each(do func(*lease)) {
 	}
 }
 
-// holdAt keeps the leases at one puller, until it fails or there are none. It reports whether the puller ever answered.
-func (h *leaseHolder) holdAt(ctx context.Context, address string, patience time.Duration) (served bool, _ error) {
+// holdAt keeps the leases at one puller, until it fails or there are none.
+func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	// The puller takes the end of the call for a release, so the leases are void first.
 	hangUp := func() {
@@ -143,11 +141,11 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string, patience time.
 		cancel()
 	}
 	defer hangUp()
-	silence := time.AfterFunc(patience, hangUp)
+	silence := time.AfterFunc(renewPatience, hangUp)
 	defer silence.Stop()
 	stream, err := pullerv1.NewLeasesClient(h.pool.Conn(address)).Hold(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	answers := make(chan *pullerv1.HoldResponse, 1)
 	var broken error
@@ -165,22 +163,19 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string, patience time.
 
 	renewals := time.NewTicker(renewInterval)
 	defer renewals.Stop()
-	for renew := false; ; served = true {
+	for renew := false; ; {
 		request, due := h.nextRequest(renew)
 		if request == nil {
-			return served, nil
+			return nil
 		}
 		sent := time.Since(origin)
 		_ = stream.Send(request) // Recv gives the reason.
 		answer, open := <-answers
 		if !open {
-			return served, broken
+			return broken
 		}
-		if !silence.Stop() {
-			return served, status.FromContextError(context.Canceled).Err()
-		}
-		if answer.ValidMs == 0 {
-			return served, errNoLease
+		if !silence.Stop() || answer.ValidMs == 0 {
+			return errNoLease
 		}
 		h.grant(due, sent+time.Duration(answer.ValidMs)*time.Millisecond, answer.Displaced)
 		select {
@@ -189,9 +184,9 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string, patience time.
 		case <-h.changed:
 			renew = false
 		case <-answers:
-			return true, broken
+			return broken
 		}
-		silence.Reset(patience)
+		silence.Reset(renewPatience)
 	}
 }
 
