@@ -1,55 +1,57 @@
-# GC holds and acknowledgements
+# One GC hold
 
 ## The problem
 
-The store loses history silently, so each subscription needs a hold at its slowest acknowledged position. Holds are awkward:
+The store loses history silently, so something must hold it at the slowest acknowledged position. Holds are awkward:
 the last writer wins, a write cannot be made conditional, they cannot be read back, and one that comes too late is ignored without an error.
 A leader that is paused between reading the catalog and writing a hold can wake up after any seek or delete.
 
 ## Whose hold
 
-These were compared by working through the races; only the last was built.
+| One hold for each | A late writer can | Built |
+|---|---|---|
+| Cluster | Move it past a subscription that was created meanwhile | No |
+| Subscription | Move it forward over a seek to the past | No |
+| Acceptance: create, seek or import | Only hold too much | In `1092ed5` |
+| Term of a leader | Only hold too much | Now |
 
-| One hold for each | A late writer can |
-|---|---|
-| Cluster | Move it past a subscription that was created meanwhile |
-| Subscription | Move it forward over a seek to the past, or release it after an import has restored the same id |
-| Acceptance: create, seek or import | Only hold too much, or shorten its lifetime |
+A hold for each acceptance was safe, and the stand-in made it look cheap. PD 8.5 reads every hold on each update, under a lock that TiDB's collector needs.
+On a real one, 4,800 holds cut creates to 26 a second and made the collector's call take 450 ms.
 
-A hold is named by a timestamp taken at acceptance, so no name is used twice. Within one acceptance the position only rises, and a late
-write can only lower the hold. That leaves leaks and short lifetimes, and each has a repair:
+A term keeps what made that design safe, a name that nobody else writes, and needs only one. etcd records whose term counts. A new leader releases the earlier terms' holds,
+and the acceptances' brief ones, only after its own is placed and recorded. A leader's own write can land late too: if it must lower the hold while a higher write is in doubt, it starts a new term.
 
-| Fault | Repair |
-|---|---|
-| A former leader writes a released hold | It remembers what it wrote, and releases that when its cache catches up |
-| It dies before that, or a delete's own release fails | The delete records the hold in etcd in the same transaction. The leader releases it again a minute later |
-| A puller dies between placing a hold and committing | The hold is placed for ten minutes, and extended after the commit |
-| A late write shortens a hold | The leader rewrites every hold each minute, or as fast as 200 a second allows |
+One shared hold has a danger of its own. The store refuses a hold that is below its collector's, so one doomed position would void it for all. The leader then holds the lowest that is still allowed.
 
-One case remains. A writer that is paused for over a minute in mid-call, completes it, and then dies, leaves a hold until `--hold-ttl` ends it.
+2,000 subscriptions on the stand-in with `hold_cost_ms: 0.007`, on an overloaded machine:
 
-The hold's lifetime in the store is the time left until it should expire, not a short lease. So it outlives an outage of every puller, and
-expires without one.
+| | Until all were live | Oldest hold | The store's CPU |
+|---|---|---|---|
+| `1092ed5` | 69 s | 66 s | 58 s |
+| One hold | 29 s | 22 s | 20 s |
+
+## When a position expires
+
+The old rule was `--hold-ttl` after the position last moved. It was wrong both ways.
+
+- A crawling snapshot moves its position all the time, and needs the same history throughout. It held the collector back for as long as it ran.
+- A consumer that came back after 27 s of a 30 s hold needed 14 s to catch up, with no new position meanwhile, and lost its history as it read.
+
+Now only a rising timestamp or a returning consumer renews it, and nothing does past an age of twice `--hold-ttl`. The consumer in `scenarios/resume-late-in-hold.yaml` needs an age of 38 s.
+
+## The upgrade
+
+An acceptance's brief hold has the name that its lasting hold had before. So an earlier leader keeps it up as it always did, and a new leader releases it as it does any other.
+When no earlier puller is left, the leader moves the catalog to format 2 and releases them all once more.
+
+A rolling upgrade of three pullers from `1092ed5` ran under 5,000 changes a second, with 2 s of history and one consumer away throughout. No row was lost, and the other streams' lag stayed under 0.5 s.
 
 ## What failure means
 
 `FAILED` is derived: the slowest acknowledged position is below the safepoint. The leader sets and clears it to match. It is not final, because a
-consumer that reads at the present and acknowledges late has lost nothing.
+consumer that reads at the present and acknowledges late has lost nothing. Data that the store itself has lost is the exception.
 
-## The cost of acknowledging
+## What remains
 
-Each acknowledgement is a put that is conditional on the subscription and on the previous position. Whatever queues up during one etcd
-transaction goes into the next, as nested transactions that succeed or fail apart. `BenchmarkSmall` with 5,000 subscriptions,
-`GOMAXPROCS=4` and etcd's fsync turned on:
-
-| One puller's writes | One consumer | 256 at once |
-|---|---|---|
-| One in each transaction, in turn | 2.4 ms | 450 a second |
-| Up to 120 in each | 2.5 ms | 12,200 a second |
-
-Separate concurrent transactions, which etcd batches by itself, were not measured.
-
-## What was wrong at first
-
-The leader's round allocated and sorted a record for every hold that was due, though it writes only 200. With 50,000 subscriptions
-a round took 169 ms of each second. It now takes 77 ms, and still visits them all.
+A writer that is paused for over a minute in mid-call, completes it, and then dies, leaves a hold until its positions would have expired.
+Newer PDs log the calls that fairfeed uses as deprecated. Their successors, GC barriers, are not in the version of the protocol that it builds with.

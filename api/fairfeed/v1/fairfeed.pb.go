@@ -2090,7 +2090,9 @@ type Edit struct {
 	// Whether the keys were divided anew.
 	Divided bool `protobuf:"varint,4,opt,name=divided,proto3" json:"divided,omitempty"`
 	// The keys of scan that are cleared once a stream has reached the edition.
-	Rescan        []*KeyRange `protobuf:"bytes,5,rep,name=rescan,proto3" json:"rescan,omitempty"`
+	Rescan []*KeyRange `protobuf:"bytes,5,rep,name=rescan,proto3" json:"rescan,omitempty"`
+	// The keys that were added with no scan.
+	UnscannedAdds []*KeyRange `protobuf:"bytes,6,rep,name=unscanned_adds,json=unscannedAdds,proto3" json:"unscanned_adds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2156,6 +2158,13 @@ func (x *Edit) GetDivided() bool {
 func (x *Edit) GetRescan() []*KeyRange {
 	if x != nil {
 		return x.Rescan
+	}
+	return nil
+}
+
+func (x *Edit) GetUnscannedAdds() []*KeyRange {
+	if x != nil {
+		return x.UnscannedAdds
 	}
 	return nil
 }
@@ -3981,13 +3990,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06hashed\x18\r \x01(\bR\x06hashed\x12!\n" +
 	"\fbase_edition\x18\x0e \x01(\x04R\vbaseEdition\x12'\n" +
 	"\x05edits\x18\x0f \x03(\v2\x11.fairfeed.v1.EditR\x05edits\x12%\n" +
-	"\x0ecreated_digest\x18\x10 \x01(\fR\rcreatedDigest\"\xc1\x01\n" +
+	"\x0ecreated_digest\x18\x10 \x01(\fR\rcreatedDigest\"\xff\x01\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
 	"\x05clear\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05clear\x12\x18\n" +
 	"\adivided\x18\x04 \x01(\bR\adivided\x12-\n" +
-	"\x06rescan\x18\x05 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\"\x97\x02\n" +
+	"\x06rescan\x18\x05 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\x12<\n" +
+	"\x0eunscanned_adds\x18\x06 \x03(\v2\x15.fairfeed.v1.KeyRangeR\runscannedAdds\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
@@ -4246,60 +4256,61 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	5,  // 31: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
 	5,  // 32: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
 	5,  // 33: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	5,  // 34: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 35: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	32, // 36: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	33, // 37: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	35, // 38: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	36, // 39: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	37, // 40: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	38, // 41: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	7,  // 42: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	7,  // 43: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	34, // 44: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	3,  // 45: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	5,  // 46: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	45, // 47: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	47, // 48: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	48, // 49: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	49, // 50: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	44, // 51: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	4,  // 52: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	14, // 53: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	46, // 54: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	50, // 55: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	5,  // 56: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	16, // 57: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	17, // 58: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	19, // 59: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	20, // 60: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	21, // 61: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	22, // 62: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	23, // 63: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	25, // 64: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	26, // 65: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	30, // 66: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	39, // 67: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	41, // 68: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	42, // 69: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	9,  // 70: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	18, // 71: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	9,  // 72: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 73: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 74: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 75: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	24, // 76: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	26, // 77: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	18, // 78: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	31, // 79: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	40, // 80: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	43, // 81: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	43, // 82: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	70, // [70:83] is the sub-list for method output_type
-	57, // [57:70] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	5,  // 34: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	5,  // 35: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 36: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	32, // 37: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	33, // 38: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	35, // 39: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	36, // 40: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	37, // 41: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	38, // 42: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	7,  // 43: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	7,  // 44: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	34, // 45: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	3,  // 46: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	5,  // 47: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	45, // 48: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	47, // 49: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	48, // 50: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	49, // 51: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	44, // 52: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	4,  // 53: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	14, // 54: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	46, // 55: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	50, // 56: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	5,  // 57: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	16, // 58: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	17, // 59: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	19, // 60: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	20, // 61: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	21, // 62: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	22, // 63: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	23, // 64: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	25, // 65: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	26, // 66: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	30, // 67: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	39, // 68: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	41, // 69: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	42, // 70: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	9,  // 71: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	18, // 72: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	9,  // 73: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 74: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 75: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 76: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	24, // 77: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	26, // 78: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	18, // 79: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	31, // 80: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	40, // 81: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	43, // 82: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	43, // 83: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	71, // [71:84] is the sub-list for method output_type
+	58, // [58:71] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

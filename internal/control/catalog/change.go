@@ -122,14 +122,16 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 	next := newShape(ranges, division, admission.Census{})
 
 	edit := edit{scan: rescan, rescan: rescan, clear: removed, divided: change.Parts > 0}
-	if !change.ChangesOnly {
+	if change.ChangesOnly {
+		edit.unscannedAdds = added
+	} else {
 		moved := old.division.Moved(division, ranges.Subtract(added))
 		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved)
 	}
-	// A part that owes every row is known to owe a seek's clearing. Keys that come to it unscanned would hide that.
-	if edit.divided || change.ChangesOnly {
+	// A part that owes every row is known to owe a seek's clearing. A new division would hide that.
+	if edit.divided {
 		for part, progress := range e.progress {
-			unseen := sub.due(part, progress.position(sub.Parts[part].Ranges), sub.Edition).clear
+			unseen := sub.due(part, progress.position(sub.Parts[part].Ranges), progress.edition).clear
 			edit.scan, edit.clear = edit.scan.Union(unseen.Intersect(ranges)), edit.clear.Union(unseen)
 		}
 	}

@@ -53,6 +53,20 @@ func TestAddedKeysAloneAreScannedAndRemovedOnesClearedUntilAcknowledged(t *testi
 	}
 }
 
+func TestSeeksClearingOutlastsAnAdditionWithNoScan(t *testing.T) {
+	w := newWorld(t)
+	must(w.Seek(w.ctx, w.consume("orders"), 0, true, admission.Census{}))
+	sub := w.change(Change{Name: "orders", Add: keys.Set{span("0", "9")}, ChangesOnly: true})
+	start := must(w.Resume(sub, 0, nil, 0))
+	wantPosition(t, start.At, sub.StartTS, span("a", "z"))
+	if !slices.Equal(start.Clear.Ranges, keys.Set{span("a", "z")}) {
+		t.Errorf("it is told to clear %v", start.Clear)
+	}
+	if whole := must(w.Resume(sub, 0, &position.Position{TS: sub.StartTS}, 0)); len(whole.Clear.Ranges)+len(whole.At.Unscanned) > 0 {
+		t.Errorf("a consumer that has every row resumes with %+v", whole)
+	}
+}
+
 func TestBadChangeChangesNothing(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 2, span("a", "z"))

@@ -23,8 +23,10 @@ type edit struct {
 	scan, clear keys.Set
 	// rescan is in scan. It is not cleared until a stream has reached the edition: an earlier
 	// change could otherwise bring back a row that a bulk operation has since removed unseen.
-	rescan  keys.Set
-	divided bool
+	rescan keys.Set
+	// unscannedAdds were added for their changes only.
+	unscannedAdds keys.Set
+	divided       bool
 }
 
 // editions is a generation's recent changes in place.
@@ -59,6 +61,7 @@ func (e editions) knows(edition uint64) bool {
 func (e editions) since(edition uint64) (sum edit) {
 	for _, edit := range e.edits {
 		if edit.edition > edition {
+			sum.unscannedAdds = sum.unscannedAdds.Union(edit.unscannedAdds)
 			sum.scan, sum.clear, sum.divided = sum.scan.Union(edit.scan), sum.clear.Union(edit.clear), sum.divided || edit.divided
 		}
 	}
@@ -67,7 +70,7 @@ func (e editions) since(edition uint64) (sum edit) {
 
 func (e editions) keyBytes() (size int) {
 	for _, edit := range e.edits {
-		size += keyBytes(edit.scan) + keyBytes(edit.clear) + keyBytes(edit.rescan)
+		size += keyBytes(edit.scan) + keyBytes(edit.clear) + keyBytes(edit.rescan) + keyBytes(edit.unscannedAdds)
 	}
 	return size
 }
@@ -75,7 +78,8 @@ func (e editions) keyBytes() (size int) {
 func (e editions) proto() (edits []*fairfeedv1.Edit) {
 	for _, edit := range e.edits {
 		edits = append(edits, &fairfeedv1.Edit{
-			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Rescan: edit.rescan.Proto(), Divided: edit.divided,
+			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Divided: edit.divided,
+			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(),
 		})
 	}
 	return edits
@@ -85,7 +89,7 @@ func editionsFromProto(base uint64, edits []*fairfeedv1.Edit) editions {
 	e := editions{base: base}
 	for _, wire := range edits {
 		e.edits = append(e.edits, edit{
-			edition: wire.GetEdition(), divided: wire.GetDivided(),
+			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
 		})
 	}
@@ -160,8 +164,11 @@ func (e editions) rescans(unscanned keys.Set) (rescan keys.Set, askedTS uint64) 
 func (s *Subscription) due(part int, at position.Position, edition uint64) edit {
 	due := s.shape.editions.since(edition)
 	// After a seek the copy may hold keys that have since been deleted. Clearing is safe while every row is still to come.
-	if ranges := s.Parts[part].Ranges; s.Generation > 1 && len(ranges.Subtract(due.advance(at).Unscanned)) == 0 {
-		due.clear = due.clear.Union(ranges)
+	if s.Generation > 1 && s.Snapshot {
+		ranges := s.Parts[part].Ranges.Subtract(due.unscannedAdds)
+		if len(ranges.Subtract(due.advance(at).Unscanned)) == 0 {
+			due.clear = due.clear.Union(ranges)
+		}
 	}
 	return due
 }

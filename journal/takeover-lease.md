@@ -1,0 +1,63 @@
+# A lease for takeovers
+
+## The problem
+
+Sessions fenced acknowledgements, and not rows. A consumer that needed 3 ms a row had seconds of them buffered when a second copy took over.
+It went on applying them over its successor's newer ones, and 200 of 200 keys stayed wrong. Nothing repairs that, since neither gets those changes again.
+
+Whatever stops the first must also cost nothing for 50,000 consumers, write nothing periodic to etcd, not delay a successor whose predecessor has crashed,
+and let streams go on while etcd is away (`scenarios/metadata-outage.yaml`, in which a puller also dies meanwhile).
+
+## Who grants it
+
+These were compared on paper. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| An etcd lease for each consumer | 50,000 keep-alives, and every stream stops with etcd |
+| Renewal on the legs | A slow consumer's legs are blocked by its own backlog, which is when it matters |
+| One puller, named in the catalog at the takeover | If it dies during an outage of etcd, no other can be named |
+| Any puller, on a call of its own | Chosen |
+
+A client has one call for all its streams, and renews them with one message a second. A puller grants a lease until 5 s after the last moment at which it knew of every takeover.
+So a successor is safe 5 s after its own. That it usually waits far less is only a shortcut: it asks every member, and each answers when the old leases are released.
+A crashed client's connection closes, which releases them.
+
+## Knowing of every takeover
+
+Each head is written together with one fixed key. Twice a second a puller reads that key's revision, and checks that its watch has got that far.
+
+Without etcd it asks its peers. One that has etcd will do. If none has, all must answer, since a takeover is known to some puller before its consumer gets a row.
+A silent peer is the hard case: "etcd is down and the peer is dead" looks the same as "I am cut off". The rule is to stop granting, unless the peer's last word was that it had lost etcd too.
+That gives a right answer under any one fault, and keeps the outage scenario's lag at 0.24 s. It can be wrong when both lose etcd, then each other, and one regains it.
+Always stopping would close that gap and fail the scenario. Never stopping would be wrong after a single partition.
+
+## Stopping in the midst of an event
+
+One event can hold 10,000 rows, which is 30 s for that consumer. So the loop over `Changes` reads the clock for each row.
+Ending it early must lose nothing, and blocking in it would ignore the caller's context. So the rows left out are taken back, and become the next event if the lease returns.
+That is safe only until `Next` is called again, as a position could then cover them. Events that a program keeps for later are never cut.
+
+## Plain gRPC and HTTP
+
+The gateway holds the lease, and sends nothing without it. It cannot see what the consumer's library has buffered, and ending the call does not discard that.
+So a predecessor that is still connected costs its successor the whole 5 s, and the manual has the check of timestamps.
+
+## What it costs
+
+Three runs each, on a machine with several times more work than cores, so these are upper bounds:
+
+| | Cost | Command |
+|---|---|---|
+| Renewing 50,000 leases at one puller | 39 to 61 ms a second | `go test ./internal/control/lease -bench Renew` |
+| Reading a row in the Go client | 61 to 64 ns, against 18 to 29 ns for a peek | `go test ./client -bench Changes` |
+| etcd | Two small reads a second for each puller | |
+
+The clock is most of the cost of a row. A flag set by a timer would be cheaper, but a process that wakes from a freeze would run ahead of its timer.
+
+## What was wrong at first
+
+- The history check caught a row handed out 1 ms after the successor's first. A puller had been sent SIGTERM and had left the membership with leases outstanding, so nobody asked it.
+  It now sends its clients away before it leaves. A closed connection also releases only after 0.25 s, for the row in hand.
+- A puller that had lost touch ended the call. That released leases which a client beyond the same partition still relied on. It now answers with a lease of no length, and the client hangs up.
+- One second to answer a renewal was too little on a machine with several times more work than cores. It is two.
