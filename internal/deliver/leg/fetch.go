@@ -21,9 +21,11 @@ const resolvePoll = 50 * time.Millisecond
 func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) error {
 	l.status.update(func() { l.status.behindLog = true })
 	defer l.status.update(func() { l.status.behindLog = false })
+	var highest uint64 // the feed's figure falls while merged shards register
 	resolved := func() uint64 {
 		_, ts := l.service.config.Feed.Coverage(missing, false)
-		return ts
+		highest = max(highest, ts)
+		return highest
 	}
 	for resolved() <= upTo {
 		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {

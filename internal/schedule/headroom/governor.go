@@ -111,11 +111,14 @@ func (g *Governor) step() {
 	if g.outbound.total() > g.inbound.total() {
 		inQueue, outQueue = outQueue, inQueue
 	}
-	g.inbound.step(withLoss(inQueue, in), inDelay, float64(in.bytes)/seconds-read, read)
-	g.outbound.step(withLoss(outQueue, out), outDelay, float64(out.bytes)/seconds-sent, sent)
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	runnable := g.runQueue.delay()
 	g.processors.step(runnable, runnable*backlogTargets, 0, max(read, sent))
+	if runnable > processorTarget { // that delays echoes and the reading of feeds too
+		inQueue, outQueue, inDelay = 0, 0, 0
+	}
+	g.inbound.step(withLoss(inQueue, in), inDelay, float64(in.bytes)/seconds-read, read)
+	g.outbound.step(withLoss(outQueue, out), outDelay, float64(out.bytes)/seconds-sent, sent)
 	g.inbound.note(g.inbound.total())
 	g.outbound.note(g.outbound.total())
 	g.processors.note((now.processorTime - g.last.processorTime).Seconds() / seconds)
