@@ -35,7 +35,7 @@ func All() Set {
 
 // Default returns the extras that a run has unless it names its own.
 func Default() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Edits}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling}
 }
 
 // Has reports whether the set holds an extra.
