@@ -23,6 +23,20 @@ func TestChangeKeepsThePositionAndScansOnlyWhatIsAdded(t *testing.T) {
 	sh.ok(`fairfeed subscription create grow --prefix grow/a/ --prefix grow/b/`)
 }
 
+func TestOpenStreamsFollowAChange(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put open/a/1 a; put open/b/1 b; fairfeed subscription create open --prefix open/a/`)
+	streams := []*job{sh.start(`exec fairfeed consume open --ack`), sh.start(`exec fairfeed consume open --gateway`)}
+	for _, stream := range streams {
+		stream.await("snapshot\topen/a/1")
+	}
+	sh.ok(`fairfeed subscription change open --add-prefix open/b/ --remove-prefix open/a/ --force`)
+	for _, stream := range streams {
+		stream.await("clear\topen/a/")
+		stream.await("snapshot\topen/b/1")
+	}
+}
+
 func TestPartsOfOneShardShareItsRowsAndNewIDs(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`for i in 10 11 12 13 14 15 16 17; do put product/$i old; done

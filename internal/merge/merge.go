@@ -36,8 +36,8 @@ type Cluster interface {
 // Config describes one stream.
 type Config struct {
 	Plan *pullerv1.Plan
-	// Ranges, if set, stands for the plan's, so that many streams can share one copy.
-	Ranges  keys.Set
+	// Ranges, if set, may return a copy of a plan's ranges that many streams share.
+	Ranges  func(*pullerv1.Plan) keys.Set
 	Cluster Cluster
 	// Near is the puller, if any, that the merge runs in. Reading its copy of a slice saves a hop.
 	Near string
@@ -85,8 +85,11 @@ type merger struct {
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
-		Config: config, ranges: config.Ranges, reports: make(chan report),
+		Config: config, reports: make(chan report),
 		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
+	}
+	if config.Ranges != nil {
+		m.ranges = config.Ranges(plan)
 	}
 	if m.ranges == nil {
 		m.ranges = keys.SetFromProto(plan.Ranges)

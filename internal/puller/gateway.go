@@ -44,10 +44,9 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	if plan.CurrentSession != nil {
 		return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), *plan.CurrentSession)
 	}
-	ranges := g.shareRanges(plan)
 	run := func(send lease.Send) error {
 		return merge.Follow(ctx, merge.Config{
-			Plan: plan, Ranges: ranges, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: send,
+			Plan: plan, Ranges: g.shareRanges, Cluster: g.cluster, Near: g.cluster.self, Memory: g.memory, Spare: g.cluster.spare(plan.Reader), Event: send,
 			Changes: func(encoded []byte) error {
 				// Unknown fields are written out as they are, so nothing is decoded.
 				changes := new(fairfeedv1.Changes)
