@@ -61,6 +61,9 @@ type report struct {
 	err      error
 }
 
+// inTimeOrder is false for pages, which move no watermark until the last.
+func (r *report) inTimeOrder() bool { return r.message != nil && len(r.message.Pages) == 0 }
+
 // merger belongs to the goroutine that calls Run.
 type merger struct {
 	Config
@@ -69,6 +72,7 @@ type merger struct {
 	reports chan report
 	layouts layoutWatcher
 	pieces  []*piece
+	front   front
 
 	at position.Position
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
@@ -109,6 +113,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: opened}}); err != nil {
 		return err
 	}
+	m.front.advance(m.at.TS)
 	m.recut(ctx, plan.Layout)
 	return m.loop(ctx)
 }
@@ -117,12 +122,18 @@ func (m *merger) loop(ctx context.Context) (err error) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for err == nil {
+		// A busy consumer's time goes to the piece that holds its watermark back. What others send ahead, a crash may lose.
+		reports, slowest := m.reports, m.slowest()
+		if slowest.offers.Load() > 0 {
+			reports = slowest.first
+		}
+		m.front.advance(slowest.merged.ts)
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case layout := <-m.layouts.changed:
 			m.recut(ctx, layout)
-		case r := <-m.reports:
+		case r := <-reports:
 			err = m.handle(r)
 		case <-ticker.C:
 			err = m.tick()
@@ -132,6 +143,9 @@ func (m *merger) loop(ctx context.Context) (err error) {
 }
 
 func (m *merger) handle(r report) error {
+	if r.inTimeOrder() {
+		r.piece.offers.Add(-1)
+	}
 	switch {
 	case r.err != nil:
 		return r.err

@@ -27,6 +27,10 @@ type piece struct {
 	// pullers lists the slice's owner, then its standbys.
 	pullers atomic.Pointer[[]string]
 
+	// first takes its reports while they go before the other pieces'. offers counts those that may.
+	first  chan report
+	offers atomic.Int32
+
 	// The merger's goroutine owns these.
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -65,7 +69,14 @@ func (p *piece) stop() {
 
 func (p *piece) hand(ctx context.Context, r report) error {
 	r.piece = p
+	var first chan<- report
+	if r.inTimeOrder() {
+		first = p.first
+		p.offers.Add(1)
+	}
 	select {
+	case first <- r:
+		return nil
 	case p.merger.reports <- r:
 		return nil
 	case <-ctx.Done():
@@ -103,6 +114,7 @@ func (p *piece) run(ctx context.Context) error {
 			_ = p.hand(ctx, report{message: &pullerv1.ReadResponse{WaitingFor: cause}, scanning: len(p.progress.unscanned) > 0}) // fails only with ctx
 		}
 		p.merger.layouts.refresh()
+		p.merger.front.await(ctx, p.progress.reopenAt, 0)
 		reopenBackoff.Sleep(ctx, failures)
 		p.puller = p.choose(ctx, "", newPulse(p.place()))
 	}
@@ -147,6 +159,7 @@ func (p *piece) request() *pullerv1.ReadRequest {
 	request := &pullerv1.ReadRequest{
 		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
 		Rolling: p.merger.Plan.Rolling, MinPageTs: p.progress.highTS, Established: p.progress.established,
+		Remembers: len(p.progress.ahead) > 0 || p.delivered.count() > 0,
 	}
 	for _, step := range p.progress.ahead {
 		request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
@@ -157,6 +170,9 @@ func (p *piece) request() *pullerv1.ReadRequest {
 // deliver passes a message on, and counts it as progress only once the merger has it.
 func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (err error) {
 	p.merger.layouts.heardOf(message.LayoutVersion)
+	if message.InStep {
+		p.merger.front.await(ctx, p.progress.previousTS, stepPatience)
+	}
 	if !message.Snapshot {
 		if message.Changes, err = p.delivered.strip(message.Changes); err != nil {
 			return err

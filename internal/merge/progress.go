@@ -17,6 +17,10 @@ type progress struct {
 	highTS uint64
 	// established says that a leg has found the piece to be live.
 	established bool
+	// previousTS is ts before its last step. A piece may be that step ahead of the stream, so that legs overlap.
+	previousTS uint64
+	// reopenAt is how far the stream must be before the next leg is opened.
+	reopenAt uint64
 }
 
 func (p *progress) record(message *pullerv1.ReadResponse) {
@@ -31,10 +35,10 @@ func (p *progress) record(message *pullerv1.ReadResponse) {
 		p.unscanned, p.scanned = nil, nil
 	}
 	if message.ResolvedTs > p.ts {
-		p.ts = message.ResolvedTs
+		p.previousTS, p.ts = p.ts, message.ResolvedTs
 		p.ahead.Forget(p.ts)
 	}
-	p.established = p.established || message.Established
+	p.established, p.reopenAt = p.established || message.Established, message.ReopenAtTs
 }
 
 func (p *progress) owed() keys.Set { return p.unscanned.Subtract(p.scanned.Reached(1)) }

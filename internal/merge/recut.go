@@ -45,7 +45,7 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 
 // succeed stops parents, and returns a piece that carries on from them within ranges.
 func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
-	p := &piece{merger: m, ranges: ranges, span: ranges.Span(), progress: progress{ts: math.MaxUint64}, delivered: delivered{memory: m.Memory}}
+	p := &piece{merger: m, first: make(chan report), ranges: ranges, span: ranges.Span(), progress: progress{ts: math.MaxUint64}, delivered: delivered{memory: m.Memory}}
 	for _, parent := range parents {
 		parent.stop()
 		p.progress.absorb(&parent.progress, parent.span.Intersect(p.span))

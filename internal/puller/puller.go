@@ -34,6 +34,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/sink"
@@ -48,6 +49,8 @@ const (
 	backfillShare = 2
 	gatewayShare  = 1
 	heapShare     = 13
+	// History from the store may take so many sixteenths of the disk from the log. Refills leave some of that to very hot keys.
+	historyDiskShare, refillDiskShare = 14, 10
 	// A longer memory tail would only save reading the disk.
 	maxLogMemoryBytes = 512 << 20
 	maxHugePageBytes  = 8 << 30
@@ -94,6 +97,7 @@ type Puller struct {
 	feed      *feed.Feed
 	headroom  *headroom.Governor
 	backfill  *backfill.Pool
+	refills   *refill.Shelf
 	legs      *leg.Service
 	consumers consumers
 	gateway   *gateway
@@ -196,7 +200,7 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 
 func (p *Puller) assemble(now uint64) {
 	config := &p.config
-	disk := scratch.Open(config.DataDir, config.DiskLimit/16*15)
+	disk := scratch.Open(config.DataDir, config.DiskLimit)
 	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Probe: p.store.Probe, Logger: config.Logger, Metrics: config.Metrics})
 	p.log = changelog.New(changelog.Config{
 		Disk: disk, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
@@ -210,9 +214,12 @@ func (p *Puller) assemble(now uint64) {
 		Sockets: &p.sockets, InboundDelay: p.feed.InboundDelay,
 		Standbys: func() int { return int(p.standbySlices.Load()) },
 	})
-	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Beside(config.DiskLimit / 16)}
+	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}
+	p.refills = refill.NewShelf(refill.Config{
+		Backfill: p.backfill, Log: p.log, Disk: p.backfill.Disk.Part(config.DiskLimit / 16 * refillDiskShare), Metrics: config.Metrics,
+	})
 	p.legs = leg.NewService(leg.Config{
-		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Sends: p.headroom.Sends, Metrics: config.Metrics,
+		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Refills: p.refills, Sends: p.headroom.Sends, Metrics: config.Metrics,
 		Room: p.headroom.Room, PlacementSilence: p.placementSilence,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
@@ -260,7 +267,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.feed.Run, p.headroom.Run, p.followCluster, p.collectGarbage} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.feed.Run, p.headroom.Run, p.followCluster, p.collectGarbage} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -18,6 +18,8 @@ const (
 	pattern = "fairfeed-*.scratch"
 	// header names the format and its version for whoever finds a file.
 	header = "fairfeed scratch 1\n"
+	// blockBytes is the unit in which file systems give space.
+	blockBytes = 4 << 10
 )
 
 // Errors that callers answer by reading from the store instead.
@@ -33,6 +35,8 @@ type Disk struct {
 	dir   string
 	limit int64
 	space *budget.Bytes
+	// whole is the disk that this is a part of, or nil.
+	whole *Disk
 }
 
 // Open removes the files of an earlier run. A directory that cannot be used shows up in Create.
@@ -43,16 +47,30 @@ func Open(dir string, limitBytes int64) *Disk {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
-	return (&Disk{dir: dir}).Beside(limitBytes)
+	return &Disk{dir: dir, limit: limitBytes, space: budget.New(limitBytes)}
 }
 
-// Beside returns a disk in the same directory with a limit of its own, so that neither can fill the other.
-func (d *Disk) Beside(limitBytes int64) *Disk {
-	return &Disk{dir: d.dir, limit: limitBytes, space: budget.New(limitBytes)}
+// Part returns a disk whose files count against a limit of its own, and against d's too.
+func (d *Disk) Part(limitBytes int64) *Disk {
+	return &Disk{dir: d.dir, limit: limitBytes, space: budget.New(limitBytes), whole: d}
 }
 
-// Fits reports whether the limit leaves room for a new file with so many bytes.
-func (d *Disk) Fits(bytes int) bool { return d.space.Free() >= int64(len(header)+bytes) }
+// Free returns how many bytes of a new file its own limit leaves room for.
+func (d *Disk) Free() int64 { return d.space.Free() - blockBytes }
+
+// Used returns how many bytes its files hold.
+func (d *Disk) Used() int64 { return d.space.Used() }
+
+func (d *Disk) tryTake(bytes int64) bool {
+	if !d.space.TryTake(bytes) {
+		return false
+	}
+	if d.whole != nil && !d.whole.tryTake(bytes) {
+		d.space.Add(-bytes)
+		return false
+	}
+	return true
+}
 
 // Limit returns how many bytes its files may hold.
 func (d *Disk) Limit() int64 { return d.limit }
@@ -61,7 +79,8 @@ func (d *Disk) Limit() int64 { return d.limit }
 type File struct {
 	disk *Disk
 	file *os.File
-	size int64
+	// length is what has been written.
+	length int64
 }
 
 // Extent locates one write, and holds its checksum.
@@ -89,15 +108,17 @@ func (d *Disk) Create() (*File, error) {
 }
 
 // Size returns the bytes that the file counts against the limit.
-func (f *File) Size() int64 { return f.size }
+func (f *File) Size() int64 { return inBlocks(f.length) }
+
+func inBlocks(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes * blockBytes }
 
 // Append writes data at the end of the file.
 func (f *File) Append(data []byte) (Extent, error) {
-	if !f.disk.space.TryTake(int64(len(data))) {
+	if !f.disk.tryTake(inBlocks(f.length+int64(len(data))) - f.Size()) {
 		return Extent{}, ErrFull
 	}
-	extent := Extent{offset: f.size, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
-	f.size += int64(len(data))
+	extent := Extent{offset: f.length, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
+	f.length += int64(len(data))
 	_, err := f.file.WriteAt(data, extent.offset)
 	return extent, err
 }
@@ -119,5 +140,7 @@ func (f *File) Read(dst []byte, extent Extent) ([]byte, error) {
 func (f *File) Remove() {
 	_ = f.file.Close()
 	_ = os.Remove(f.file.Name())
-	f.disk.space.Add(-f.size)
+	for d := f.disk; d != nil; d = d.whole {
+		d.space.Add(-f.Size())
+	}
 }

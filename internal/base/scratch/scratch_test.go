@@ -27,9 +27,9 @@ func write(t *testing.T, disk *Disk) (*File, Extent) {
 }
 
 func TestLimitIsSharedAndReturned(t *testing.T) {
-	disk := Open(filepath.Join(t.TempDir(), "not", "made", "yet"), int64(len(header)+len(content)))
+	disk := Open(filepath.Join(t.TempDir(), "not", "made", "yet"), blockBytes)
 	file, _ := write(t, disk)
-	if _, err := file.Append([]byte{0}); !errors.Is(err, ErrFull) {
+	if _, err := file.Append(make([]byte, blockBytes-len(header)-len(content)+1)); !errors.Is(err, ErrFull) {
 		t.Errorf("writing past the limit: %v", err)
 	}
 	if _, err := disk.Create(); !errors.Is(err, ErrFull) {
@@ -38,6 +38,24 @@ func TestLimitIsSharedAndReturned(t *testing.T) {
 	file.Remove()
 	if left, _ := os.ReadDir(disk.dir); len(left) > 0 || disk.space.Used() != 0 {
 		t.Errorf("%v and %d bytes are left", left, disk.space.Used())
+	}
+}
+
+func TestAPartCountsAgainstTheWhole(t *testing.T) {
+	whole := Open(t.TempDir(), 2*blockBytes)
+	small, large := whole.Part(blockBytes), whole.Part(2*blockBytes)
+	first, _ := write(t, small)
+	if _, err := small.Create(); !errors.Is(err, ErrFull) {
+		t.Errorf("creating past the part's limit: %v", err)
+	}
+	second, _ := write(t, large)
+	if _, err := large.Create(); !errors.Is(err, ErrFull) {
+		t.Errorf("creating past the whole's limit: %v", err)
+	}
+	first.Remove()
+	second.Remove()
+	if used := whole.Used() + small.Used() + large.Used(); used != 0 {
+		t.Errorf("%d bytes are left", used)
 	}
 }
 

@@ -29,7 +29,7 @@ var errSlowDisk = errors.New("it does not keep up with the changes")
 
 // Config sizes a log.
 type Config struct {
-	// Disk is the log's alone, up to its limit.
+	// Disk may have parts with other users. The log takes what they leave.
 	Disk *scratch.Disk
 	// MemoryBytes may be passed by a quarter, and by one block, while the disk catches up with a burst.
 	MemoryBytes int64

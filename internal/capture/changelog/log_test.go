@@ -232,7 +232,7 @@ func TestLogAtItsLimitLosesOnlyItsOldestFile(t *testing.T) {
 		const limit = 16 << 20
 		f := newFixture(t, t.TempDir(), limit)
 		f.grow(400)
-		spill, err := f.config.Disk.Beside(limit / 15).Create()
+		spill, err := f.config.Disk.Part(limit / 32).Create()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -242,7 +242,7 @@ func TestLogAtItsLimitLosesOnlyItsOldestFile(t *testing.T) {
 		}
 		for range 40 {
 			f.grow(1)
-			if _, disk := f.Size(); disk < limit/10*9 {
+			if _, disk := f.Size(); disk < limit/8*7 {
 				t.Fatalf("the log on disk fell to %d KiB", disk>>10)
 			}
 		}

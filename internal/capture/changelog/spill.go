@@ -18,6 +18,8 @@ const (
 	chunkBytes = 32 << 10
 	// segments is how many files share the disk limit; space is freed a file at a time.
 	segments = 64
+	// So many files' worth is left free, so that the disk's other users can grow while the log gives way.
+	spareSegments = 4
 )
 
 // chunk is a run of a block's rows on disk.
@@ -104,9 +106,9 @@ func (s *spiller) spillOldest() bool {
 	inMemory, anyOnDisk := b.rows, s.mu.spilled > 0 && len(s.segments) > 0
 	s.mu.RUnlock()
 
-	switch size := len(inMemory.data); {
-	case s.config.Disk.Fits(size):
-	case len(s.segments) > 0 && int64(size) <= s.config.Disk.Limit()/2:
+	switch disk, size := s.config.Disk, int64(len(inMemory.data)); {
+	case size <= disk.Free()-disk.Limit()/segments*spareSegments:
+	case len(s.segments) > 0 && size <= disk.Limit()/2:
 		s.evictOldest("disk_limit")
 		return true
 	default:
@@ -115,7 +117,7 @@ func (s *spiller) spillOldest() bool {
 	}
 	file, chunks, err := s.write(seq, inMemory)
 	switch {
-	case (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && anyOnDisk:
+	case (errors.Is(err, scratch.ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && anyOnDisk:
 		s.noteFailure(err)
 		s.evictOldest("disk_full")
 	case err != nil:

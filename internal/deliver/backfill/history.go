@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -28,6 +29,8 @@ type History struct {
 	// Resolved says how far the store has resolved the job's ranges by now, which is as far as a shard is read:
 	// the store sends those changes anyway, and the log may have lost them when the job ends.
 	Resolved func() uint64
+	// Ceiling, if set, may fall while the job runs. Pages need not have the changes above it, whatever they claim.
+	Ceiling *atomic.Uint64
 
 	newest   uint64
 	extended time.Time
@@ -151,6 +154,9 @@ func (r *historyReader) take(row *tikv.Row) bool {
 	state := &r.task.history
 	delivered := row.CommitTS <= max(r.oldest, r.source.Ahead.At(row.Key)) || row.CommitTS <= state.partial.TS && string(row.Key) == state.partial.Start
 	if delivered || row.CommitTS > state.newest || !r.wanted.Contains(string(row.Key)) {
+		return true
+	}
+	if ceiling := r.source.Ceiling; ceiling != nil && row.CommitTS > ceiling.Load() {
 		return true
 	}
 	if r.building.full() && r.building.spill == nil {

@@ -16,27 +16,48 @@ import (
 
 const resolvePoll = 50 * time.Millisecond
 
-// fetchMissing brings missing past upTo. It stops at a timestamp that the store
-// has resolved, so the store's answer is final and the log takes over exactly there.
+// fetchMissing brings missing past upTo, in key order. It stops at a timestamp
+// that the store has resolved, so the store's answer is final and the log takes over exactly there.
 func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) error {
-	l.status.update(func() { l.status.behindLog = true })
-	defer l.status.update(func() { l.status.behindLog = false })
+	defer l.status.behind()()
+	resolved := l.resolved(missing)
+	request, err := l.historyRequest(ctx, missing, upTo, resolved)
+	if err != nil {
+		return err
+	}
+	request.Source = &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.Load().PreviousValues, Resolved: resolved}
+	return l.fetch(ctx, request, &l.status.history)
+}
+
+// behind shows that the leg reads history, until over is called.
+func (s *legStatus) behind() (over func()) {
+	s.update(func() { s.behindLog = true })
+	return func() {
+		s.history.Store(nil)
+		s.update(func() { s.behindLog = false })
+	}
+}
+
+// resolved returns a function that says how far the store has resolved ranges.
+func (l *leg) resolved(ranges keys.Set) func() uint64 {
 	var highest uint64 // the feed's figure falls while merged shards register
-	resolved := func() uint64 {
-		_, ts := l.service.config.Feed.Coverage(missing, false)
+	return func() uint64 {
+		_, ts := l.service.config.Feed.Coverage(ranges, false)
 		highest = max(highest, ts)
 		return highest
 	}
+}
+
+// historyRequest waits until the store has resolved ranges past upTo. The caller sets the source.
+func (l *leg) historyRequest(ctx context.Context, ranges keys.Set, upTo uint64, resolved func() uint64) (backfill.Request, error) {
 	for resolved() <= upTo {
 		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {
-			return err
+			return backfill.Request{}, err
 		}
 	}
-	history := &backfill.History{From: l.ts, Ahead: slices.Clone(l.ahead), PreviousValues: l.sub.Load().PreviousValues, Resolved: resolved}
-	turn, began := l.changesTurn(missing), time.Now()
+	turn, began := l.changesTurn(ranges), time.Now()
 	clock := func(n int) (since, due time.Time) { return time.Now(), began.Add(scanWindow + time.Duration(n)) }
-	defer l.status.history.Store(nil)
-	return l.fetch(ctx, backfill.Request{Ranges: missing, Source: history, Lane: turn.lane, Rank: turn.rank, Clock: clock}, &l.status.history)
+	return backfill.Request{Ranges: ranges, Lane: turn.lane, Rank: turn.rank, Clock: clock}, nil
 }
 
 // fetch sends the pages of one backfill, and shows its job in shown.

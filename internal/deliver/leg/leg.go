@@ -53,6 +53,7 @@ type leg struct {
 	// The consumer has every change at or below ts, and at or below ahead where that is later.
 	ts    uint64
 	ahead keys.Timeline
+	debt  debt
 }
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
@@ -93,7 +94,9 @@ func (l *leg) serve(ctx context.Context, watch watch) error {
 }
 
 // follow sends the leg's changes, after any exact snapshot.
-func (l *leg) follow(ctx context.Context) error {
+func (l *leg) follow(ctx context.Context) (err error) {
+	l.recall()
+	defer func() { l.leaveNote(err) }()
 	cursor, err := l.catchUp(ctx)
 	if err != nil {
 		return err
@@ -118,7 +121,17 @@ func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 		if err := l.send(ctx, &pullerv1.ReadResponse{ResolvedTs: l.ts}); err != nil {
 			return nil, err
 		}
-		if missing, upTo := l.watch.Missing(l.ts, l.ahead); len(missing) > 0 {
+		missing, upTo := l.watch.Missing(l.ts, l.ahead)
+		l.debt.upTo = max(l.debt.upTo, upTo)
+		if l.wantsRefill(missing) {
+			served, err := l.fetchInTimeOrder(ctx)
+			if err != nil {
+				return nil, err
+			} else if served {
+				continue
+			}
+		}
+		if len(missing) > 0 {
 			if err := l.fetchMissing(ctx, missing, upTo); err != nil {
 				return nil, err
 			}

@@ -36,6 +36,8 @@ func now() uint64 { return tso.FromTime(time.Now()) }
 type model struct {
 	log  *changelog.Log
 	news chan struct{}
+	// refillDisk is ample, small or missing, by the seed.
+	refillDisk *scratch.Disk
 	// lag is how far the resolved timestamp trails. One commit in gapEvery is lost to the log; 0 is none.
 	lag      time.Duration
 	gapEvery int
@@ -73,6 +75,7 @@ func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, ga
 	service := newService(emptyCatalog{}, nil)
 	service.config.Feed, service.config.Log = feedOf{service.config.Feed, m}, m.log
 	service.config.Backfill = &backfill.Pool{Store: storeOf{m: m}, Slots: broker, Gate: headroom.NewGate(1e15, 1<<30), Disk: disk}
+	giveDisk(t, m, service, []int64{1 << 30, 40 << 10, 0}[seed%3])
 	return m, service
 }
 
@@ -189,7 +192,7 @@ func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit f
 	})
 	time.Sleep(200 * time.Millisecond)
 	for _, ts := range slices.Backward(s.m.between(span.Start, from, to)) {
-		visit(&tikv.Row{Key: []byte(span.Start), CommitTS: ts})
+		visit(&tikv.Row{Key: []byte(span.Start), Value: make([]byte, 200), CommitTS: ts})
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
-var errCaughtUp = errors.New("caught up")
+var errCaughtUp, errCrashed = errors.New("caught up"), errors.New("crashed")
 
 // reader opens leg after leg from its progress, as the merge code does, and checks each against the model.
 type reader struct {
@@ -29,6 +29,8 @@ type reader struct {
 	// It stalls at one message in stallEvery; 0 is never.
 	stallEvery int
 	rolling    bool
+	// After life changes it crashes, and forgets all above ts; 0 is never. Each takes it a tenth of what the store takes.
+	life, lived int
 
 	ts        uint64
 	ahead     keys.Timeline
@@ -50,7 +52,11 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 	ends := make(map[error]int)
 	r.latest = make(map[string]uint64)
 	for ends[errCaughtUp] == 0 {
+		if ctx.Err() != nil {
+			t.Fatalf("it is still %v short, after %v", tso.Sub(until, r.ts), ends)
+		}
 		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: r.ts, Unscanned: r.unscanned.Proto(), Rolling: r.rolling, MinPageTs: r.highTS}
+		request.Remembers = len(r.ahead) > 0
 		for _, step := range r.ahead {
 			request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
 		}
@@ -62,7 +68,7 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 			return errCaughtUp
 		})
 		err := l.serve(ctx, r.service.config.Feed.(feedOf))
-		if ends[err]++; !slices.Contains([]error{errCaughtUp, errGap, errFellBehind, errOvertaken}, err) {
+		if ends[err]++; !slices.Contains([]error{errCaughtUp, errGap, errFellBehind, errOvertaken, errRefillSent, errRefillLost, errCrashed}, err) {
 			t.Fatalf("%v short of the end: %v", tso.Sub(until, r.ts), err)
 		}
 	}
@@ -79,6 +85,9 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 		return r.receiveRows(message)
 	}
 	for c := range change.All(message.Changes) {
+		if err := r.age(); err != nil {
+			return err
+		}
 		key := string(c.Key)
 		r.latest[key], r.highTS = max(r.latest[key], c.CommitTS), max(r.highTS, c.CommitTS)
 		switch {
@@ -106,6 +115,18 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 	r.ts = message.ResolvedTs
 	r.ahead.Forget(r.ts)
 	return err
+}
+
+func (r *reader) age() error {
+	if r.life == 0 {
+		return nil
+	}
+	time.Sleep(2 * time.Millisecond)
+	if r.lived++; r.lived < r.life {
+		return nil
+	}
+	r.lived, r.ahead = 0, nil
+	return errCrashed
 }
 
 // receiveRows checks that each key of the pages has its row, in order, or else a later change that the page accounts for.
@@ -228,7 +249,7 @@ func TestOnlyEstablishedStreamsGoOnWithNothingToSpare(t *testing.T) {
 // The feed resolves more slowly than the log lets go of what nobody reads.
 func TestLaggardRejoinsTheLogAfterOneRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, service := startModel(t, 1, 1<<30, 10*time.Second, 0)
+		m, service := startModel(t, 3, 1<<30, 10*time.Second, 0)
 		r := &reader{model: m, service: service, ts: now()}
 		time.Sleep(time.Minute)
 		r.readUntil(t, tso.Add(now(), time.Minute))

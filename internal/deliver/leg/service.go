@@ -25,6 +25,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -60,6 +61,7 @@ type Config struct {
 	Feed     Feed
 	Log      *changelog.Log
 	Backfill *backfill.Pool
+	Refills  *refill.Shelf
 	// Sends is where all but live changes wait to be sent.
 	Sends *headroom.Gate
 	// Room says what the puller has to offer, and PlacementSilence for how long the placement server has not answered it.

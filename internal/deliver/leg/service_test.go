@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -43,8 +44,9 @@ func (emptyCatalog) FirstCreated() time.Time                         { return ti
 func newService(c Catalog, store backfill.Store) *Service {
 	return NewService(Config{
 		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store}, Sends: headroom.NewGate(1e15, 0),
-		Room:   func() headroom.Room { return headroom.Room{} },
-		Layout: func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
+		Refills: refill.NewShelf(refill.Config{}),
+		Room:    func() headroom.Room { return headroom.Room{} },
+		Layout:  func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
 	})
 }
 

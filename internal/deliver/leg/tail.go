@@ -73,6 +73,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 		message := &pullerv1.ReadResponse{Changes: batch.Changes}
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
 		if resolved > l.ts {
+			l.noteStride(resolved)
 			l.raiseTS(resolved)
 			message.ResolvedTs = resolved
 		}

@@ -525,7 +525,9 @@ type ReadRequest struct {
 	Rolling   bool   `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	MinPageTs uint64 `protobuf:"varint,10,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
 	// The stream has been live, so its changes go before any newcomer's work.
-	Established   bool `protobuf:"varint,11,opt,name=established,proto3" json:"established,omitempty"`
+	Established bool `protobuf:"varint,11,opt,name=established,proto3" json:"established,omitempty"`
+	// The stream has had changes above resume_ts from an earlier leg. A consumer's new stream has not.
+	Remembers     bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *ReadRequest) GetEstablished() bool {
 	return false
 }
 
+func (x *ReadRequest) GetRemembers() bool {
+	if x != nil {
+		return x.Remembers
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded fairfeed.v1.Changes.
@@ -625,7 +634,11 @@ type ReadResponse struct {
 	// Set on a heartbeat.
 	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The leg's changes count as live. Its other messages are a newcomer's bulk work.
-	Established   bool `protobuf:"varint,10,opt,name=established,proto3" json:"established,omitempty"`
+	Established bool `protobuf:"varint,10,opt,name=established,proto3" json:"established,omitempty"`
+	// Set on a leg's last message if the next is not to be opened until the whole stream has come this far.
+	ReopenAtTs uint64 `protobuf:"varint,11,opt,name=reopen_at_ts,json=reopenAtTs,proto3" json:"reopen_at_ts,omitempty"`
+	// The changes are old, and should wait for the stream's other legs. Those sent ahead would fill the consumer's buffers, and move no watermark.
+	InStep        bool `protobuf:"varint,12,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +725,20 @@ func (x *ReadResponse) GetWaitingFor() string {
 func (x *ReadResponse) GetEstablished() bool {
 	if x != nil {
 		return x.Established
+	}
+	return false
+}
+
+func (x *ReadResponse) GetReopenAtTs() uint64 {
+	if x != nil {
+		return x.ReopenAtTs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetInStep() bool {
+	if x != nil {
+		return x.InStep
 	}
 	return false
 }
@@ -834,7 +861,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\bscanning\x18\x04 \x01(\bR\bscanning\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xa0\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xbe\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x12\x1b\n" +
 	"\tresume_ts\x18\x02 \x01(\x04R\bresumeTs\x122\n" +
@@ -843,7 +870,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12 \n" +
-	"\vestablished\x18\v \x01(\bR\vestablishedJ\x04\b\x05\x10\t\"\xa3\x02\n" +
+	"\vestablished\x18\v \x01(\bR\vestablished\x12\x1c\n" +
+	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x05\x10\t\"\xde\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -855,7 +883,10 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
 	"waitingFor\x12 \n" +
 	"\vestablished\x18\n" +
-	" \x01(\bR\vestablishedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
+	" \x01(\bR\vestablished\x12 \n" +
+	"\freopen_at_ts\x18\v \x01(\x04R\n" +
+	"reopenAtTs\x12\x17\n" +
+	"\ain_step\x18\f \x01(\bR\x06inStepJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\rProbeResponse\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x04R\n" +
 	"resolvedTs\x12%\n" +

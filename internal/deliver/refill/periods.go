@@ -1,0 +1,181 @@
+package refill
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+)
+
+const (
+	periodCount = 32
+	// extentBytes is the most that is written at a time, and the least that is read.
+	extentBytes = 128 << 10
+)
+
+// ErrUnreadable means that a period has been damaged or given up.
+var ErrUnreadable = errors.New("the old changes on the puller's disk can no longer be read")
+
+// period is the changes above the period before it, up to end, in the order in which the store gave them.
+type period struct {
+	end     uint64
+	buffer  []byte
+	file    *scratch.File
+	extents []scratch.Extent
+}
+
+// newPeriods makes the early ones short, so that a disk which holds a thousandth of the changes still holds one.
+func newPeriods(from, to uint64) []period {
+	periods := make([]period, periodCount)
+	for i := range periods {
+		share := float64(i+1) / periodCount
+		periods[i].end = from + uint64(float64(to-from)*share*share)
+	}
+	periods[periodCount-1].end = to
+	return periods
+}
+
+// afterLocked returns the index of the period that follows ts.
+func (r *Refill) afterLocked(ts uint64) int {
+	return sort.Search(len(r.periods), func(i int) bool { return r.periods[i].end > ts })
+}
+
+// add sorts pages into periods, and takes their memory. It returns that of the buffers, which it keeps within maxBytes, as it does the index.
+func (r *Refill) add(pages []backfill.Page, maxBytes int64) (buffers int64) {
+	r.shelf.diskMu.Lock()
+	defer r.shelf.diskMu.Unlock()
+	var c change.Change
+	for _, page := range pages {
+		for rest, n := page.Changes, change.Next(page.Changes, &c); n > 0; n = change.Next(rest, &c) {
+			r.bufferLocked(c.CommitTS, rest[:n])
+			rest = rest[n:]
+		}
+		bufpool.Put(page.Changes)
+	}
+	var index int64
+	for i := range r.periods {
+		buffers += int64(cap(r.periods[i].buffer))
+		index += int64(len(r.periods[i].extents)) * int64(unsafe.Sizeof(scratch.Extent{}))
+	}
+	if len(pages) > 0 && index > maxBytes {
+		r.dropLatestLocked()
+	}
+	if buffers <= maxBytes {
+		return buffers
+	}
+	for i := range r.periods {
+		r.writeLocked(i)
+	}
+	return 0
+}
+
+func (r *Refill) bufferLocked(ts uint64, encoded []byte) {
+	i := r.afterLocked(ts - 1)
+	if i < len(r.periods) && len(r.periods[i].buffer)+len(encoded) > extentBytes {
+		r.writeLocked(i)
+	}
+	if i < len(r.periods) {
+		r.periods[i].buffer = append(bufpool.Grow(r.periods[i].buffer, len(encoded)), encoded...)
+	}
+}
+
+// writeLocked empties a period's buffer. At the disk's limit, whichever refill has the most gives up its latest periods.
+func (r *Refill) writeLocked(i int) {
+	for i < len(r.periods) && len(r.periods[i].buffer) > 0 {
+		victim := r
+		switch err := r.tryWriteLocked(&r.periods[i]); {
+		case err == nil:
+			return
+		case errors.Is(err, scratch.ErrFull):
+			victim = r.shelf.largest(r)
+		}
+		victim.dropLatestLocked()
+	}
+}
+
+func (r *Refill) tryWriteLocked(p *period) (err error) {
+	if p.file == nil {
+		if p.file, err = r.shelf.config.Disk.Create(); err != nil {
+			return err
+		}
+		r.bytes.Add(p.file.Size())
+	}
+	before := p.file.Size()
+	extent, err := p.file.Append(p.buffer)
+	r.bytes.Add(p.file.Size() - before)
+	if err != nil {
+		return err
+	}
+	bufpool.Put(p.buffer)
+	p.extents, p.buffer = append(p.extents, extent), nil
+	return nil
+}
+
+func (r *Refill) dropLatestLocked() {
+	last := len(r.periods) - 1
+	if last < 0 {
+		return
+	}
+	if last == 0 {
+		r.to.Store(r.order.From)
+	} else {
+		r.to.Store(r.periods[last-1].end)
+	}
+	if file := r.periods[last].file; file != nil {
+		r.bytes.Add(-file.Size())
+		file.Remove()
+	}
+	r.periods = slices.Delete(r.periods, last, last+1)
+}
+
+func (r *Refill) discard() {
+	r.shelf.diskMu.Lock()
+	defer r.shelf.diskMu.Unlock()
+	for len(r.periods) > 0 {
+		r.dropLatestLocked()
+	}
+}
+
+// Period is a span of a refill's time. It has each key's changes in order.
+type Period struct {
+	// End is the timestamp that it goes up to.
+	End     uint64
+	refill  *Refill
+	file    *scratch.File
+	extents []scratch.Extent
+}
+
+// After returns the period that follows ts, or nil. It may begin before ts. The refill must be ready.
+func (r *Refill) After(ts uint64) *Period {
+	r.shelf.diskMu.Lock()
+	defer r.shelf.diskMu.Unlock()
+	i := r.afterLocked(ts)
+	if i == len(r.periods) {
+		return nil
+	}
+	p := &r.periods[i]
+	return &Period{End: p.end, refill: r, file: p.file, extents: p.extents}
+}
+
+// Read calls visit with the period's changes, which it may keep. A damaged period fails its refill.
+func (p *Period) Read(visit func(changes []byte) error) (err error) {
+	for extents := p.extents; len(extents) > 0 && err == nil; {
+		var changes []byte
+		for ; len(extents) > 0 && len(changes) < extentBytes && err == nil; extents = extents[1:] {
+			changes, err = p.file.Read(changes, extents[0])
+		}
+		if err != nil {
+			if p.End <= p.refill.To() {
+				p.refill.discard()
+			}
+			return ErrUnreadable
+		}
+		err = visit(changes)
+	}
+	return err
+}

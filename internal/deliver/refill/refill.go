@@ -1,0 +1,142 @@
+package refill
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// leastSample is the share of its shards that a refill is taken to have read, so that a few unusual ones decide nothing.
+const leastSample = 1.0 / 8
+
+// Order asks for the changes above From, up to To, which the store must have resolved.
+type Order struct {
+	// Request has no source.
+	backfill.Request
+	From, To       uint64
+	PreviousValues bool
+	// Shards is about how many the ranges have.
+	Shards uint64
+}
+
+// Refill is one read of the store, and what the disk has kept of it.
+type Refill struct {
+	order  Order
+	shelf  *Shelf
+	job    *backfill.Job
+	cancel context.CancelFunc
+	// ended is set before ready is closed.
+	began, ended time.Time
+	ready        chan struct{}
+	// It keeps the changes up to to, in so many bytes of disk. One that has failed keeps none.
+	to    atomic.Uint64
+	bytes atomic.Int64
+
+	claims  int      // under Shelf.mu
+	periods []period // under Shelf.diskMu
+}
+
+func (s *Shelf) start(order Order) *Refill {
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &Refill{order: order, shelf: s, cancel: cancel, began: time.Now(), ready: make(chan struct{}), periods: newPeriods(order.From, order.To)}
+	r.to.Store(order.To)
+	order.Source = &backfill.History{From: order.From, PreviousValues: order.PreviousValues, Resolved: func() uint64 { return order.To }, Ceiling: &r.to}
+	r.job = s.config.Backfill.NewJob(order.Request)
+	pin := s.config.Log.Pin(order.To) // so that the log can take over, also from a later leg
+	s.running.Go(func() {
+		defer pin.Close()
+		defer s.remove(r)
+		context.AfterFunc(ctx, r.discard) // its reads may be slow to end
+		r.fill(ctx)
+		r.ended = time.Now()
+		s.passes.WithLabelValues(r.outcome()).Inc()
+		close(r.ready)
+		<-ctx.Done()
+	})
+	return r
+}
+
+// fill keeps nothing unless it has read every shard. Its readers then ask the store themselves, and learn why.
+func (r *Refill) fill(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	gate, charged := r.shelf.config.Backfill.Gate, int64(0)
+	defer func() { gate.Settle(queue.Cost{Memory: -charged}) }()
+	r.job.Start(ctx)
+	for pages := range r.job.Pages() {
+		buffers := r.add(pages, r.shelf.memoryEach())
+		gate.Settle(queue.Cost{Memory: buffers - charged})
+		charged = buffers
+		if r.failed() {
+			cancel()
+		}
+		r.job.Done()
+	}
+	if r.job.Err() != nil {
+		r.discard()
+	}
+	r.add(nil, 0)
+}
+
+func (r *Refill) failed() bool { return r.To() == r.order.From }
+
+func (r *Refill) outcome() string {
+	switch r.To() {
+	case r.order.From:
+		return "none"
+	case r.order.To:
+		return "all"
+	}
+	return "part"
+}
+
+// serves reports whether r stands for order. One that has failed does for a while, so that it is not tried again at once.
+func (r *Refill) serves(order Order) bool {
+	to := r.To()
+	if r.failed() && (!r.Finished() || time.Since(r.ended) < linger) {
+		to = r.order.To
+	}
+	return r.order.From <= order.From && order.From < to &&
+		(r.order.PreviousValues || !order.PreviousValues) && len(order.Ranges.Subtract(r.order.Ranges)) == 0
+}
+
+// Job returns its read of the store.
+func (r *Refill) Job() *backfill.Job { return r.job }
+
+// Ready is closed once it has read the store, or failed.
+func (r *Refill) Ready() <-chan struct{} { return r.ready }
+
+// Finished reports whether Ready is closed.
+func (r *Refill) Finished() bool {
+	select {
+	case <-r.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// To returns how far it takes a reader. That only falls.
+func (r *Refill) To() uint64 { return r.to.Load() }
+
+// Gain estimates how many seconds of history it keeps for each that it has yet to read, or that it took once it
+// is ready. The store sends everything up to the present each time, so at 1 a reader gains nothing. It is infinite if all will fit.
+func (r *Refill) Gain() float64 {
+	var fits, cost float64
+	if r.Finished() {
+		fits, cost = 1, r.ended.Sub(r.began).Seconds()
+	} else {
+		read := min(max(float64(r.job.Progress().ShardsDone+1)/float64(r.order.Shards+1), leastSample), 1)
+		bytes := float64(r.bytes.Load() + 1)
+		fits, cost = min((bytes+float64(r.shelf.roomEach()))/(bytes/read), 1), time.Since(r.began).Seconds()*(1-read)/read
+	}
+	if fits == 1 && r.To() == r.order.To {
+		return math.Inf(1)
+	}
+	return fits * tso.Sub(r.To(), r.order.From).Seconds() / max(cost, 1e-3)
+}

@@ -1,0 +1,211 @@
+package refill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// Each letter is a key, and a shard. All their changes take about debtBytes.
+	letters           = "abcdefgh"
+	from, to   uint64 = 1 << 30, 1<<30 + 1<<12
+	valueBytes        = 1000
+	debtBytes         = 4 << 20
+	plenty            = 1 << 30
+)
+
+// store has one hot key, and many changes at the very ends of periods.
+type store struct {
+	backfill.Store
+	commits   map[string][]uint64
+	reads     atomic.Int64
+	safepoint uint64
+}
+
+func newStore(seed uint64) *store {
+	s, random := &store{commits: make(map[string][]uint64)}, rand.New(rand.NewPCG(seed, 0))
+	for ts := from + 1; ts <= to; ts++ {
+		key := string(letters[max(random.IntN(2*len(letters))-len(letters), 0)])
+		s.commits[key] = append(s.commits[key], ts)
+	}
+	return s
+}
+
+func (s *store) Safepoint(context.Context) (uint64, error) { return s.safepoint, nil }
+
+func (*store) Lookup(context.Context, keys.Set, int) (routes []tikv.Route, rest keys.Set, _ error) {
+	for i, letter := range letters {
+		routes = append(routes, tikv.Route{Range: keys.Prefix([]byte{byte(letter)}), Node: uint64(1 + i%2)})
+	}
+	return routes, nil, nil
+}
+
+func (s *store) History(_ context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	s.reads.Add(1)
+	time.Sleep(100 * time.Millisecond)
+	key := request.Span.Start[:1]
+	for _, ts := range slices.Backward(s.commits[key]) {
+		wanted := ts > request.From && ts <= request.To && request.Span.Contains(key)
+		if wanted && !visit(&tikv.Row{Key: []byte(key), Value: make([]byte, valueBytes), CommitTS: ts}) {
+			break
+		}
+	}
+	return nil
+}
+
+type fixture struct {
+	*Shelf
+	t     *testing.T
+	store *store
+	dir   string
+}
+
+// run gives test a shelf, and then checks that it forgets everything.
+func run(t *testing.T, seed uint64, diskBytes int64, test func(*fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		quiet := slog.New(slog.DiscardHandler)
+		broker := slots.New(slots.Config{Self: "self", Cap: 1, Logger: quiet})
+		broker.SetMembers([]string{"self"})
+		f := &fixture{t: t, store: newStore(seed), dir: t.TempDir()}
+		pool := &backfill.Pool{Store: f.store, Slots: broker, Gate: headroom.NewGate(1e15, 8<<20), Disk: scratch.Open(t.TempDir(), plenty)}
+		f.Shelf = NewShelf(Config{Backfill: pool, Log: changelog.New(changelog.Config{Logger: quiet}), Disk: scratch.Open(f.dir, diskBytes)})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { _ = broker.Run(t.Context()) })
+		running.Go(func() { f.Run(t.Context()) })
+		test(f)
+		time.Sleep(2 * linger)
+		if files, _ := os.ReadDir(f.dir); len(files) > 0 || f.config.Disk.Used() != 0 || pool.Gate.Used().Memory != 0 || pool.Jobs() != 0 {
+			t.Errorf("%d files, %d jobs and %d bytes of memory are left", len(files), pool.Jobs(), pool.Gate.Used().Memory)
+		}
+	})
+}
+
+func order(start, end string, from uint64) Order {
+	clock := func(int) (since, due time.Time) { return time.Now(), time.Now().Add(time.Minute) }
+	request := backfill.Request{Ranges: keys.Set{{Start: start, End: end}}, Lane: queue.Lane{Class: queue.History}, Clock: clock}
+	return Order{Request: request, From: from, To: to, Shards: uint64(end[0] - start[0])}
+}
+
+// check reads r, which must have every change up to the end of each period, and none beyond.
+func (f *fixture) check(r *Refill) error {
+	<-r.Ready()
+	got := make(map[string][]uint64)
+	for period := r.After(r.order.From); period != nil; period = r.After(period.End) {
+		err := period.Read(func(changes []byte) error {
+			for c := range change.All(changes) {
+				got[string(c.Key)] = append(got[string(c.Key)], c.CommitTS)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for key, commits := range f.store.commits {
+			want := slices.DeleteFunc(slices.Clone(commits), func(ts uint64) bool { return ts <= r.order.From || ts > period.End || !r.order.Ranges.Contains(key) })
+			if !slices.Equal(got[key], want) {
+				f.t.Fatalf("up to %d, %s has %d changes, want these %d in order", period.End, key, len(got[key]), len(want))
+			}
+		}
+	}
+	return nil
+}
+
+func TestPassesGiveEveryChangeInTimeOrder(t *testing.T) {
+	for seed, c := range []struct{ diskBytes, leastPasses, mostPasses int64 }{{plenty, 1, 1}, {debtBytes / 2, 2, 3}, {debtBytes / 6, 6, 8}, {debtBytes / 40, 40, 60}} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			run(t, uint64(seed), c.diskBytes, func(f *fixture) {
+				var passes int64
+				for ts := from; ts < to; passes++ {
+					r := f.Claim(Reader{}, order("a", "i", ts))
+					if err := f.check(r); err != nil || r.To() <= ts {
+						t.Fatalf("the pass from %d came to %d: %v", ts, r.To(), err)
+					}
+					ts = r.To()
+				}
+				if passes < c.leastPasses || passes > c.mostPasses {
+					t.Errorf("it took %d passes", passes)
+				}
+			})
+		})
+	}
+}
+
+func TestReadersShareARefillThatCoversThem(t *testing.T) {
+	run(t, 1, plenty, func(f *fixture) {
+		first, withPrevious := f.Claim(Reader{}, order("b", "h", from+5)), order("b", "h", from+5)
+		withPrevious.PreviousValues = true
+		for i, c := range []struct {
+			order  Order
+			shares bool
+		}{{order("b", "h", from+5), true}, {order("c", "e", from+99), true}, {order("a", "e", from+5), false}, {order("b", "h", from), false}, {withPrevious, false}} {
+			if shares := f.Claim(Reader{Subscription: uint64(1 + i)}, c.order) == first; shares != c.shares {
+				t.Errorf("order %d: shares is %t", i, shares)
+			}
+		}
+		f.Release(Reader{})
+		if err := f.check(first); err != nil || first.To() != to {
+			t.Errorf("it ended with its first reader: %v", err)
+		}
+	})
+}
+
+func TestARefillTakesRoomFromALargerOne(t *testing.T) {
+	run(t, 1, debtBytes/4, func(f *fixture) {
+		large := f.Claim(Reader{}, order("a", "b", from))
+		<-large.Ready()
+		before, small := large.To(), f.Claim(Reader{Subscription: 1}, order("b", "c", from))
+		if err := errors.Join(f.check(small), f.check(large)); err != nil || small.To() != to || large.To() >= before || large.failed() {
+			t.Errorf("the small one keeps up to %d, and the large one %d after %d: %v", small.To(), large.To(), before, err)
+		}
+	})
+}
+
+func TestAFailedRefillKeepsNothingAndIsTriedAgainLater(t *testing.T) {
+	for name, fail := range map[string]func(*fixture){
+		"history is gone": func(f *fixture) { f.store.safepoint = from + 1 },
+		"no disk":         func(f *fixture) { f.config.Disk = scratch.Open(filepath.Join(os.DevNull, "data"), plenty) },
+		"damaged disk": func(f *fixture) {
+			r := f.Claim(Reader{}, order("a", "i", from))
+			<-r.Ready()
+			files, _ := filepath.Glob(filepath.Join(f.dir, "*"))
+			if err := errors.Join(os.Truncate(files[0], 0), f.check(r)); !errors.Is(err, ErrUnreadable) {
+				f.t.Errorf("it was read with %v", err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, plenty, func(f *fixture) {
+				fail(f)
+				r := f.Claim(Reader{}, order("a", "i", from))
+				if <-r.Ready(); r.After(from) != nil || r.Gain() != 0 || f.Claim(Reader{}, order("a", "i", from)) != r {
+					f.t.Errorf("it keeps up to %d, and gains %v", r.To(), r.Gain())
+				}
+				if time.Sleep(linger); f.Claim(Reader{}, order("a", "i", from)) == r {
+					f.t.Error("it is not tried again")
+				}
+			})
+		})
+	}
+}

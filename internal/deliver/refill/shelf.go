@@ -1,0 +1,219 @@
+// Package refill puts old changes back in the order of time.
+//
+// The store gives history in key order, so no watermark can pass any of it until all
+// is read. A Refill reads it onto the puller's disk at the store's pace, whatever
+// happens to the leg that asked, and is then read in time order by all who need it.
+// If the disk holds only part, it keeps the oldest. See journal/catch-up.md.
+package refill
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+)
+
+const (
+	// linger is how long a reader that has gone is remembered, and its refill kept.
+	linger = 30 * time.Second
+	// maxRefills bounds the open files.
+	maxRefills = 256
+)
+
+// Config connects a shelf to the rest of a puller.
+type Config struct {
+	Backfill *backfill.Pool
+	Log      *changelog.Log
+	Disk     *scratch.Disk
+	Metrics  prometheus.Registerer
+}
+
+// Reader names a consumer's keys within one slice, across its streams.
+type Reader struct {
+	Subscription uint64
+	Part         uint32
+	Start        string
+}
+
+// Note is what a reader's leg tells the next.
+type Note struct {
+	// OwedTo is the end of the changes that the log could not give it with watermarks, or 0.
+	OwedTo uint64
+	// Gap says that it ended at a gap in the log.
+	Gap bool
+	// SlowSince is when the stream's refills began to gain too little, or zero.
+	SlowSince time.Time
+}
+
+// Shelf holds a puller's refills. Each reader claims at most one, and one that nobody claims ends.
+type Shelf struct {
+	config  Config
+	passes  *prometheus.CounterVec
+	running sync.WaitGroup
+	// diskMu is held while any refill writes, since one may take room from another. It comes before mu.
+	diskMu sync.Mutex
+
+	mu      sync.Mutex
+	refills []*Refill
+	claims  map[Reader]*claim
+	closed  bool
+}
+
+type claim struct {
+	refill *Refill
+	note   Note
+	used   time.Time
+}
+
+// NewShelf returns an empty shelf. Run must be called for its refills to end.
+func NewShelf(config Config) *Shelf {
+	with := promauto.With(config.Metrics)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fairfeed_refill_size_bytes", Help: "Old changes from the store that are kept on disk for consumers behind the log.",
+	}, func() float64 { return float64(config.Disk.Used()) })
+	return &Shelf{config: config, claims: make(map[Reader]*claim), passes: with.NewCounterVec(prometheus.CounterOpts{
+		Name: "fairfeed_refills_total", Help: "Reads of old changes onto the disk, by how much of them it kept.",
+	}, []string{"kept"})}
+}
+
+// Run forgets the readers that have gone, until ctx ends. Then it ends every refill.
+func (s *Shelf) Run(ctx context.Context) {
+	for open := true; open; {
+		open = wait.Sleep(ctx, time.Second)
+		s.mu.Lock()
+		s.closed = !open
+		for reader, c := range s.claims {
+			if s.closed || time.Since(c.used) > linger {
+				s.assignLocked(c, nil)
+				delete(s.claims, reader)
+			}
+		}
+		s.mu.Unlock()
+	}
+	s.running.Wait()
+}
+
+// Claim returns a refill that takes reader some of order's way, and starts one if there is none. It returns nil if it cannot.
+func (s *Shelf) Claim(reader Reader, order Order) *Refill {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.useLocked(reader)
+	if c.refill != nil && c.refill.serves(order) {
+		return c.refill
+	}
+	s.assignLocked(c, nil)
+	switch i := slices.IndexFunc(s.refills, func(r *Refill) bool { return r.claims > 0 && r.serves(order) }); {
+	case i >= 0:
+		s.assignLocked(c, s.refills[i])
+	case len(s.refills) < maxRefills && !s.closed:
+		r := s.start(order)
+		s.refills = append(s.refills, r)
+		s.assignLocked(c, r)
+	}
+	return c.refill
+}
+
+// Renew says that reader still wants its refill.
+func (s *Shelf) Renew(reader Reader) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.useLocked(reader)
+}
+
+// Release gives up reader's refill.
+func (s *Shelf) Release(reader Reader) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.assignLocked(s.useLocked(reader), nil)
+}
+
+// Leave keeps a note for reader's next leg.
+func (s *Shelf) Leave(reader Reader, note Note) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.useLocked(reader).note = note
+}
+
+// Recall returns the note that reader has lately left, if any.
+func (s *Shelf) Recall(reader Reader) (note Note) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.claims[reader]; c != nil {
+		note = c.note
+	}
+	return note
+}
+
+func (s *Shelf) useLocked(reader Reader) *claim {
+	c := s.claims[reader]
+	if c == nil {
+		c = new(claim)
+		s.claims[reader] = c
+	}
+	c.used = time.Now()
+	return c
+}
+
+// assignLocked moves a claim to r, which may be nil.
+func (s *Shelf) assignLocked(c *claim, r *Refill) {
+	old := c.refill
+	c.refill = r
+	if r != nil {
+		r.claims++
+	}
+	if old == nil {
+		return
+	}
+	old.claims--
+	if old.claims == 0 {
+		old.cancel()
+	}
+}
+
+// remove is a refill's last step. Until then, others can take its room.
+func (s *Shelf) remove(r *Refill) {
+	r.discard()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refills = slices.DeleteFunc(s.refills, func(other *Refill) bool { return other == r })
+}
+
+// largest returns the refill that has the most of the disk, which is r unless another has more.
+func (s *Shelf) largest(r *Refill) *Refill {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, other := range s.refills {
+		if other.bytes.Load() > r.bytes.Load() {
+			r = other
+		}
+	}
+	return r
+}
+
+// roomEach is the free disk that each unfinished refill can count on.
+func (s *Shelf) roomEach() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var filling int64
+	for _, r := range s.refills {
+		if r.claims > 0 && !r.Finished() {
+			filling++
+		}
+	}
+	return max(s.config.Disk.Free(), 0) / max(filling, 1)
+}
+
+// memoryEach is what one refill may use for its buffers, and again for its index.
+func (s *Shelf) memoryEach() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.config.Backfill.Gate.Memory() / 8 / int64(max(len(s.refills), 1))
+}

@@ -1,0 +1,111 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+type deliver = func(*pullerv1.ReadResponse) error
+
+// scriptedLegs is a cluster of four slices, whose legs are read.
+type scriptedLegs struct {
+	*fakeCluster
+	read func(first bool, from uint64, send deliver) error
+}
+
+func (c scriptedLegs) Read(_ context.Context, _ string, request *pullerv1.ReadRequest, send deliver) error {
+	return c.read(keys.FromProto(request.Leg.Span).Contains(key(0)), request.ResumeTs, send)
+}
+
+// run takes a millisecond over each message of changes, until the watermark reaches until.
+func (c scriptedLegs) run(t *testing.T, until uint64) (messages int) {
+	c.fakeCluster = newFakeCluster(1)
+	c.cut([]int{4, 8, 20}, []string{"a"}, []string{"a"}, []string{"a"}, []string{"a"})
+	ctx, cancel := context.WithTimeout(t.Context(), forever)
+	defer cancel()
+	var watermark uint64
+	err := Run(ctx, Config{
+		Plan: &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: c.ranges.Proto(), Layout: c.layout}, Cluster: c, Memory: budget.New(plenty),
+		Changes: func([]byte) error {
+			messages++
+			time.Sleep(time.Millisecond)
+			return nil
+		},
+		Event: func(event *fairfeedv1.SubscribeResponse) error {
+			if watermark = max(watermark, event.GetCheckpoint().GetWatermark()); watermark >= until {
+				return errCaughtUp
+			}
+			return nil
+		},
+	})
+	if !errors.Is(err, errCaughtUp) {
+		t.Fatalf("it ended at %d: %v", watermark, err)
+	}
+	return messages
+}
+
+// The first slice has ten times the changes of each other.
+func TestABusyConsumerGetsItsPiecesInTimeOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		legs := scriptedLegs{read: func(first bool, ts uint64, send deliver) (err error) {
+			for err == nil {
+				ts += map[bool]uint64{true: 1, false: 10}[first]
+				err = send(&pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: ts}), ResolvedTs: ts})
+			}
+			return err
+		}}
+		if messages := legs.run(t, 1000); messages > 1400 {
+			t.Errorf("a watermark that needs 1300 messages came after %d", messages)
+		}
+	})
+}
+
+func TestALegIsReopenedOnlyOnceTheStreamHasComeAsFarAsItAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		legs := scriptedLegs{read: func(first bool, ts uint64, send deliver) error {
+			if first {
+				time.Sleep(time.Second)
+			} else if slowest := 10 * uint64(time.Since(began)/time.Second); ts > slowest+5 {
+				t.Errorf("a leg was opened at %d, with the stream at %d", ts, slowest)
+			}
+			return errors.Join(send(&pullerv1.ReadResponse{ResolvedTs: ts + 10, ReopenAtTs: ts + 5}), errUnavailable)
+		}}
+		legs.run(t, 100)
+	})
+}
+
+// The first slice's leg starts late. The others wait for it, but not for ever.
+func TestOldChangesKeepInStep(t *testing.T) {
+	for delay, inStep := range map[time.Duration]bool{stepPatience / 2: true, 2 * stepPatience: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var early atomic.Int64
+			began := time.Now()
+			legs := scriptedLegs{read: func(first bool, ts uint64, send deliver) (err error) {
+				if first {
+					time.Sleep(delay)
+				}
+				for ; err == nil; ts++ {
+					err = send(&pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: ts + 1}), ResolvedTs: ts + 1, InStep: true})
+					if time.Since(began) < delay {
+						early.Add(1)
+					}
+				}
+				return err
+			}}
+			if legs.run(t, 100); inStep != (early.Load() <= 6) {
+				t.Errorf("with a leg %v late, %d messages went ahead", delay, early.Load())
+			}
+		})
+	}
+}
