@@ -1,6 +1,7 @@
 package sinks
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -47,10 +49,10 @@ func BenchmarkThroughput(b *testing.B) {
 		start            func(*rig) destination
 		rate, valueBytes int
 	}{
-		{"kafka-debezium", "protocol=debezium", kafka, 1_050_000, 100},
-		{"webhook", "", webhook, 750_000, 100},
-		{"parquet", "format=parquet", files, 1_050_000, 100},
-		{"kafka-wide", "protocol=debezium", kafka, 430_000, 1024},
+		{"kafka-debezium", "protocol=debezium", kafka, 1_200_000, 100},
+		{"webhook", "", webhook, 900_000, 100},
+		{"parquet", "format=parquet", files, 1_200_000, 100},
+		{"kafka-wide", "protocol=debezium", kafka, 450_000, 1024},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			pinned := filepath.Join(b.TempDir(), "fairfeed")
@@ -102,7 +104,12 @@ func measure(b *testing.B, r *rig, name string, valueBytes int) {
 		}
 	}
 	b.ReportMetric((cpu()-cpuBefore)/time.Since(began).Seconds(), "cores")
-	first, last := acks[0], acks[len(acks)-1]
+	// Parts acknowledge out of step, which adds up to a flush interval of noise. The promptest at either end have the least.
+	third := (len(acks) + 2) / 3
+	byLag := func(a, b acknowledgement) int {
+		return cmp.Compare(a.seen.Sub(workload.Time(a.ts)), b.seen.Sub(workload.Time(b.ts)))
+	}
+	first, last := slices.MinFunc(acks[:third], byLag), slices.MinFunc(acks[len(acks)-third:], byLag)
 	rate := float64(r.truth.Count(nil, nil, first.ts, last.ts)) / last.seen.Sub(first.seen).Seconds()
 	b.ReportMetric(rate, "rows/s")
 	b.ReportMetric(rate*float64(valueBytes)/(1<<20), "MiB/s")
