@@ -108,7 +108,7 @@ func (b *Batches) Close() {
 	}
 }
 
-// Changes yields the snapshot rows that came since the last batch, and the changes up to TS,
+// Changes yields the changes and snapshot rows up to TS that no earlier batch had,
 // each key's in commit order. It ends with an error if the disk fails, or after the next call of Next.
 func (b *Batch) Changes() iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {

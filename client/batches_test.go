@@ -111,17 +111,17 @@ func TestEachBatchHoldsExactlyWhatItsPositionAdds(t *testing.T) {
 	})
 }
 
-func TestASnapshotRowGoesWithThePositionThatCoversIt(t *testing.T) {
+func TestARollingSnapshotsRowWaitsForItsKeysChanges(t *testing.T) {
 	row := Change{Key: []byte("row"), Value: []byte("value"), CommitTS: 9, Op: Snapshot}
 	batches := newBatches(playEvents(
-		rowsEvent(putAt("early", 4), putAt("late", 7), row), Event{Kind: Checkpoint, TS: 5}, Event{Kind: Checkpoint, TS: 9, Watermark: 9},
+		rowsEvent(putAt("early", 4), putAt("row", 7), row), Event{Kind: Checkpoint, TS: 5}, Event{Kind: Checkpoint, TS: 9, Watermark: 9},
 	), BatchOptions{Dir: t.TempDir()})
 	defer batches.Close()
 	first, got := nextBatch(t, batches)
-	if want := []string{"early@004", "row@009"}; !slices.Equal(got, want) {
+	if want := []string{"early@004"}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if _, got := nextBatch(t, batches); !slices.Equal(got, []string{"late@007"}) {
+	if _, got := nextBatch(t, batches); !slices.Equal(got, []string{"row@007", "row@009"}) {
 		t.Errorf("then got %v", got)
 	}
 	var errs []error

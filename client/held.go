@@ -37,12 +37,9 @@ type chunk struct {
 	file    *spillFile
 	extent  scratch.Extent
 
-	// Its changes were committed from oldest to newest, and those up to handedTS are gone.
+	// Its rows have timestamps from oldest to newest, and those up to handedTS are gone.
 	oldest, newest, handedTS uint64
-	// snapshot says that it has snapshot rows still to hand over. A position covers
-	// them at once, though in a rolling snapshot their timestamps may be above its own.
-	snapshot bool
-	rewinds  []rewind
+	rewinds                  []rewind
 }
 
 // rewind voids the changes above ts in ranges, which come again.
@@ -55,11 +52,7 @@ func (h *held) add(event Event) error {
 	c, rows := &chunk{oldest: math.MaxUint64}, 0
 	for row := range event.Changes() {
 		rows++
-		if row.Op == Snapshot {
-			c.snapshot = true
-		} else {
-			c.oldest, c.newest = min(c.oldest, row.CommitTS), max(c.newest, row.CommitTS)
-		}
+		c.oldest, c.newest = min(c.oldest, row.CommitTS), max(c.newest, row.CommitTS)
 	}
 	// The loop may have ended early, and then the rest comes as another event.
 	encoded, _, _ := change.Cut(event.encoded, rows, math.MaxInt)
@@ -100,7 +93,7 @@ func (h *held) rewind(ranges keys.Set, ts uint64) {
 // dropThrough forgets what a batch up to ts has covered.
 func (h *held) dropThrough(ts uint64) {
 	h.chunks = slices.DeleteFunc(h.chunks, func(c *chunk) bool {
-		c.handedTS, c.snapshot = ts, false
+		c.handedTS = ts
 		if c.newest > ts {
 			return false
 		}
@@ -126,7 +119,7 @@ func (h *held) free(c *chunk) {
 	}
 }
 
-func (c *chunk) hasAnyThrough(ts uint64) bool { return c.snapshot || c.oldest <= ts && c.handedTS < ts }
+func (c *chunk) hasAnyThrough(ts uint64) bool { return c.oldest <= ts && c.handedTS < ts }
 
 func (c *chunk) read() ([]byte, error) {
 	if c.file == nil {
@@ -137,11 +130,8 @@ func (c *chunk) read() ([]byte, error) {
 
 // belongs reports whether one of c's rows is in the batch up to ts.
 func (c *chunk) belongs(row *Change, ts uint64) bool {
-	if row.Op == Snapshot {
-		return c.snapshot
-	}
 	for _, r := range c.rewinds {
-		if row.CommitTS > r.ts && r.ranges.Contains(string(row.Key)) {
+		if row.Op != Snapshot && row.CommitTS > r.ts && r.ranges.Contains(string(row.Key)) {
 			return false
 		}
 	}

@@ -74,7 +74,7 @@ func (c sinkCatalog) Sinks() (sinks []sink.Sink) {
 	return sinks
 }
 
-func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (uint64, error) {
+func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.Turn, error) {
 	sub, err := c.TakeOverSink(ctx, s.Name, uint32(part), func(sub *catalog.Subscription) error {
 		if sinkOf(sub) != s {
 			return status.Error(codes.Aborted, "the sink has changed")
@@ -82,9 +82,9 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (uint6
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return sink.Turn{}, err
 	}
-	return sub.Parts[part].Session, nil
+	return sink.Turn{Session: sub.Parts[part].Session, AckedTS: c.Progress(sub)[part].TS}, nil
 }
 
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {

@@ -35,11 +35,14 @@ const (
 type Catalog interface {
 	// Sinks lists, from a cache, those that should be running.
 	Sinks() []Sink
-	// TakeOver fences a part's owner, and returns the new session. It fails with ABORTED if sink is out of date.
-	TakeOver(ctx context.Context, sink Sink, part int) (uint64, error)
+	// TakeOver fences a part's owner, and begins another's turn. It fails with ABORTED if sink is out of date.
+	TakeOver(ctx context.Context, sink Sink, part int) (Turn, error)
 	// Confirm asks etcd, and fails with ABORTED unless session owns the part.
 	Confirm(ctx context.Context, sink Sink, part int, session uint64) error
 }
+
+// Turn is what a part's new owner starts with.
+type Turn struct{ Session, AckedTS uint64 }
 
 // Config describes a process's Host.
 type Config struct {

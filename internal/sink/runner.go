@@ -20,7 +20,6 @@ import (
 
 const (
 	maxErrorBytes = 1000
-	adoptTimeout  = 5 * time.Second
 	// farewellTimeout is how long an attempt that has ended may take over its last acknowledgement.
 	farewellTimeout = time.Second
 )
@@ -75,13 +74,13 @@ func (r *runner) attempt(ctx context.Context) error {
 	if err != nil {
 		return destination.Permanentf("%w", err)
 	}
-	session, err := r.host.Catalog.TakeOver(ctx, r.Sink, r.part)
+	turn, err := r.host.Catalog.TakeOver(ctx, r.Sink, r.part)
 	if err != nil {
 		return err
 	}
 	writer, err := parsed.Open(ctx, r.host.Environment, destination.Part{
-		Source: r.Source, Generation: r.Generation, Number: r.part, Count: r.Parts, Session: session, Report: r.retrying,
-		Confirm: func(ctx context.Context) error { return r.host.Catalog.Confirm(ctx, r.Sink, r.part, session) },
+		Source: r.Source, Generation: r.Generation, Number: r.part, Count: r.Parts, Session: turn.Session, Report: r.retrying,
+		Confirm: func(ctx context.Context) error { return r.host.Catalog.Confirm(ctx, r.Sink, r.part, turn.Session) },
 	})
 	if err != nil {
 		return err
@@ -92,16 +91,14 @@ func (r *runner) attempt(ctx context.Context) error {
 		return err
 	}
 	defer api.Close()
-	return r.subscribe(ctx, api, session, &pump{writer: writer, interval: parsed.FlushInterval()})
+	return r.subscribe(ctx, api, turn, &pump{writer: writer, interval: parsed.FlushInterval()})
 }
 
-func (r *runner) subscribe(ctx context.Context, api *client.Client, session uint64, p *pump) (err error) {
-	options := client.Options{Part: uint32(r.part), Session: session, MemoryBytes: partBytes / 4}
+func (r *runner) subscribe(ctx context.Context, api *client.Client, turn Turn, p *pump) error {
+	options := client.Options{Part: uint32(r.part), Session: turn.Session, MemoryBytes: partBytes / 4}
 	ledger, exact := p.writer.(destination.Ledger)
-	if exact {
-		if options.LastWatermark, err = r.adopt(ctx, api, session, ledger.Last()); err != nil {
-			return err
-		}
+	if exact && r.isCurrent(ledger.Last(), turn) {
+		options.Position, options.LastWatermark = ledger.Last().Position, ledger.Last().Watermark
 	}
 	stream, err := api.Subscribe(ctx, r.Name, options)
 	if err != nil {
@@ -124,29 +121,11 @@ func (r *runner) subscribe(ctx context.Context, api *client.Client, session uint
 	return p.run(ctx, p.batches(batches))
 }
 
-// adopt acknowledges a position that an earlier owner stored in the destination, and may have died before
-// acknowledging. It returns that position's watermark, or 0 if a seek, an import or a change of parts has voided the position.
-func (r *runner) adopt(ctx context.Context, api *client.Client, session uint64, stored destination.Checkpoint) (uint64, error) {
-	if stored.Position == nil {
-		return 0, nil
-	}
-	reader, at, err := position.Decode(stored.Position)
-	if err != nil {
-		return 0, destination.Permanentf("the last marker: %w", err)
-	}
-	reader.Session = session
-	token, err := position.Encode(reader, at)
-	if err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
-	defer cancel()
-	_, err = api.Ack(ctx, &fairfeedv1.AckRequest{Name: r.Name, Position: token})
-	if status.Code(err) == codes.Aborted {
-		// Either the position is void or the session is, and then the stream is refused too.
-		return 0, nil
-	}
-	return stored.Watermark, err
+// isCurrent reports whether to resume from a ledger's position. It may be ahead of the acknowledged one, if its writer
+// died in between. It is behind if the subscription has been delivered elsewhere since, and void after a seek or an import.
+func (r *runner) isCurrent(stored destination.Checkpoint, turn Turn) bool {
+	reader, _, err := position.Decode(stored.Position)
+	return err == nil && reader.Generation == r.Generation && stored.ResumeTS >= turn.AckedTS
 }
 
 func closeStream(ctx context.Context, stream *client.Stream) {

@@ -11,8 +11,8 @@ import (
 type audit struct {
 	truth *workload.Workload
 	// The subscription covers every key, with a snapshot, and has acknowledged the changes above start, up to end.
-	start, end     uint64
-	once, previous bool
+	start, end              uint64
+	once, previous, rolling bool
 
 	mu   sync.Mutex
 	keys map[string]*keyAudit
@@ -61,6 +61,7 @@ func (a *audit) take(r record, sequence int) (fault string) {
 		k = &keyAudit{sequence: sequence, changes: map[int64]bool{}, lastChange: history.At(a.start)}
 		a.keys[string(r.key)] = k
 	}
+	wentBack := version.N < k.newest
 	k.last, k.newest = version.N, max(k.newest, version.N)
 	switch {
 	case k.sequence != sequence:
@@ -68,9 +69,10 @@ func (a *audit) take(r record, sequence int) (fault string) {
 	case version.Delete != (r.op == "delete") || !version.HasValue(r.value):
 		return "not the true value"
 	case r.op == "snapshot":
+		// After a crash, a rolling snapshot may read a row again, but never as of an earlier time.
 		k.rows++
-		if a.once && k.rows > 1 {
-			return "it came twice"
+		if a.once && (wentBack || k.rows > 1 && !a.rolling) {
+			return "it came twice, or after a later change"
 		}
 		return ""
 	}
@@ -84,8 +86,8 @@ func (a *audit) take(r record, sequence int) (fault string) {
 		return "no such change was committed"
 	case a.previous && !history.Value(version.N-1).HasValue(r.previous):
 		return "not the true previous value"
-	case a.once && repeated:
-		return "it came twice"
+	case a.once && (repeated || wentBack):
+		return "it came twice, or after a later row"
 	case !repeated && r.commitTS <= r.watermark:
 		return fmt.Sprintf("it first came after the watermark %d", r.watermark)
 	case version.N > before+1:

@@ -35,6 +35,9 @@ var (
 	cpuLine = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
 )
 
+// warmUp ends a few seconds after the scenario's rate has risen.
+const warmUp = 8 * time.Second
+
 // BenchmarkThroughput offers a steady rate, measures what is acknowledged, and then checks every row that was.
 func BenchmarkThroughput(b *testing.B) {
 	kafka := func(r *rig) destination { return startKafka(r, direct) }
@@ -58,12 +61,11 @@ func BenchmarkThroughput(b *testing.B) {
 			pinned := filepath.Join(b.TempDir(), "fairfeed")
 			check(os.WriteFile(pinned, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %s %s/fairfeed \"$@\"\n", *sinkCPUs, bin), 0o700))
 			r := startRig(b, "testdata/throughput.yaml", []string{
-				fmt.Sprintf("writes.0.changes_per_s=%.0f", *load*float64(c.rate)), fmt.Sprintf("store.data.0.value_bytes=[[%d, 1]]", c.valueBytes),
+				fmt.Sprintf("timeline.0.changes_per_s=%.0f", *load*float64(c.rate)), fmt.Sprintf("store.data.0.value_bytes=[[%d, 1]]", c.valueBytes),
 			}, "--puller-bin", pinned)
 			to := c.start(r)
 			r.run("subscription", "create", c.name, "--range", "k..l", "--start", "now", "--parts", strconv.Itoa(*parts), "--sink", to.uri(c.name, "key-format=text&"+c.params))
-			r.awaitDelivery(c.name)
-			r.awaitDelivery(c.name)
+			time.Sleep(time.Until(workload.Time(r.truth.Zero()).Add(warmUp)))
 			measure(b, r, c.name, c.valueBytes)
 
 			r.run("subscription", "pause", c.name)
@@ -109,6 +111,7 @@ func measure(b *testing.B, r *rig, name string, valueBytes int) {
 	byLag := func(a, b acknowledgement) int {
 		return cmp.Compare(a.seen.Sub(workload.Time(a.ts)), b.seen.Sub(workload.Time(b.ts)))
 	}
+	b.Log(r.describe(name).StateReason)
 	first, last := slices.MinFunc(acks[:third], byLag), slices.MinFunc(acks[len(acks)-third:], byLag)
 	rate := float64(r.truth.Count(nil, nil, first.ts, last.ts)) / last.seen.Sub(first.seen).Seconds()
 	b.ReportMetric(rate, "rows/s")

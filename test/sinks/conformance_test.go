@@ -153,6 +153,7 @@ func auditSubject(t *testing.T, r *rig, s subject) {
 	r.awaitStopped(s.name)
 	sub := r.describe(s.name)
 	a := &audit{truth: r.truth, start: sub.StartTs, end: sub.CheckpointTs, once: s.once, previous: sub.Spec.PreviousValues, keys: map[string]*keyAudit{}}
+	a.rolling = sub.Spec.Start == fairfeedv1.SubscriptionSpec_ROLLING
 	s.to.read(s.name, a.begin)
 	a.finish()
 	t.Logf("%d records, of which %d repeat a change", a.records, a.repeats)
