@@ -84,7 +84,7 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.
 	if err != nil {
 		return sink.Turn{}, err
 	}
-	return sink.Turn{Session: sub.Parts[part].Session, AckedTS: c.Progress(sub)[part].TS}, nil
+	return sink.Turn{Session: sub.Parts[part].Session, AckedTS: c.Progress(sub)[part].TS, Division: sub.Division}, nil
 }
 
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {

@@ -42,7 +42,11 @@ type Catalog interface {
 }
 
 // Turn is what a part's new owner starts with.
-type Turn struct{ Session, AckedTS uint64 }
+type Turn struct {
+	Session, AckedTS uint64
+	// Division names how the keys are now divided among the parts.
+	Division uint64
+}
 
 // Config describes a process's Host.
 type Config struct {

@@ -122,10 +122,10 @@ func (r *runner) subscribe(ctx context.Context, api *client.Client, turn Turn, p
 }
 
 // isCurrent reports whether to resume from a ledger's position. It may be ahead of the acknowledged one, if its writer
-// died in between. It is behind if the subscription has been delivered elsewhere since, and void after a seek or an import.
+// died in between. It is behind if the subscription has been delivered elsewhere since, and void after a seek, an import or a change of parts.
 func (r *runner) isCurrent(stored destination.Checkpoint, turn Turn) bool {
 	reader, _, err := position.Decode(stored.Position)
-	return err == nil && reader.Generation == r.Generation && stored.ResumeTS >= turn.AckedTS
+	return err == nil && reader.Generation == r.Generation && reader.Division == turn.Division && stored.ResumeTS >= turn.AckedTS
 }
 
 func closeStream(ctx context.Context, stream *client.Stream) {
