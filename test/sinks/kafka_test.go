@@ -26,11 +26,12 @@ const brokersVariable = "SINKS_TEST_BROKERS"
 
 const partitions = 6
 
-// serveKafka runs kfake. Each SIGUSR1 moves its leaders, and makes it report some appends as failed that were not.
+// serveKafka runs kfake, on files because it copies a log in memory whenever that grows.
+// Each SIGUSR1 moves its leaders, and makes it report some appends as failed that were not.
 func serveKafka(brokers []string) {
 	upsets := make(chan os.Signal, 1)
 	signal.Notify(upsets, syscall.SIGUSR1)
-	cluster := kfake.MustCluster(kfake.NumBrokers(len(brokers)), kfake.ListenFn(func(network, _ string) (net.Listener, error) {
+	cluster := kfake.MustCluster(kfake.NumBrokers(len(brokers)), kfake.DataDir(os.Args[1]), kfake.ListenFn(func(network, _ string) (net.Listener, error) {
 		listen, advertise, _ := strings.Cut(brokers[0], "=")
 		brokers = brokers[1:]
 		return advertising{must(net.Listen(network, listen)), must(net.ResolveTCPAddr(network, advertise))}, nil
@@ -64,7 +65,7 @@ func startKafka(r *rig, route func(string) string) *brokers {
 		advertised = append(advertised, route(listen))
 		pairs = append(pairs, listen+"="+advertised[len(advertised)-1])
 	}
-	b := &brokers{child: r.spawn("kafka", []string{brokersVariable + "=" + strings.Join(pairs, " ")}, must(os.Executable())), debezium: map[string]bool{}}
+	b := &brokers{child: r.spawn("kafka", []string{brokersVariable + "=" + strings.Join(pairs, " ")}, must(os.Executable()), r.TempDir()), debezium: map[string]bool{}}
 	b.address = strings.Join(advertised, ",")
 	r.await("Kafka", func() bool { return strings.Contains(b.log(), "ready") })
 	return b

@@ -36,9 +36,8 @@ type recordMaker struct {
 	// now stamps the records. The commit's time would let retention delete an old change on arrival.
 	now time.Time
 
-	slots   []slot
-	bytes   []byte
-	scratch []byte
+	slots []slot
+	free  []byte
 }
 
 type slot struct {
@@ -80,12 +79,12 @@ func (m *recordMaker) fields(c *change.Change) (f encoding.Fields, err error) {
 	if !m.encoder.Debezium {
 		return m.encoder.Fields(c)
 	}
-	if m.scratch, err = m.encoder.AppendKey(m.scratch[:0], c); err != nil {
+	if f.Key, err = m.encoder.AppendKey(m.room(len(c.Key)), c); err != nil {
 		return f, err
 	}
-	f.Key = m.keep(m.scratch)
-	m.scratch, err = m.encoder.AppendJSON(m.scratch[:0], c)
-	f.Value = m.keep(m.scratch)
+	m.claim(f.Key)
+	f.Value, err = m.encoder.AppendJSON(m.room(len(c.Key)+len(c.Value)+len(c.PreviousValue)), c)
+	m.claim(f.Value)
 	return f, err
 }
 
@@ -107,20 +106,21 @@ func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *
 	}
 	s := &m.slots[0]
 	m.slots = m.slots[1:]
-	m.scratch = strconv.AppendUint(append(m.scratch[:0], op...), commitTS, 10)
-	text := m.keep(m.scratch)
+	text := strconv.AppendUint(append(m.room(0), op...), commitTS, 10)
+	m.claim(text)
 	s.headers[0], s.headers[1] = kgo.RecordHeader{Key: opHeader, Value: text[:len(op)]}, kgo.RecordHeader{Key: commitTSHeader, Value: text[len(op):]}
 	s.record.Key, s.record.Value, s.record.Headers = key, value, s.headers[:2]
 	s.record.Timestamp, s.record.Partition = m.now, byKey
 	return &s.record
 }
 
-// keep returns a copy of data.
-func (m *recordMaker) keep(data []byte) []byte {
-	if len(data) > cap(m.bytes)-len(m.bytes) {
-		m.bytes = make([]byte, 0, max(len(data), slabBytes))
+// room returns an empty slice that will probably hold the encoding of size bytes. Pass claim what it has become.
+func (m *recordMaker) room(size int) []byte {
+	const envelopeBytes = 512
+	if wanted := size*3/2 + envelopeBytes; len(m.free) < wanted {
+		m.free = make([]byte, max(wanted, slabBytes))
 	}
-	start := len(m.bytes)
-	m.bytes = append(m.bytes, data...)
-	return m.bytes[start:]
+	return m.free[:0]
 }
+
+func (m *recordMaker) claim(data []byte) { m.free = m.free[min(len(data), len(m.free)):] }
