@@ -69,6 +69,10 @@ def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
         elif kind == "changes":
             for change in event.changes.changes:
                 print(change.commit_ts, pb.Change.Op.Name(change.op), change.key, change.value)
+        elif kind == "clear":
+            # A program that keeps a copy must delete these keys from it.
+            for keys in (*event.clear.ranges, *event.clear.hashed_ranges):
+                print("CLEAR", keys.start, keys.end)
         elif kind == "checkpoint":
             # Finish with the rows before taking the position that covers them.
             sys.stdout.flush()
