@@ -104,9 +104,10 @@ func (p *Puller) followAssigned() keys.Set {
 	return wanted
 }
 
-// assigned returns the subscribed keys of the slices that this puller owns, and of those that it has room to stand by for.
+// assigned returns the subscribed keys of the slices that this puller owns or is about to, and of those that it has room to stand by for.
 func (p *Puller) assigned(view *cluster.View, subscribed keys.Set) keys.Set {
-	standby := subscribed.Intersect(view.Standby(p.config.Advertise))
+	awaited := view.Awaited(p.config.Advertise)
+	standby := subscribed.Intersect(view.Standby(p.config.Advertise).Subtract(awaited))
 	var spans []keys.Range
 	for _, slice := range view.Layout.Slices {
 		if span := keys.FromProto(slice.Range); standby.Overlaps(span) {
@@ -115,7 +116,7 @@ func (p *Puller) assigned(view *cluster.View, subscribed keys.Set) keys.Set {
 	}
 	p.standbySlices.Store(int64(len(spans)))
 	kept := spans[:max(len(spans)-p.headroom.Shed(), 0)]
-	return subscribed.Intersect(view.Owned(p.config.Advertise).Union(kept))
+	return subscribed.Intersect(view.Owned(p.config.Advertise).Union(awaited).Union(kept))
 }
 
 // placementSilence returns for how long the placement server has given this puller no timestamp.

@@ -25,11 +25,11 @@ type coordinator struct {
 	revision      int64 // of the layout last seen
 	revisionSeen  time.Time
 	absentSince   map[string]time.Time // of the pullers in the state that are not serving
+	strainChecked time.Time
 	loadChecked   time.Time
 	drift         layout.Drift
-	strain        map[string]int // of the pullers that were short of capacity at the last check
-	sharesChanged time.Time      // or when there was last strain
-	guessed       bool           // it has cut the plan by the census, and not yet by load
+	strain        strain
+	guessed       bool // it has cut the plan by the census, and not yet by load
 }
 
 // pass is one look at the cluster, and the state that should follow.
@@ -44,7 +44,7 @@ type pass struct {
 }
 
 func newCoordinator(m *Member) *coordinator {
-	return &coordinator{member: m, cfg: m.cfg, census: censusTaker{cfg: m.cfg}, began: time.Now(), loadChecked: time.Now(), sharesChanged: time.Now()}
+	return &coordinator{member: m, cfg: m.cfg, census: censusTaker{cfg: m.cfg}, began: time.Now(), loadChecked: time.Now(), strain: newStrain()}
 }
 
 func (c *coordinator) run(ctx context.Context) {
@@ -141,12 +141,10 @@ func (c *coordinator) ready(p *pass, puller, owner string, succeeds bool) bool {
 		return false
 	}
 	survey := p.survey()
-	if !succeeds && survey[puller].strain() > 0 {
+	if !succeeds && (survey[puller].overloaded() || survey[puller].room.GetStandbysShed() > 0) {
 		return true // It has no room to become a better standby than it is.
 	}
-	// One that sheds standbys may not be following this slice. That is worth waiting out, unless another puller must be rid of work.
-	doubtful := survey[puller].shedding && !survey[owner].overloaded && len(p.roster.Draining) == 0
-	return survey.following(puller, p.view.Layout.GetVersion()) && (age >= c.cfg.timing.heldBack || survey.abreast(puller, owner) && !doubtful)
+	return survey.following(puller, p.view.Layout.GetVersion()) && (age >= c.cfg.timing.heldBack || survey.abreast(puller, owner))
 }
 
 // write stores next unless the layout or this member's registration has

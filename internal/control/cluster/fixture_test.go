@@ -204,7 +204,7 @@ func (p *puller) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*puller
 func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {
 	p.inspections.Add(1)
 	status := &fairfeedv1.PullerStatus{Shards: &fairfeedv1.ShardCounts{Total: 1000, Live: 998}, ResolvedTs: tso.FromTime(time.Unix(1000, 0))}
-	link := &fairfeedv1.Headroom_Resource{Limit: float64(p.capacity.Load())}
+	link := &fairfeedv1.Headroom_Resource{Name: "CPU", Limit: float64(p.capacity.Load())}
 	if link.Limit > 0 {
 		link.LiveUse = float64(p.owns(shardCount))
 		link.OverCapacity = link.LiveUse > link.Limit

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -28,6 +30,14 @@ func TestAnOverloadedPullerIsRelievedWhileItIsBehind(t *testing.T) {
 	}
 }
 
+func TestAnOverloadIsRelievedBeforeAnyOtherLimitIsKnown(t *testing.T) {
+	f := newFixture(t)
+	f.timing.loadCheck = time.Nanosecond
+	all := f.startSettled(2)
+	all[0].capacity.Store(1000)
+	f.await("its work fits", func() bool { return all[0].owns(shardCount) <= 1000 })
+}
+
 func TestAPullerWithRoomAgainGetsItsShareBack(t *testing.T) {
 	f := newFixture(t)
 	f.timing.loadCheck, f.timing.forget = time.Nanosecond, 50*time.Millisecond
@@ -44,8 +54,8 @@ func TestNothingMovesWhileNobodyHasRoom(t *testing.T) {
 	f.timing.loadCheck = time.Nanosecond
 	all := f.startSettled(2)
 	before := f.settled(all...)
-	all[0].capacity.Store(1300)
-	all[1].capacity.Store(1000)
+	all[0].capacity.Store(1250)
+	all[1].capacity.Store(1150)
 	f.awaitMore(&all[1].inspections)
 	if now := all[0].snapshot().state; !now.plan.Equal(before.plan) {
 		t.Errorf("%v became %v", before.plan, now.plan)
@@ -62,17 +72,27 @@ func TestAnOverloadedHeirIsRelievedBeforeTheSeatIsForgotten(t *testing.T) {
 	f.await("the heir's work fits", func() bool { return all[1].owns(shardCount) <= 650 })
 }
 
-func TestShedStandbysDelayAHandOverButNoDrain(t *testing.T) {
+func TestSlicesOnTheirWayToAPullerAreToldFromItsStandbys(t *testing.T) {
 	f := newFixture(t)
 	all := f.startSettled(2)
-	newcomer := f.start(func(p *puller) { p.shedding.Store(true) })
+	newcomer := f.start(func(p *puller) { p.filling.Store(true) })
 	f.await("the newcomer is listed", func() bool { return newcomer.lists(newcomer) })
-	f.awaitMore(&newcomer.inspections)
-	if owns := newcomer.owns(shardCount); owns > 0 {
-		t.Errorf("a puller that may not follow them was handed %d shards", owns)
+	awaited := newcomer.View().Awaited(newcomer.addr)
+	newcomer.filling.Store(false)
+	f.settled(all[0], all[1], newcomer)
+	if view := newcomer.View(); len(awaited) == 0 || !slices.Equal(awaited, view.Owned(newcomer.addr)) || len(view.Awaited(newcomer.addr)) > 0 {
+		t.Errorf("it awaited %v, and now owns %v", awaited, view.Owned(newcomer.addr))
 	}
+}
+
+func TestADrainDoesNotWaitForAStandbyThatHasNoRoom(t *testing.T) {
+	f := newFixture(t)
+	all := f.startSettled(3)
 	all[1].shedding.Store(true)
-	if err := all[0].Drain(t.Context()); err != nil {
+	all[2].shedding.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := all[0].Drain(ctx); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 )
 
+// strainChecks is how many times strain is checked for each check of the load, which costs the pullers more.
+const strainChecks = 5
+
 // replan changes the plan if there is a reason to. A puller's absence is none
 // at first: its seat is kept, so that a restart brings the same slices back.
 func (c *coordinator) replan(ctx context.Context, p *pass) {
@@ -21,23 +24,29 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 	}
 	absent, newcomers := layout.Except(p.next.seats, p.roster.Serving), layout.Except(p.roster.Serving, p.next.seats)
 	forgotten := func(addr string) bool { return time.Since(c.absentSince[addr]) >= c.cfg.timing.forget }
-	checkLoad := len(p.roster.Serving) > 1 && time.Since(c.loadChecked) >= c.cfg.timing.loadCheck
-	if checkLoad {
-		c.loadChecked = time.Now()
-	}
+	several := len(p.roster.Serving) > 1
 	switch {
 	case len(absent) > 0 && len(newcomers) > 0:
 		p.next.plan = p.next.plan.Replace(absent[0], newcomers[0])
 		p.next.seats = append(layout.Except(p.next.seats, absent[:1]), newcomers[0])
 	case len(newcomers) > 0 || slices.ContainsFunc(absent, forgotten):
 		c.reseat(ctx, p)
-	case checkLoad && c.relieve(ctx, p):
+	case several && due(&c.strainChecked, c.cfg.timing.loadCheck/strainChecks) && c.relieve(ctx, p):
 	case len(absent) == 0:
 		c.growWithStore(ctx, p)
-		if checkLoad {
+		if several && due(&c.loadChecked, c.cfg.timing.loadCheck) {
 			c.followLoad(ctx, p)
 		}
 	}
+}
+
+// due reports whether period has passed since last, and if so begins the next.
+func due(last *time.Time, period time.Duration) bool {
+	if time.Since(*last) < period {
+		return false
+	}
+	*last = time.Now()
+	return true
 }
 
 // planFirst cuts by the census. If that takes long it stores a single slice
@@ -108,7 +117,7 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
 	owners := p.state.live.Pullers()
 	filling := func(addr string) bool {
-		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded
+		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded()
 	}
 	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(owners, filling) {
 		return nil, false

@@ -186,7 +186,7 @@ func (m *Member) publish(stored mirror) {
 		} else {
 			next.state = decoded
 			next.view.Layout = layoutProto(decoded.live, uint64(kv.ModRevision))
-			next.view.Provisional = len(decoded.seats) == 0
+			next.view.Provisional, next.view.plan = len(decoded.seats) == 0, decoded.plan
 		}
 	}
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,34 +27,21 @@ type report struct {
 	layoutVersion uint64
 	shards, live  uint64
 	resolvedTS    uint64
-	// fullness is the largest share that its live work takes of a resource whose limit is known.
-	fullness             float64
-	overloaded, shedding bool
+	room          *fairfeedv1.Headroom
 }
 
-func newReport(layoutVersion uint64, status *fairfeedv1.PullerStatus) report {
-	r := report{
-		layoutVersion: layoutVersion, shards: status.GetShards().GetTotal(), live: status.GetShards().GetLive(),
-		resolvedTS: status.GetResolvedTs(), shedding: status.GetHeadroom().GetStandbysShed() > 0,
-	}
-	for _, resource := range status.GetHeadroom().GetResources() {
-		r.overloaded = r.overloaded || resource.OverCapacity
-		if resource.Limit > 0 {
-			r.fullness = max(r.fullness, resource.LiveUse/resource.Limit)
+// resource returns nil if the puller reported none of that name.
+func (r report) resource(name string) *fairfeedv1.Headroom_Resource {
+	for _, resource := range r.room.GetResources() {
+		if resource.Name == name {
+			return resource
 		}
 	}
-	return r
+	return nil
 }
 
-// strain weighs how short of capacity the puller is.
-func (r report) strain() int {
-	switch {
-	case r.overloaded:
-		return overloadedStrain
-	case r.shedding:
-		return shedStrain
-	}
-	return 0
+func (r report) overloaded() bool {
+	return slices.ContainsFunc(r.room.GetResources(), (*fairfeedv1.Headroom_Resource).GetOverCapacity)
 }
 
 // survey holds the reports of the pullers that answered.
@@ -67,7 +55,8 @@ func takeSurvey(ctx context.Context, cfg Config, addrs []string) survey {
 			return report{}, err
 		}
 		response, err := peerv1.NewPeerClient(conn).Inspect(ctx, &peerv1.InspectRequest{})
-		return newReport(seen.GetVersion(), response.GetPuller()), err
+		status := response.GetPuller()
+		return report{seen.GetVersion(), status.GetShards().GetTotal(), status.GetShards().GetLive(), status.GetResolvedTs(), status.GetHeadroom()}, err
 	})
 }
 
@@ -86,12 +75,6 @@ func (s survey) following(puller string, version uint64) bool {
 	r, ok := s[puller]
 	return ok && r.layoutVersion >= version &&
 		(r.shards == 0 || r.resolvedTS > 0 && float64(r.live) >= minLiveShare*float64(r.shards))
-}
-
-// hasRoom reports whether puller answered, and is neither strained nor as full as that.
-func (s survey) hasRoom(puller string, fullness float64) bool {
-	r, ok := s[puller]
-	return ok && r.strain() == 0 && r.fullness < fullness
 }
 
 // abreast reports whether puller is about as far as owner. Comparing the two

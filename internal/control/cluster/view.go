@@ -28,6 +28,9 @@ type View struct {
 	Provisional bool
 	// Members are listed oldest first, and include this puller.
 	Members []Info
+
+	// plan is where the slices are going.
+	plan layout.Layout
 }
 
 // Owned returns the keys of the slices that list addr first.
@@ -38,6 +41,17 @@ func (v *View) Owned(addr string) keys.Set {
 // Standby returns the keys of the slices that list addr after their owner.
 func (v *View) Standby(addr string) keys.Set {
 	return v.keysWhere(func(pullers []string) bool { return slices.Contains(pullers[1:], addr) })
+}
+
+// Awaited returns the keys that are being handed over to addr. It stands by for them, but must not shed them.
+func (v *View) Awaited(addr string) keys.Set {
+	var planned []keys.Range
+	for i, s := range v.plan {
+		if s.Pullers[0] == addr {
+			planned = append(planned, v.plan.Range(i))
+		}
+	}
+	return keys.NewSet(planned...).Intersect(v.Standby(addr))
 }
 
 func (v *View) keysWhere(match func(pullers []string) bool) keys.Set {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -93,7 +94,8 @@ func (r Resource) Format(amount float64) string {
 	case "memory":
 		return humanize.IBytes(uint64(amount))
 	}
-	return humanize.SIWithDigits(8*amount, 0, "bit/s")
+	value, prefix := humanize.ComputeSI(math.Round(8 * amount))
+	return fmt.Sprintf("%s %sbit/s", humanize.FtoaWithDigits(value, max(2-int(math.Log10(max(value, 1))), 0)), prefix)
 }
 
 // State says how short the resource is.

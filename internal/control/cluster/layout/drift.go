@@ -1,6 +1,9 @@
 package layout
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// An owner is overloaded above this share of the mean, and by at least
@@ -53,6 +56,16 @@ func Relieve(plan Layout, weights *Profile, pullers []string, shares Shares) Lay
 	next := Rebalance(plan, weights, pullers, shares)
 	_, before := plan.Peak(weights, shares)
 	if _, after := next.Peak(weights, shares); after > maxPeakAfter*before {
+		return plan
+	}
+	return next
+}
+
+// Lighten returns a plan in which takers own some of the strained pullers' work, or plan itself if none of those would gain much.
+func Lighten(plan Layout, weights *Profile, pullers []string, shares Shares, strained, takers []string) Layout {
+	next := rebalance(plan, weights, pullers, shares, takers)
+	before, after := plan.owned(weights), next.owned(weights)
+	if !slices.ContainsFunc(strained, func(puller string) bool { return after[puller] < maxPeakAfter*before[puller] }) {
 		return plan
 	}
 	return next

@@ -40,11 +40,11 @@ func Cut(weights *Profile, pullers []string) Layout {
 
 // Rebalance adapts a plan to new weights, pullers or shares, moving few keys.
 func Rebalance(plan Layout, weights *Profile, pullers []string, shares Shares) Layout {
-	return Unburden(plan, weights, pullers, shares, pullers)
+	return rebalance(plan, weights, pullers, shares, pullers)
 }
 
-// Unburden is a Rebalance in which only takers may come to own more.
-func Unburden(plan Layout, weights *Profile, pullers []string, shares Shares, takers []string) Layout {
+// rebalance lets only takers come to own more.
+func rebalance(plan Layout, weights *Profile, pullers []string, shares Shares, takers []string) Layout {
 	d := draft{Layout: slices.Clone(plan), weights: weights, pullers: pullers, shares: shares}
 	d.dropStrangers()
 	d.mergeSlivers()

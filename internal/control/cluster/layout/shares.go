@@ -3,18 +3,20 @@ package layout
 import "maps"
 
 const (
-	// reliefShare is what a strained puller keeps of its work, and minShare the least that any is given.
-	reliefShare, minShare = 0.75, 0.1
+	// reliefShare is what a strained puller keeps of its work if nothing says how much too much it has.
+	reliefShare = 0.75
+	// minShare is the least that any puller is given.
+	minShare = 0.1
 )
 
-// Shares says how much work each puller can take beside one that has never been short, which
-// has 1 and is not listed. The shares are learned from strain, since no capacity is configured.
+// Shares says how much work each puller gets beside the one that gets most.
+// One that is not listed has 1. They are learned from strain, since no capacity is configured.
 type Shares map[string]float64
 
 // Of returns a puller's share.
 func (s Shares) Of(puller string) float64 {
 	if share, listed := s[puller]; listed {
-		return share
+		return max(share, minShare)
 	}
 	return 1
 }
@@ -35,15 +37,25 @@ func (s Shares) Lower(strained []string, plan Layout, weights *Profile, pullers 
 	lowered := Shares{}
 	maps.Copy(lowered, s)
 	for _, puller := range strained {
-		// One that merely owns more than its share needs no lower one.
-		if share := reliefShare * owned[puller] / rest * s.sum(Except(pullers, strained)); share < s.Of(puller) {
-			lowered[puller] = max(share, minShare)
-		}
+		lowered[puller] = min(s.Of(puller), reliefShare*owned[puller]/rest*s.sum(Except(pullers, strained)))
 	}
 	return lowered
 }
 
-// Restore returns shares with one step of lowering undone for those of pullers that have room. Others' are forgotten.
+// Shares returns those under which l is balanced as it is.
+func (l Layout) Shares(weights *Profile, pullers []string) Shares {
+	owned := l.owned(weights)
+	_, most := l.Peak(weights, nil)
+	shares := Shares{}
+	for _, puller := range pullers {
+		if owned[puller] < most {
+			shares[puller] = owned[puller] / most
+		}
+	}
+	return shares
+}
+
+// Restore returns shares raised by a step for those of pullers that have room. Others' are forgotten.
 func (s Shares) Restore(pullers []string, hasRoom func(puller string) bool) Shares {
 	restored := Shares{}
 	for _, puller := range pullers {
