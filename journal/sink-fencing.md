@@ -35,3 +35,7 @@ See [markers](sink-markers.md). They need no fence but a conditional create.
 
 Writes go on during the test, so a stale value is soon overwritten, and comparing final states would find little. The audit uses a stronger rule.
 A replay may go back, but then repeats every later change: 1, 2, 3, 2, 3, 4. A former owner's write gives 1, 2, 3, 2, 4. So no key may ever skip a version going forward.
+
+Three faults were planted to try the suite. A webhook that gave up on some refused batches failed that rule. Files that resumed from the acknowledged position
+had repeats. Kafka with an id for each session failed too, though because dead producers' transactions stayed open.
+That run also showed a crash when a file could not be created. The suite had missed it, since the process was about to be killed anyway. It now looks for panics in every log.

@@ -3,6 +3,7 @@ package sink
 import (
 	"context"
 	"log/slog"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -69,7 +70,14 @@ func (r *runner) run() {
 }
 
 // attempt opens the destination before the stream, so that a dead one costs the pullers nothing.
-func (r *runner) attempt(ctx context.Context) error {
+func (r *runner) attempt(ctx context.Context) (err error) {
+	// A part that crashed its process would move on and crash every puller in turn.
+	defer func() {
+		if failure := recover(); failure != nil {
+			r.logger.Error("panic in a sink", "panic", failure, "stack", string(debug.Stack()))
+			err = destination.Permanentf("a bug in fairfeed, which the log of %s describes", r.host.Self)
+		}
+	}()
 	parsed, err := Parse(r.URI)
 	if err != nil {
 		return destination.Permanentf("%w", err)

@@ -144,7 +144,11 @@ func (r *rig) spawn(name string, env []string, program string, args ...string) *
 	c.start()
 	r.Cleanup(func() {
 		c.process().Kill()
-		if text := c.log(); r.Failed() {
+		text := c.log()
+		if at := strings.Index(text, "panic"); at >= 0 {
+			r.Errorf("%s: %.3000s", name, text[at:])
+		}
+		if r.Failed() {
 			r.Logf("%s printed:\n%s", name, text[max(0, len(text)-4000):])
 		}
 	})

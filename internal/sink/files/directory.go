@@ -55,9 +55,7 @@ func openDirectory(allowed, name string) (store, error) {
 	return &directory{root: root, base: filepath.ToSlash(name)}, nil
 }
 
-func (d *directory) Begin(name string) (upload, error) { return d.begin(name) }
-
-func (d *directory) begin(name string) (*localFile, error) {
+func (d *directory) Begin(name string) (upload, error) {
 	name = path.Join(d.base, name)
 	if err := d.root.MkdirAll(path.Dir(name), folderMode); err != nil {
 		return nil, err
@@ -71,7 +69,7 @@ func (d *directory) begin(name string) (*localFile, error) {
 }
 
 func (d *directory) Create(ctx context.Context, name string, data []byte) error {
-	file, err := d.begin(name)
+	file, err := d.Begin(name)
 	if err != nil {
 		return err
 	}

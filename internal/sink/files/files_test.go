@@ -83,6 +83,14 @@ func TestADeadWritersFilesAreSwept(t *testing.T) {
 	f.expectFiles("1-2-00000.ndjson", "1.json")
 }
 
+func TestAFileThatCannotBeMadeIsAnError(t *testing.T) {
+	f := newFixture(t, "")
+	w := f.open(1)
+	must(t, os.WriteFile(filepath.Join(f.env.FileDir, "orders"), nil, 0o600))
+	sinktest.Fails(t, w.Write(sinktest.Changes("k=1")), "orders")
+	w.Close()
+}
+
 // unsure creates files, and then reports that it could not.
 type unsure struct{ store }
 
