@@ -27,6 +27,7 @@ A seek uses no edition, so that it still works beside earlier pullers. A part th
 | The history check | Gateways ended the stream at that point, so a consumer with no position never got past it: 320 streams in 130 s | The gateway begins again on the same stream |
 | The history check | A peek carried on across a change of parts, from before its own watermark | Positions name their division, and a peek ends |
 | The history check | A change just after a seek scanned every part again, to keep the seek's clear from being lost | Only a change of parts does |
+| `changing-replica.yaml` | A gateway kept a shared copy of its first plan's ranges, so watermarks passed the added keys | Whatever depends on the plan is a function of it |
 | Reading | Acknowledgements were merged by the later timestamp and the fewer unscanned keys. A range scanned at 10 then counted as complete at 12 | An older position is ignored whole |
 
 ## Changing parts

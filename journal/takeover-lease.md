@@ -53,6 +53,12 @@ Three runs each, on a machine with several times more work than cores, so these 
 | Reading a row in the Go client | 61 to 64 ns, against 18 to 29 ns for a peek | `go test ./client -bench Changes` |
 | etcd | Two small reads a second for each puller | |
 
+`fairfeed consume NAME --ack --take-over --until now` on three pullers, once for each predecessor:
+
+| None | Killed | Running | Frozen | curl, connected |
+|---|---|---|---|---|
+| 0.26 s | 0.28 s | 0.29 s | 3.7 s | 5.1 s |
+
 The clock is most of the cost of a row. A flag set by a timer would be cheaper, but a process that wakes from a freeze would run ahead of its timer.
 
 ## What was wrong at first
