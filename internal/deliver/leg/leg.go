@@ -102,6 +102,7 @@ func (l *leg) follow(ctx context.Context) (err error) {
 		return err
 	}
 	defer cursor.Close()
+	defer func() { l.noteStride(l.watch.Mark().TS) }()
 	return l.tail(ctx, cursor)
 }
 

@@ -60,7 +60,6 @@ func (l *leg) recall() {
 }
 
 func (l *leg) leaveNote(end error) {
-	l.noteStride(l.watch.Mark().TS)
 	note := refill.Note{OwedTo: l.debt.upTo, Gap: errors.Is(end, errGap)}
 	if errors.Is(end, errRefillSent) {
 		note.SlowSince = l.debt.slowSince
@@ -171,7 +170,7 @@ func (l *leg) sendStep(ctx context.Context, period *refill.Period, t turn) error
 		for len(changes) > 0 {
 			message := &pullerv1.ReadResponse{InStep: true}
 			message.Changes, changes, _ = change.Cut(changes, math.MaxInt, l.messageBytes())
-			if err := l.awaitTurn(ctx, t, time.Time{}, len(message.Changes), nil); err != nil {
+			if err := l.awaitTurn(ctx, t, tso.Time(l.ts), len(message.Changes), nil); err != nil {
 				return err
 			}
 			if err := l.send(ctx, message); err != nil {

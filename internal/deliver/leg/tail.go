@@ -70,7 +70,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 			batch.Changes = l.trim(batch.Changes)
 		}
 
-		message := &pullerv1.ReadResponse{Changes: batch.Changes}
+		message := &pullerv1.ReadResponse{Changes: batch.Changes, InStep: l.debt.forgotten && batch.More}
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
 		if resolved > l.ts {
 			l.noteStride(resolved)
