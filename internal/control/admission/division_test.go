@@ -13,10 +13,14 @@ import (
 func spread(t *testing.T, d Division, sample func(i int) string, size int) (worst float64) {
 	t.Helper()
 	counts, hashed, sum := make([]int, len(d)), d.Hashed(), 0
+	sampled := make([][]byte, size)
+	for i := range sampled {
+		sampled[i] = []byte(sample(i))
+	}
 	for part, spans := range d {
 		share := keys.Share{Ranges: spans, HashedRanges: hashed, Part: uint32(part), Parts: uint32(len(d))}
-		for i := range size {
-			if share.Contains([]byte(sample(i))) {
+		for _, key := range sampled {
+			if share.Contains(key) {
 				counts[part]++
 				sum++
 			}
@@ -46,8 +50,8 @@ func TestKeysOfOneShardAreSpread(t *testing.T) {
 
 func TestRowsAndAscendingIDsAreSpreadAndLargeSnapshotsAreReadOnce(t *testing.T) {
 	for _, shards := range []int{3, 9, 13, 20, 47, 100, 1000, 450_000} {
+		census := count(shards, 10, 1)
 		for _, parts := range []int{2, 4, 8, 16} {
-			census := count(shards, 10, 1)
 			division := census.Divide(keys.Set{keys.Prefix([]byte("k"))}, parts)
 			const sample = 20_000
 			existing := spread(t, division, func(i int) string { return fmt.Sprint(key(i*shards/sample), "/", i) }, sample)
