@@ -16,9 +16,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// relayWindowBytes is what another puller may send a stream beyond the message that is being read.
-// Each stalled reader of a gateway holds that much for each of its slices.
-const relayWindowBytes = 128 << 10
+// relayWindow is what another puller may send a stream beyond the message that is being read. A leg can carry
+// that much in a round trip, and each stalled reader of a gateway holds it for each of its slices.
+func relayWindow(memoryLimit int64) int32 { return int32(min(max(memoryLimit>>11, 128<<10), 4<<20)) }
 
 // gateway is the public service: administration, and Subscribe, which merges a consumer's legs for it.
 type gateway struct {

@@ -135,7 +135,7 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 func keepConnecting(ctx context.Context, config Config, connect func(*Puller) error) (*Puller, error) {
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
 		p := &Puller{config: config}
-		p.peers = peers.New(slices.Concat(p.sensed(), config.PeerOptions, []grpc.DialOption{grpc.WithInitialWindowSize(relayWindowBytes)})...)
+		p.peers = peers.New(slices.Concat(p.sensed(), config.PeerOptions, []grpc.DialOption{grpc.WithInitialWindowSize(relayWindow(config.MemoryLimit))})...)
 		err := connect(p)
 		if err == nil {
 			return p, nil
