@@ -11,6 +11,8 @@ const (
 	step, window = 100 * time.Millisecond, 10
 	// openingRate, in bytes a second, is the most that is offered to work that has not begun.
 	openingRate = 16 << 20
+	// Live work comes in bursts, which queue unless a resource is used to no more than usableShare.
+	usableShare = 0.99
 	// After a queue has formed, bulk work gets safeShare of what live work leaves.
 	safeShare = 0.8
 	// Each second the share's logarithm grows by creep, and by haste times its size.
@@ -91,7 +93,7 @@ func (c *controller) peak() float64 { return slices.Max(c.totals[:]) }
 
 func (c *controller) total() float64 { return c.totals[window-1] }
 
-func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor()) }
+func (c *controller) spare() float64 { return max(c.capacity*usableShare-c.live, c.floor()) }
 
 // scarce reports whether the resource is what limits bulk work.
 func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }

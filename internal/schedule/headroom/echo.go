@@ -1,6 +1,7 @@
 package headroom
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 )
 
 const (
+	// Live work is asked to bear a queue of linkTarget and so many round trips, within a bound.
+	linkTarget, tripsPerTarget, maxLinkTarget = 3 * time.Millisecond, 8, 25 * time.Millisecond
 	// echoPatience is how long a node may take to answer before another is chosen.
 	echoPatience = time.Second
 	// The shortest round trip is forgotten by a millisecond a minute, in case the route has changed.
@@ -20,32 +23,40 @@ const (
 type Echo func(ctx context.Context) (call func(context.Context) error, _ error)
 
 // echoes senses a queue on the puller's link, in either direction, by how much longer than their
-// shortest the round trips to a few nodes take. It is 0 for a node that is not being timed.
-type echoes [3]atomic.Int64
+// shortest the round trips to a few nodes take.
+type echoes [3]atomic.Pointer[roundTrip]
 
-// delay returns the least, which neither a slow node nor a passing burst can raise.
-func (e *echoes) delay() time.Duration {
-	var least time.Duration
+type roundTrip struct{ shortest, delay time.Duration }
+
+// least returns the trip with the least delay, which neither a slow node nor a passing burst can raise.
+func (e *echoes) least() roundTrip {
+	var least *roundTrip
 	for i := range e {
-		if delay := time.Duration(e[i].Load()); least == 0 || delay != 0 && delay < least {
-			least = delay
+		if trip := e[i].Load(); least == nil || trip != nil && trip.delay < least.delay {
+			least = trip
 		}
 	}
-	return least
+	return *cmp.Or(least, new(roundTrip))
 }
 
-// timeEchoes keeps delay up to date until ctx ends.
-func timeEchoes(ctx context.Context, echo Echo, delay *atomic.Int64) {
+// target is the delay that live work can bear. TCP sizes a window by the shortest round trip, so on
+// a quick network even a short queue starves the connections that need more than an even share.
+func (t roundTrip) target() time.Duration {
+	return min(linkTarget+tripsPerTarget*t.shortest, maxLinkTarget)
+}
+
+// timeEchoes keeps trip up to date until ctx ends. It is nil while no node is being timed.
+func timeEchoes(ctx context.Context, echo Echo, trip *atomic.Pointer[roundTrip]) {
 	for {
-		timeOneNode(ctx, echo, delay)
-		delay.Store(0)
+		timeOneNode(ctx, echo, trip)
+		trip.Store(nil)
 		if !wait.Sleep(ctx, echoPatience) {
 			return
 		}
 	}
 }
 
-func timeOneNode(ctx context.Context, echo Echo, delay *atomic.Int64) {
+func timeOneNode(ctx context.Context, echo Echo, trip *atomic.Pointer[roundTrip]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call, err := echo(ctx)
@@ -62,6 +73,6 @@ func timeOneNode(ctx context.Context, echo Echo, delay *atomic.Int64) {
 			return
 		}
 		shortest = min(shortest+step/2/forgetShortest, took)
-		delay.Store(int64(took-shortest) + 1)
+		trip.Store(&roundTrip{shortest: shortest, delay: took - shortest})
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// Live work is asked to bear a queue of linkTarget. It meets the processors' at each of several goroutines.
-	linkTarget, processorTarget = 10 * time.Millisecond, 2 * time.Millisecond
+	// Live work meets the processors' queue at each of several goroutines.
+	processorTarget = 2 * time.Millisecond
 	// Bulk work gets at least so many bytes a second of a link, and of each processor.
 	linkFloor, processorFloor = 64 << 10, 4 << 20
 )
@@ -107,7 +107,9 @@ func (g *Governor) step() {
 	seconds := now.at.Sub(g.last.at).Seconds()
 	read, sent := float64(max(now.readBytes-g.last.readBytes, 0))/seconds, float64(now.sentBytes-g.last.sentBytes)/seconds
 	// An echo cannot tell the directions apart, but the full one carries more.
-	inQueue, outQueue := g.echoes.delay(), time.Duration(0)
+	trip := g.echoes.least()
+	g.inbound.target, g.outbound.target = trip.target(), trip.target()
+	inQueue, outQueue := trip.delay, time.Duration(0)
 	if g.outbound.total() > g.inbound.total() {
 		inQueue, outQueue = outQueue, inQueue
 	}
@@ -117,8 +119,8 @@ func (g *Governor) step() {
 	if runnable > processorTarget { // that delays echoes and the reading of feeds too
 		inQueue, outQueue, inDelay = 0, 0, 0
 	}
-	g.inbound.step(withLoss(inQueue, in), inDelay, float64(in.bytes)/seconds-read, read)
-	g.outbound.step(withLoss(outQueue, out), outDelay, float64(out.bytes)/seconds-sent, sent)
+	g.inbound.step(g.inbound.withLoss(inQueue, in), inDelay, float64(in.bytes)/seconds-read, read)
+	g.outbound.step(g.outbound.withLoss(outQueue, out), outDelay, float64(out.bytes)/seconds-sent, sent)
 	g.inbound.note(g.inbound.total())
 	g.outbound.note(g.outbound.total())
 	g.processors.note((now.processorTime - g.last.processorTime).Seconds() / seconds)
@@ -148,9 +150,9 @@ func (g *Governor) overloadedLocked() bool {
 }
 
 // withLoss takes lost packets for a queue, since a policer or a small buffer drops what it would have delayed.
-func withLoss(queue time.Duration, f flow) time.Duration {
+func (r *resource) withLoss(queue time.Duration, f flow) time.Duration {
 	if f.lossy() {
-		return max(queue, 2*linkTarget)
+		return max(queue, 2*r.target)
 	}
 	return queue
 }
