@@ -14,14 +14,13 @@ the start is read a second time, and each restart of the consumer owes them all 
 | Read each page at the leg's progress, and find overtaken keys by reading the log back | Not built. It pins the log for the slowest page, and fails when the changes came from the store instead |
 | **Read each page at the leg's progress, and remember the keys sent since** | Chosen. It looks at what was really sent, whatever its source. It costs 40 bytes a key for as long as a page is on its way |
 
-Both kinds of snapshot are one `backfill.Snapshot`, whose timestamp is a function: a constant for the exact one.
+Both kinds of snapshot are one `backfill.Snapshot`, whose timestamp is a function: a constant for the exact one. Pages and changes take turns at the stream, so neither starves the other on a slow consumer.
 
 ## What we got wrong
 
 - **A page cannot count as soon as it is delivered.** Its row may have been dropped for a change above the position, which the consumer is free to forget. That change would come again, but the first watermark could precede it.
   A position now counts a page once it has passed the page's timestamp, raised to that of any change that stood in for a row.
-- **We first counted pages in one batch,** under the latest of their timestamps. On a busy stream that kept moving, and resumes repeated up to 7 s of rows. The history check found it; pages now count one message at a time.
-- **Changes starved the pages** on a consumer that was only just fast enough, until the two took turns at the stream.
+- **We first stamped each page with the latest timestamp of any,** from any slice. Resumes then repeated rows that were up to 7 s below their position. The history check found it; each message now has its own.
 - **Small tasks starved large ones** at the gate. A rolling newcomer's changes kept spending what was being saved up for its next page, and `tight-links.yaml` went live after 205 s.
 
 If the remembered keys outgrow their memory, they are forgotten, and a page older than they were ends the leg. The next leg reads it again.

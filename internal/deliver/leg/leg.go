@@ -37,8 +37,10 @@ type leg struct {
 
 	sub         atomic.Pointer[catalog.Subscription]
 	established atomic.Bool
-	heartbeat   *time.Ticker
-	status      legStatus
+	// unreadBlocks is how far it was from the end of the log at its last read.
+	unreadBlocks atomic.Uint64
+	heartbeat    *time.Ticker
+	status       legStatus
 
 	out struct {
 		// turn is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -35,19 +36,19 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	if err != nil {
 		return nil, err
 	}
-	feed, ranges, ts := s.config.Feed, legRanges(sub, request), request.ProgressTs
+	shards, ranges, ts := s.config.Feed, legRanges(sub, request), request.ProgressTs
 	s.keepLog(ts)
 
 	var delay time.Duration
-	since, resolved := feed.Coverage(ranges, sub.PreviousValues)
+	since, resolved := shards.Coverage(ranges, sub.PreviousValues)
 	switch {
 	case since == 0: // not followed
-		resolved, delay = tso.Add(feed.Now(), -coldStart), delay+coldStart
+		resolved, delay = tso.Add(shards.Now(), -coldStart), delay+coldStart
 	case resolved <= since:
 		resolved, delay = ts, delay+coldStart
 	}
 	if since > ts {
-		delay += tso.Sub(since, ts) + time.Duration(feed.Count(ranges).Total)*storeReadPerShard
+		delay += tso.Sub(since, ts) + time.Duration(shards.Count(ranges).Total)*storeReadPerShard
 	}
 	if since > ts || since == 0 || request.Scanning {
 		delay += s.config.PlacementSilence()
@@ -67,21 +68,21 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 
 // timeOnSpareCapacity estimates how long a leg that is so far behind would take to be live here.
 func (s *Service) timeOnSpareCapacity(room headroom.Room, request *pullerv1.Leg, ranges keys.Set, behind time.Duration) time.Duration {
-	feed, rate, rivals := s.config.Feed, room.Sends, max(s.config.Sends.Waiting(queue.Page)+s.config.Sends.Waiting(queue.History), s.config.Backfill.Jobs())
+	shards, rate, rivals := s.config.Feed, room.Sends, max(s.config.Sends.Waiting(queue.Page)+s.config.Sends.Waiting(queue.History), s.config.Backfill.Jobs())
 	switch here := s.find(request); {
 	case here == nil:
 		rivals++
 	case here.established.Load():
-		return behind // it has its share, unless the link is too full to give that
+		return time.Duration(here.unreadBlocks.Load()) * feed.PublishInterval // it has its live share, and a move would send again what it has sent
 	}
 	var snapshotBytes, changes float64
 	if request.Scanning {
-		rate, snapshotBytes = min(rate, room.Reads), float64(feed.Count(ranges).Total)*nominalShardBytes
+		rate, snapshotBytes = min(rate, room.Reads), float64(shards.Count(ranges).Total)*nominalShardBytes
 	}
-	for _, sample := range feed.Load(ranges) {
+	for _, sample := range shards.Load(ranges) {
 		changes += sample.ChangesPerSecond
 	}
-	live := room.Inbound / feedBytesPerByte * changes / max(feed.ChangesPerSecond(), 1)
+	live := room.Inbound / feedBytesPerByte * changes / max(shards.ChangesPerSecond(), 1)
 	gain := max(rate/float64(max(rivals, 1))-live, live/hopeless, 1)
 	return admission.Seconds((snapshotBytes + live*behind.Seconds()) / gain)
 }

@@ -58,8 +58,9 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	var resolved uint64
 	pace, highestAhead := newReplayPace(l), l.ahead.Max()
 	for {
-		marks.add(l.watch.Mark())
-		from := cursor.Passed()
+		mark, from := l.watch.Mark(), cursor.Passed()
+		marks.add(mark)
+		l.unreadBlocks.Store(max(mark.Blocks, from) - from)
 		batch, err := cursor.Read()
 		switch {
 		case err != nil:
