@@ -60,7 +60,7 @@ type resource struct {
 	*controller
 	name string
 	link bool
-	// use is a running mean of all that is used, live work included. limit is that when it was last too much.
+	// use is a running mean of all that is used, live work included. limit is its highest since live work alone was last too much, or 0 if it has never been full.
 	use, limit float64
 	// usual is a long mean of the rate.
 	usual float64
@@ -161,7 +161,7 @@ func (r *resource) withLoss(queue time.Duration, f flow) time.Duration {
 func (r *resource) note(use float64) {
 	r.usual += (r.rate - r.usual) / (4 * window)
 	r.use += (use - r.use) / window
-	if r.stepsSinceFull == 0 || r.limit != 0 && r.use > r.limit {
+	if r.overloaded() || (r.stepsSinceFull == 0 || r.limit != 0) && r.use > r.limit {
 		r.limit = r.use
 	}
 }
