@@ -116,8 +116,11 @@ func (p *Puller) assigned(view *cluster.View, subscribed keys.Set) keys.Set {
 	}
 	p.standbySlices.Store(int64(len(spans)))
 	kept := spans[:max(len(spans)-p.headroom.Shed(), 0)]
+	p.shedKeys.Store(new(keys.Set(spans[len(kept):])))
 	return subscribed.Intersect(view.Owned(p.config.Advertise).Union(awaited).Union(kept))
 }
+
+func (p *Puller) shed() keys.Set { return *cmp.Or(p.shedKeys.Load(), new(keys.Set)) }
 
 // placementSilence returns for how long the placement server has given this puller no timestamp.
 func (p *Puller) placementSilence() time.Duration {

@@ -35,6 +35,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/sink"
@@ -106,6 +107,7 @@ type Puller struct {
 	sockets   headroom.Sockets
 	// standbySlices counts those with subscribed keys, and silentSeconds how long the feed's clock has stood still.
 	standbySlices, silentSeconds atomic.Int64
+	shedKeys                     atomic.Pointer[keys.Set]
 
 	hugePages *hugePages
 	// followCost is how long followAssigned last took.
@@ -220,7 +222,7 @@ func (p *Puller) assemble(now uint64) {
 	})
 	p.legs = leg.NewService(leg.Config{
 		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Refills: p.refills, Sends: p.headroom.Sends, Metrics: config.Metrics,
-		Room: p.headroom.Room, PlacementSilence: p.placementSilence,
+		Room: p.headroom.Room, Shed: p.shed, PlacementSilence: p.placementSilence,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
 	p.sinks = p.newSinkHost(sinkShare)

@@ -98,7 +98,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		Catalog: oneSubscription{sub: &catalog.Subscription{Parts: []catalog.Part{{Ranges: keys.Set{keys.Everything}}}}},
 		Feed:    w.feed, Log: log, Sends: headroom.NewGate(plenty, plenty),
 		Backfill: &backfill.Pool{Store: w.store, Gate: headroom.NewGate(plenty, plenty), Slots: broker, Disk: disk},
-		Room:     func() headroom.Room { return headroom.Room{} }, PlacementSilence: func() time.Duration { return 0 },
+		Room:     func() headroom.Room { return headroom.Room{} }, Shed: func() keys.Set { return nil }, PlacementSilence: func() time.Duration { return 0 },
 		Layout: func() *pullerv1.Layout { return new(pullerv1.Layout) },
 	})
 

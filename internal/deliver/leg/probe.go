@@ -58,7 +58,7 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	if room.Crowded {
 		detour, delay = crowdedDetour, delay+s.timeOnSpareCapacity(room, request, ranges, max(tso.Sub(resolved, ts), calmDetour))
 	}
-	if room.Full || room.Shedding && since == 0 {
+	if room.Full || s.config.Shed().Overlaps(ranges.Span()) {
 		detour = fullDetour
 	}
 	return &pullerv1.ProbeResponse{

@@ -67,8 +67,10 @@ type Config struct {
 	// Room says what the puller has to offer, and PlacementSilence for how long the placement server has not answered it.
 	Room             func() headroom.Room
 	PlacementSilence func() time.Duration
-	Layout           func() *pullerv1.Layout
-	Metrics          prometheus.Registerer
+	// Shed returns the keys that it has no room to stand by for.
+	Shed    func() keys.Set
+	Layout  func() *pullerv1.Layout
+	Metrics prometheus.Registerer
 }
 
 // Service implements pullerv1.PullerServer.

@@ -45,8 +45,8 @@ func newService(c Catalog, store backfill.Store) *Service {
 	return NewService(Config{
 		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store}, Sends: headroom.NewGate(1e15, 0),
 		Refills: refill.NewShelf(refill.Config{}),
-		Room:    func() headroom.Room { return headroom.Room{} },
-		Layout:  func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
+		Room:    func() headroom.Room { return headroom.Room{} }, Shed: func() keys.Set { return nil },
+		Layout: func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
 	})
 }
 

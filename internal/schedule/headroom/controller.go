@@ -11,8 +11,6 @@ const (
 	step, window = 100 * time.Millisecond, 10
 	// openingRate, in bytes a second, is the most that is offered to work that has not begun.
 	openingRate = 16 << 20
-	// Live work comes in bursts, which queue unless a resource is used to no more than usableShare.
-	usableShare = 0.99
 	// After a queue has formed, bulk work gets safeShare of what live work leaves.
 	safeShare = 0.8
 	// Each second the share's logarithm grows by creep, and by haste times its size.
@@ -61,7 +59,7 @@ func newController(target time.Duration, least float64) *controller {
 func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.live += (live - c.live) / 3
 	c.bulk += (bulk - c.bulk) / 3
-	c.proven = max(c.proven*(1-1/float64(scarceFor)), 2*bulk, openingRate)
+	c.proven = max(c.proven*(1-1/float64(scarceFor)), bulk*3/2, openingRate)
 	c.totals = [window]float64(append(c.totals[1:], c.live+c.bulk))
 	c.highest = max(c.highest*(1-1.0/fade), c.total())
 	delay, growing := max(queue, backlog/backlogTargets), backlog > c.backlog
@@ -93,7 +91,7 @@ func (c *controller) peak() float64 { return slices.Max(c.totals[:]) }
 
 func (c *controller) total() float64 { return c.totals[window-1] }
 
-func (c *controller) spare() float64 { return max(c.capacity*usableShare-c.live, c.floor()) }
+func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor()) }
 
 // scarce reports whether the resource is what limits bulk work.
 func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }

@@ -193,8 +193,8 @@ func (g *Governor) Shed() int {
 type Room struct {
 	// Crowded says that its link or processors have lately been full. If not, it has more room than the rates say.
 	Crowded bool
-	// Shedding says that it has no room for more feeds, and Full that its live work does not fit.
-	Shedding, Full bool
+	// Full says that its live work does not fit.
+	Full bool
 	// Reads and Sends are the gates' rates, and Inbound what the feeds bring.
 	Reads, Sends, Inbound float64
 }
@@ -204,9 +204,9 @@ func (g *Governor) Room() Room {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return Room{
-		Crowded:  g.inbound.scarce() || g.outbound.scarce() || g.processors.scarce(),
-		Shedding: g.standbys.shed > 0, Full: g.overloadedLocked(),
-		Reads: min(g.inbound.usual, g.processors.usual), Sends: min(g.outbound.usual, g.processors.usual), Inbound: g.inbound.live,
+		Crowded: g.inbound.scarce() || g.outbound.scarce() || g.processors.scarce(),
+		Full:    g.overloadedLocked(),
+		Reads:   min(g.inbound.usual, g.processors.usual), Sends: min(g.outbound.usual, g.processors.usual), Inbound: g.inbound.live,
 	}
 }
 
