@@ -35,21 +35,6 @@ func (m *merger) countedAt(ts uint64) int {
 	return sort.Search(len(m.scanned), func(i int) bool { return m.scanned[i].ts > ts })
 }
 
-// noteAhead adds a message's progress to the position, once there is no snapshot to order it with.
-func (m *merger) noteAhead(r report) {
-	if len(m.at.Unscanned) > 0 || r.message.Snapshot {
-		return
-	}
-	for _, page := range r.message.Pages {
-		m.at.Ahead.Raise(keys.FromProto(page.Range), page.Ts)
-		m.aheadMoved = true
-	}
-	if r.message.ResolvedTs > m.at.TS {
-		m.at.Ahead.Raise(r.piece.span, r.message.ResolvedTs)
-		m.aheadMoved = true
-	}
-}
-
 // moved reports whether a checkpoint would say anything new.
 func (m *merger) moved() bool {
 	ts := m.slowest().merged.ts
@@ -60,8 +45,6 @@ func (m *merger) moved() bool {
 // ahead some are, so that it promises a consumer no more than its watermark does.
 func (m *merger) checkpoint() error {
 	m.at.TS = m.slowest().merged.ts
-	m.at.Ahead.Forget(m.at.TS)
-	m.aheadMoved = false
 	counted := m.countedAt(m.at.TS)
 	var scanned []keys.Range
 	for _, pages := range m.scanned[:counted] {

@@ -75,8 +75,6 @@ type merger struct {
 	front   front
 
 	at position.Position
-	// aheadMoved says that at.Ahead has changed since the last checkpoint.
-	aheadMoved bool
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
 	scanned    []scannedPages
 	snapshotTS uint64
@@ -92,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
 		Config: config, reports: make(chan report),
-		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes, Ahead: position.Timeline(plan.Ahead)},
+		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
 	if config.Ranges != nil {
 		m.ranges = config.Ranges(plan)
@@ -152,7 +150,7 @@ func (m *merger) handle(r report) error {
 	case r.err != nil:
 		return r.err
 	case r.rewind != nil:
-		m.voidTS, m.at.Ahead = m.inheritedTS, nil
+		m.voidTS = m.inheritedTS
 		return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rewind{Rewind: r.rewind}})
 	}
 	message, merged := r.message, &r.piece.merged
@@ -164,14 +162,10 @@ func (m *merger) handle(r report) error {
 		}
 	}
 	merged.ts, merged.scanning = max(merged.ts, message.ResolvedTs), r.scanning
-	m.noteAhead(r)
 	if message.Snapshot {
 		m.noteScanned(r.piece, message)
 	}
 	// A position is large during a snapshot, so until its last piece ends it waits for a tick.
-	if m.aheadMoved { // a tick would come behind all that the consumer has buffered
-		return m.checkpoint()
-	}
 	if (message.ResolvedTs != 0 || message.Snapshot) && !slices.ContainsFunc(m.pieces, func(p *piece) bool { return p.merged.scanning }) && m.moved() {
 		return m.checkpoint()
 	}

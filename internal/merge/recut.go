@@ -14,7 +14,7 @@ import (
 func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 	if m.pieces == nil {
 		// The first pieces succeed one that has no merger, never runs, and only carries the plan.
-		start := progress{ts: m.at.TS, ahead: slices.Clone(m.at.Ahead), unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: m.Plan.MinPageTs, established: m.Plan.Established}
+		start := progress{ts: m.at.TS, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: m.Plan.MinPageTs, established: m.Plan.Established}
 		m.pieces = []*piece{{span: keys.Everything, progress: start}}
 	}
 	var pieces, retired []*piece

@@ -1,14 +1,10 @@
 package check
 
 import (
-	"os"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
-
-// keeps makes every consumer keep what it has received through a crash. Repeats then go unchecked for order.
-var keeps = os.Getenv("FAIRFEED_LAB_KEEPS") != ""
 
 // keySet is the truth about some keys, which it numbers densely in key order.
 type keySet interface {
@@ -150,7 +146,7 @@ func (l *ledger) receiveChange(d delivery, held uint32, receivedTS uint64) bool 
 	switch {
 	case number <= held && d.ts <= l.replayFloor:
 		l.violate(d.slot, d.ts, "replayed, though at or below the saved position %d", l.replayFloor)
-	case number < held && !keeps:
+	case number < held:
 		l.violate(d.slot, d.ts, "out of order, after the key's change at %d", l.keys.commitTS(d.slot, l.config.StartTS, held))
 	case number > held && d.ts <= l.floor:
 		l.violate(d.slot, d.ts, "first came after the watermark %d", l.floor)
@@ -225,10 +221,6 @@ func (l *ledger) reopen() {
 		l.takeBack(slot, l.marks[slot]&^hasSnapshot)
 	}
 	l.unsaved, l.snapshotOver = l.unsaved[:0], l.snapshotSaved
-	if keeps {
-		l.replayFloor = l.floor
-		return
-	}
 	l.rewind([]*fairfeedv1.KeyRange{{}}, l.floor)
 }
 

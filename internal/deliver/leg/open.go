@@ -118,7 +118,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	}
 	reader.Edition = start.Edition
 	token, err := position.Encode(reader, position.Position{
-		TS: start.From.TS, Unscanned: sub.Ranges.Outline(start.From.Unscanned), Rows: start.From.Rows, Bytes: start.From.Bytes, Ahead: start.From.Ahead,
+		TS: start.From.TS, Unscanned: sub.Ranges.Outline(start.From.Unscanned), Rows: start.From.Rows, Bytes: start.From.Bytes,
 	})
 	if err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	return &pullerv1.Plan{
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: ranges.Outline(at.Unscanned).Proto(),
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
-		Ahead: position.Steps(start.From.Ahead), ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
+		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		WatermarkFloor: floor, Layout: s.config.Layout(),
 		Rolling: start.Rolling, MinPageTs: start.MinPageTS,
 		Established: s.established(sub, at),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -76,8 +77,13 @@ func (l *leg) noteStride(watermark uint64) {
 	}
 }
 
-// wantsRefill is false, as a position keeps the progress of a read in key order.
-func (l *leg) wantsRefill(keys.Set) bool { return false }
+// wantsRefill is false for a gap in a running stream, which goes quickest straight from the store.
+func (l *leg) wantsRefill(missing keys.Set) bool {
+	if l.debt.forgotten {
+		return l.ts < l.debt.upTo
+	}
+	return !l.debt.gap && l.debt.slowSince.IsZero() && slices.Equal(missing, l.ranges)
+}
 
 // fetchInTimeOrder sends one refill, unless that proves not to be worth the wait.
 func (l *leg) fetchInTimeOrder(ctx context.Context) (served bool, err error) {

@@ -28,8 +28,6 @@ type Position struct {
 	TS uint64
 	// Unscanned is the keys whose rows as of TS are still owed.
 	Unscanned keys.Set
-	// Ahead is the ranges that are further than TS, for a consumer that keeps all it receives.
-	Ahead keys.Timeline
 	// Rows and Bytes count the snapshot delivered so far.
 	Rows, Bytes uint64
 }
@@ -44,7 +42,7 @@ func (p Position) Merge(other Position) Position {
 
 // Encode returns the token for reader at p.
 func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
-	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Ahead: Steps(p.Ahead)}
+	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes}
 	token, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerBytes, 64), body)
 	if err != nil {
 		return nil, err
@@ -66,21 +64,5 @@ func Decode(token []byte) (*pullerv1.Reader, Position, error) {
 	if err := proto.Unmarshal(token[headerBytes:], &body); err != nil || body.Reader == nil {
 		return nil, Position{}, errDamaged
 	}
-	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes, Ahead: Timeline(body.Ahead)}, nil
-}
-
-// Steps encodes a timeline.
-func Steps(t keys.Timeline) (steps []*pullerv1.Progress) {
-	for _, step := range t {
-		steps = append(steps, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
-	}
-	return steps
-}
-
-// Timeline decodes one.
-func Timeline(steps []*pullerv1.Progress) (t keys.Timeline) {
-	for _, step := range steps {
-		t.Raise(keys.FromProto(step.Range), step.Ts)
-	}
-	return t
+	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes}, nil
 }

@@ -147,9 +147,7 @@ type Plan struct {
 	// A position that opens the same stream again, preface included.
 	Position []byte `protobuf:"bytes,17,opt,name=position,proto3" json:"position,omitempty"`
 	// If not 0, the stream reads no page, and needs a new plan once it has reached this.
-	ReplanTs uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
-	// The ranges that are further than resume_ts.
-	Ahead         []*Progress `protobuf:"bytes,30,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	ReplanTs      uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,13 +299,6 @@ func (x *Plan) GetReplanTs() uint64 {
 		return x.ReplanTs
 	}
 	return 0
-}
-
-func (x *Plan) GetAhead() []*Progress {
-	if x != nil {
-		return x.Ahead
-	}
-	return nil
 }
 
 type GetLayoutRequest struct {
@@ -837,7 +828,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
-	"\bdivision\x18\a \x01(\x04R\bdivision\"\xed\x05\n" +
+	"\bdivision\x18\a \x01(\x04R\bdivision\"\xb9\x05\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -856,8 +847,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"turnWaitMs\x128\n" +
 	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
 	"\bposition\x18\x11 \x01(\fR\bposition\x12\x1b\n" +
-	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
-	"\x05ahead\x18\x1e \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05aheadB\x12\n" +
+	"\treplan_ts\x18\x12 \x01(\x04R\breplanTsB\x12\n" +
 	"\x10_current_sessionJ\x04\b\x06\x10\a\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
@@ -943,28 +933,27 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	9,  // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	3,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
 	10, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
-	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Progress
-	11, // 6: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 7: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	9,  // 8: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	9,  // 9: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	4,  // 10: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	5,  // 11: fairfeed.puller.v1.ReadRequest.ahead:type_name -> fairfeed.puller.v1.Progress
-	9,  // 12: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	5,  // 13: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	12, // 14: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	2,  // 15: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	6,  // 16: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	4,  // 17: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 18: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	3,  // 19: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	7,  // 20: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	8,  // 21: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 5: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	0,  // 6: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	9,  // 7: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	9,  // 8: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	4,  // 9: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	5,  // 10: fairfeed.puller.v1.ReadRequest.ahead:type_name -> fairfeed.puller.v1.Progress
+	9,  // 11: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	5,  // 12: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	12, // 13: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	2,  // 14: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	6,  // 15: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	4,  // 16: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 17: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	3,  // 18: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	7,  // 19: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	8,  // 20: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
