@@ -162,7 +162,7 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 			return outOfRange
 		}
 		if version, ingested := c.config.Workload.Ingested(change.Key); ingested {
-			return verifyIngested(change, version)
+			return verifyIngested(change, version, c.config.Workload.IngestedAt(change.Key))
 		}
 		b.written = append(b.written, writtenRow{NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS), snapshot})
 		return ""
@@ -192,7 +192,10 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 }
 
 // verifyIngested checks a row that need not arrive at all, since the store's live feed omits it.
-func verifyIngested(change *client.Change, version workload.Version) (fault string) {
+func verifyIngested(change *client.Change, version workload.Version, commitTS uint64) (fault string) {
+	if change.CommitTS < commitTS || change.Op != client.Snapshot && change.CommitTS != commitTS {
+		return neverCommitted
+	}
 	if change.Op == client.Delete || !version.HasValue(change.Value) {
 		return wrongValue
 	}

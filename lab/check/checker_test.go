@@ -211,10 +211,14 @@ func TestIngestedRowsMayComeButMustBeTrue(t *testing.T) {
 	w := newWorld(t)
 	key := w.workload.IngestedKey(w.workload.Ceil(w.ranges[0].Start), start+1, 0)
 	version, _ := w.workload.Ingested(key)
-	for value, want := range map[string]string{string(version.AppendValue(nil)): "", "forged": "not the true value"} {
+	for want, row := range map[string]client.Change{
+		"":                   {Key: key, Value: version.AppendValue(nil), CommitTS: start + 1, Op: client.Put},
+		"not the true value": {Key: key, Value: []byte("forged"), CommitTS: start + 1, Op: client.Put},
+		"no such change":     {Key: key, Value: version.AppendValue(nil), CommitTS: start + 2, Op: client.Put},
+	} {
 		s := w.open()
 		s.send(s.snapshot)
-		s.send([]client.Change{{Key: key, Value: []byte(value), CommitTS: start + 1, Op: client.Put}})
+		s.send([]client.Change{row})
 		s.advance(0, 1)
 		if got := s.verdict(); !strings.Contains(got, want) || want == "" && got != "" {
 			t.Errorf("want %q, got %q", want, got)

@@ -24,3 +24,10 @@ func (l *Layout) Ingested(key []byte) (Version, bool) {
 	seed := xxhash.Sum64(key)
 	return Version{N: 1, seed: seed, Size: l.ValueSize(row, seed)}, ok
 }
+
+// IngestedAt returns the commit timestamp that IngestedKey was given, or 0 if key is not well formed.
+func (l *Layout) IngestedAt(key []byte) uint64 {
+	digits, _, _ := bytes.Cut(key[l.keyLen+len(ingestMark):], []byte("."))
+	ts, _ := strconv.ParseUint(string(digits), 10, 64)
+	return ts
+}

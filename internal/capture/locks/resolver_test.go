@@ -18,6 +18,8 @@ const shards, slotsPerNode = 100, 4
 // lockedStore has one transaction's lock in every shard.
 type lockedStore struct {
 	alive, scanTakes time.Duration
+	// refusals is how many scans fail before any succeeds.
+	refusals int
 
 	mu                    sync.Mutex
 	scans, scanning, peak int
@@ -37,6 +39,9 @@ func (s *lockedStore) ScanLocks(ctx context.Context, route tikv.Route, _ uint64)
 	s.scanning--
 	if ctx.Err() != nil {
 		return nil, keys.Range{}, ctx.Err()
+	}
+	if s.scans <= s.refusals {
+		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.NotLeader}
 	}
 	return []*tikv.Lock{{TxnSize: route.Shard}}, keys.Range{}, nil
 }
@@ -86,5 +91,12 @@ func TestDeadTransactionIsClearedWithinTheScanCap(t *testing.T) {
 		if store.report(t); len(store.cleared) != shards || store.peak > slotsPerNode+1 { // with the puller's spare
 			t.Errorf("with scans of %v, %d shards were cleared, and up to %d scanned at once", scanTakes, len(store.cleared), store.peak)
 		}
+	}
+}
+
+func TestRefusedScanIsTriedAgain(t *testing.T) {
+	store := &lockedStore{scanTakes: time.Millisecond, refusals: 5}
+	if store.report(t); len(store.cleared) != shards || store.scans > 2*shards {
+		t.Errorf("%d shards were cleared in %d scans", len(store.cleared), store.scans)
 	}
 }

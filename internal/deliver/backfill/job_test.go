@@ -415,7 +415,7 @@ func TestStalledConsumerHoldsNoSlotAndLittleMemory(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		f.wantSlotsFree()
-		if used := f.Gate.Used().Memory; used > 3*maxUnsentBytes {
+		if used := f.Gate.Used().Memory; used > 2*maxUnsentBytes {
 			t.Errorf("it holds %d bytes", used)
 		}
 	})
