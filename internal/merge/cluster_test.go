@@ -63,6 +63,8 @@ type fakeCluster struct {
 	held keys.Step
 	// open counts each puller's legs.
 	open map[string]int
+	// reads and probes count all calls. The first so many legs are lost: they say nothing more, though their pullers are well.
+	reads, probes, lost int
 }
 
 func newFakeCluster(seed uint64) *fakeCluster {
@@ -154,6 +156,7 @@ func (c *fakeCluster) look(ctx context.Context, puller string, span keys.Range) 
 }
 
 func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	c.locked(func() { c.probes++ })
 	v, err := c.look(ctx, puller, keys.FromProto(leg.Span))
 	if err != nil {
 		return nil, err
@@ -165,6 +168,7 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 	c.locked(func() { c.open[puller]++ })
 	defer c.locked(func() { c.open[puller]-- })
 	l := &fakeLeg{fakeCluster: c, ctx: ctx, puller: puller, deliver: deliver, span: keys.FromProto(request.Leg.Span)}
+	c.locked(func() { l.number, c.reads = c.reads, c.reads+1 })
 	l.sent.Raise(l.span, request.ResumeTs)
 	for _, ahead := range request.Ahead {
 		l.sent.Raise(keys.FromProto(ahead.Range), ahead.Ts)
@@ -186,6 +190,7 @@ type fakeLeg struct {
 	*fakeCluster
 	ctx     context.Context
 	puller  string
+	number  int
 	span    keys.Range
 	deliver func(*pullerv1.ReadResponse) error
 	sent    keys.Timeline
@@ -200,7 +205,13 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 	if l.err != nil {
 		return
 	}
-	wait.Sleep(l.ctx, time.Duration(10+l.roll(100))*time.Millisecond)
+	pause := time.Duration(10+l.roll(100)) * time.Millisecond
+	l.locked(func() {
+		if l.number < l.lost {
+			pause = 2 * forever
+		}
+	})
+	wait.Sleep(l.ctx, pause)
 	if l.view, l.err = l.look(l.ctx, l.puller, l.span); l.err == nil && l.oneIn(l.breakEvery) {
 		l.err = errUnavailable
 	}

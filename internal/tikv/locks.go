@@ -25,6 +25,8 @@ const (
 
 // Bypass lists transactions whose locks need not stop a snapshot read.
 type Bypass struct {
+	// TS is the timestamp of the reads that it holds for.
+	TS        uint64
 	later     []uint64 // rolled back, or certain to commit after the snapshot
 	committed []uint64 // committed before it
 }
@@ -48,7 +50,7 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 	if err != nil {
 		return known, false, fmt.Errorf("resolving locks: %w", err)
 	}
-	return Bypass{later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
+	return Bypass{TS: ts, later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
 }
 
 // ScanLocks returns the first locks at or below ts that hold the shard's resolved timestamp, and the

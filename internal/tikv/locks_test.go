@@ -26,11 +26,14 @@ func TestLiveTransactionIsAskedAfterOnce(t *testing.T) {
 	}
 	store := connect(t, fake)
 	alive, err := scanAndClear(t, store, 10)
-	_, blocked, readErr := store.ResolveForRead(t.Context(), 20, fake.locks, Bypass{})
+	bypass, blocked, readErr := store.ResolveForRead(t.Context(), 20, fake.locks, Bypass{})
 	fake.mu.Lock()
 	defer fake.mu.Unlock()
 	if err != nil || readErr != nil || alive == 0 || !blocked || fake.judgements != 2 {
 		t.Fatalf("a feed and a read asked %d times; alive for %v, blocked %v, errors %v and %v", fake.judgements, alive, blocked, err, readErr)
+	}
+	if bypass.TS != 20 {
+		t.Errorf("a read at 20 learned what holds at %d", bypass.TS)
 	}
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -139,8 +140,9 @@ func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
 // A node that is only cut off from this puller goes on handing shards over.
 func TestOrdinaryMovesOffASilentNodeAreNoFailover(t *testing.T) {
 	withSilentNode(t, silentShards, func(n *silentNode) {
-		for i := 0; i < silentShards; i += 50 {
-			n.directory[i].Node = 2
+		// These are among the shards that it samples.
+		for _, s := range slices.Collect(n.nodes[1].shards.all())[:2] {
+			n.directory[s.route.Shard-1].Node = 2
 		}
 		if n.ticks(5 * ticksPerSecond); n.cause != nil {
 			n.t.Fatalf("the stream ended with %v", n.cause)
@@ -181,6 +183,27 @@ func TestSilentNodeIsGivenUpInTheEnd(t *testing.T) {
 		n.ticks(2 * unresolvedTicks)
 		if ticks := n.nodes[1].pulse.unresolvedTicks; !errors.Is(n.cause, errNodeUnresolved) || ticks != unresolvedTicks+1 {
 			n.t.Fatalf("the stream ended with %v after %d ticks", n.cause, ticks)
+		}
+	})
+}
+
+// disconnections counts how often a node's reads were cut off.
+type disconnections struct {
+	Store
+	count int
+}
+
+func (d *disconnections) Disconnect(uint64) { d.count++ }
+
+// They hold slots, and would otherwise wait out their own patience.
+func TestASilentNodesReadsAreCutOffOnce(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		store := &disconnections{Store: r.store}
+		r.store = store
+		r.startLive(left, right)
+		(&silentNode{rig: r}).ticks(10 * ticksPerSecond)
+		if store.count != 1 {
+			t.Errorf("they were cut off %d times", store.count)
 		}
 	})
 }

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// A recovery is due at once, and the other registrations after these.
-	startDelay   = time.Second
+	// standbyDelay is how long a standby's registration waits before it is as urgent as a start.
 	standbyDelay = 30 * time.Second
 	// standbyHistory is the least that a standby catches up on.
 	standbyHistory = 5 * time.Second
@@ -60,7 +59,7 @@ func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
 	case f.onStandby(s):
 		return queue.Standby, now.Add(standbyDelay)
 	case s.attempt.cause == "" && s.state != polled:
-		return queue.Start, now.Add(startDelay)
+		return queue.Start, now
 	default:
 		return queue.Recovery, now
 	}

@@ -85,7 +85,10 @@ type order struct {
 }
 
 func (f *fixture) start(request order) (_ *Job, stop func()) {
-	request.Lane.Class, request.Source = queue.Page, &Snapshot{TS: func() uint64 { return request.TS }}
+	request.Lane.Class = queue.Page
+	if request.Source == nil {
+		request.Source = &Snapshot{TS: func() uint64 { return request.TS }}
+	}
 	if request.history != nil {
 		h := *request.history
 		if h.Resolved == nil {
@@ -252,6 +255,7 @@ func TestAnUnwantedPageIsLeftToFinish(t *testing.T) {
 		f.Store = store
 		job, stop := f.start(snapshot(keys.Everything))
 		<-job.Pages()
+		time.Sleep(time.Second / 2) // the next pages are now being read
 		if stop(); store.cancelled.Load() > 0 {
 			t.Errorf("%d pages were cancelled", store.cancelled.Load())
 		}
@@ -429,7 +433,11 @@ func TestStalledConsumersDoNotStopAnother(t *testing.T) {
 			defer stop()
 			time.Sleep(time.Second)
 		}
+		began := time.Now()
 		f.read(snapshot(keyRange(0, 100)))
 		f.read(history(keyRange(0, 100)))
+		if time.Since(began) > forever/2 {
+			t.Error("it waited for the stalled jobs to end")
+		}
 	})
 }

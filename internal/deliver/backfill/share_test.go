@@ -49,3 +49,16 @@ func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortReadTakesNoFarLongerOneAlong(t *testing.T) {
+	var shared sharedReads
+	reader := func(from uint64) *historyReader {
+		return &historyReader{read: &read{oldest: from, task: &task{history: historyState{newest: 1000}}}, stopWaiting: func() {}}
+	}
+	alike, far := reader(985), reader(1)
+	shared.add(alike)
+	shared.add(far)
+	if taken := shared.takeAlong(reader(990)); len(taken) != 1 || taken[0] != alike {
+		t.Errorf("it took %d of the two along", len(taken))
+	}
+}

@@ -47,7 +47,6 @@ type snapshotState struct {
 	maxRows  int
 	rowBytes float64
 	bypass   tikv.Bypass
-	bypassTS uint64
 	slotTime time.Duration
 }
 
@@ -94,8 +93,8 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 	}
 	store, t, state := r.job.pool.Store, r.task, &r.task.snapshot
 	r.job.status.begin(r, s.TS)
-	if state.bypassTS != r.oldest { // whether a lock may be passed depends on the timestamp
-		state.bypass, state.bypassTS = tikv.Bypass{}, r.oldest
+	if state.bypass.TS != r.oldest {
+		state.bypass = tikv.Bypass{TS: r.oldest}
 	}
 	var page tikv.Page
 	began, maxRows := time.Now(), s.maxRows(r)

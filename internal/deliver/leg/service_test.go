@@ -195,7 +195,7 @@ func (c covering) Coverage(keys.Set, bool) (since, resolved uint64) { return c.s
 
 func TestProbeSaysWhatALegWouldCost(t *testing.T) {
 	f := newFixture(t)
-	at := func(seconds time.Duration) uint64 { return tso.Add(1<<50, seconds*time.Second) }
+	at := func(seconds int) uint64 { return tso.Add(1<<50, time.Duration(seconds)*time.Second) }
 	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
 	const cutOff = time.Minute
 	f.config.PlacementSilence = func() time.Duration { return cutOff }
@@ -206,7 +206,7 @@ func TestProbeSaysWhatALegWouldCost(t *testing.T) {
 	}{
 		"the log has it all":         {since: at(-9), resolved: at(2), wantResolved: at(2)},
 		"the feed has only begun":    {since: at(-9), wantResolved: at(0), wantDelay: coldStart},
-		"the keys are not followed":  {wantResolved: at(5 - coldStart/time.Second), wantDelay: coldStart + cutOff},
+		"the keys are not followed":  {wantResolved: tso.Add(at(5), -coldStart), wantDelay: coldStart + cutOff},
 		"the log starts too late":    {since: at(1), resolved: at(2), wantResolved: at(2), wantDelay: time.Second + cutOff},
 		"a scan needs the placement": {since: at(-9), resolved: at(2), scanning: true, wantResolved: at(2), wantDelay: cutOff},
 	} {

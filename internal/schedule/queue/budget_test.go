@@ -86,7 +86,7 @@ func TestABudgetLendsOnlyTheMemoryItHas(t *testing.T) {
 		task, _ := budget.Next(0)
 		return task != nil
 	}
-	if !starts(40) || !starts(40) || starts(40) || starts(500) {
+	if !starts(40) || !starts(39) || starts(40) || starts(500) {
 		t.Errorf("it has lent %d of 100", budget.Used().Memory)
 	}
 	budget.Settle(queue.Cost{Memory: -40})
@@ -107,5 +107,43 @@ func TestSmallTasksThatKeepComingDoNotStarveALargeOne(t *testing.T) {
 		for task, _ := budget.Next(now); task != nil; {
 			task, _ = budget.Next(now)
 		}
+	}
+}
+
+func TestEachJobThatWaitsInALaneBringsItATurn(t *testing.T) {
+	const crowd = 9
+	alone := newSpender(queue.Lane{Owner: 1}, 0, 1000, mb)
+	spenders := []*spender{alone}
+	for rank := range uint64(crowd) {
+		spenders = append(spenders, newSpender(queue.Lane{Owner: 2}, rank, 1000, 10*mb))
+	}
+	spend(t, spenders...)
+	if alone.doneAt.Round(time.Second) != (crowd+1)*time.Second {
+		t.Errorf("as one job of %d, a second's work took %v", crowd+1, alone.doneAt)
+	}
+}
+
+// Neither the budget nor a class saves up while it is idle: the one would flood the link, and the other shut a class out.
+func TestIdleTimeEarnsNoCredit(t *testing.T) {
+	budget := queue.NewBudget[*spender](mb, 0)
+	page, repair := newSpender(queue.Lane{Class: queue.Page}, 0, 1000, 0), newSpender(queue.Lane{Class: queue.History}, 0, 1000, 0)
+	now := time.Hour
+	run := func(length time.Duration) {
+		for end := now + length; now < end; {
+			task, wait := budget.Next(now)
+			now += wait
+			if task != nil {
+				task.Value.got += task.Value.cost.Bytes
+				budget.Add(task)
+			}
+		}
+	}
+	budget.Add(&page.task)
+	run(time.Second)
+	alone := page.got
+	budget.Add(&repair.task)
+	run(time.Second)
+	if alone > mb*1.1 || page.got-alone < mb/10 {
+		t.Errorf("in a second the newcomer had %d bytes alone, and %d beside a repair", alone, page.got-alone)
 	}
 }

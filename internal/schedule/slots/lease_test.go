@@ -98,6 +98,13 @@ func (a *actor) wantPagesFor(rank uint64, count int) {
 	}
 }
 
+func (a *actor) wantRecovery() *Ticket {
+	t := new(Ticket)
+	t.task = queue.Task[*Ticket]{Order: queue.Order{Lane: queue.Lane{Class: queue.Recovery}}, Value: t}
+	a.submit(a.stage.node, t)
+	return t
+}
+
 // probe lets a tick go by for the actor's probes, which the node answers or not.
 func (a *actor) probe(answered bool) {
 	a.nextProbes()
@@ -247,16 +254,10 @@ func TestARefusalClosesASlotAtBulkWorksExpense(t *testing.T) {
 	s := newStage(t, 3)
 	s.c.wantPages(100)
 	s.talk(s.c)
-	recovery := func() *Ticket {
-		ticket := new(Ticket)
-		ticket.task = queue.Task[*Ticket]{Order: queue.Order{Lane: queue.Lane{Class: queue.Recovery}}, Value: ticket}
-		s.b.submit(s.node, ticket)
-		return ticket
-	}
-	spare := recovery()
+	spare := s.b.wantRecovery()
 	s.b.takeStarting()
 	s.b.closeSlot(spare)
-	refused := recovery()
+	refused := s.b.wantRecovery()
 	s.talk(s.b)
 	s.c.finishAll()
 	s.talk(s.c, s.b)
@@ -264,9 +265,39 @@ func TestARefusalClosesASlotAtBulkWorksExpense(t *testing.T) {
 
 	s.b.closeSlot(refused)
 	s.b.running = nil
-	recovery()
+	s.b.wantRecovery()
 	s.talk(s.b)
 	s.c.finishAll()
 	s.talk(s.c, s.b)
 	s.expect(0, 1, 1)
+}
+
+func TestARefusedRegistrationGetsTheLastOpenSlot(t *testing.T) {
+	s := newStage(t, 2)
+	s.b.wantRecovery() // on the spare
+	s.b.takeStarting()
+	refused := s.b.wantRecovery()
+	s.talk(s.b)
+	s.c.wantPages(100)
+	s.talk(s.c)
+	s.expect(0, 1, 1)
+
+	s.b.closeSlot(refused)
+	s.b.running = nil
+	s.b.wantRecovery()
+	s.talk(s.b)
+	s.c.finishAll()
+	s.talk(s.c, s.b)
+	s.expect(0, 1, 0)
+}
+
+// A member that has yet to connect may be running tasks on another home's grants.
+func TestANewMembersShareIsKeptUntilItIsGivenUp(t *testing.T) {
+	s := newStage(t, 8)
+	s.home.setMembers([]string{"a", "b", "c", "d"}, s.now)
+	s.b.wantPages(8)
+	s.pass(absenceTicks/2, s.a, s.b, s.c)
+	s.expect(0, 6, 0)
+	s.pass(absenceTicks, s.a, s.b, s.c)
+	s.expect(0, 8, 0)
 }

@@ -53,3 +53,10 @@ func TestNothingPilesUpInFrontOfAFrozenNode(t *testing.T) {
 	s.passProbing(1, false, true)
 	s.expect(0, 0, 3)
 }
+
+func TestTheFirstToFindANodeFrozenForfeitsNothing(t *testing.T) {
+	s := contend(t)
+	s.passProbing(quietTicks+1, false, true)
+	s.passProbing(absenceTicks, false, false)
+	s.expect(0, 3, 0)
+}

@@ -1,0 +1,133 @@
+package backfill
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// hookedStore counts its reads. A page fails with the error of before, and each row of history takes rowTime.
+type hookedStore struct {
+	*fakeStore
+	before  func(ctx context.Context, read int64) error
+	rowTime time.Duration
+	reads   atomic.Int64
+}
+
+func (s *hookedStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page, error) {
+	if err := s.before(ctx, s.reads.Add(1)); err != nil {
+		return tikv.Page{}, err
+	}
+	return s.fakeStore.ReadPage(ctx, r)
+}
+
+func (s *hookedStore) History(ctx context.Context, r tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	s.reads.Add(1)
+	if err := s.fakeStore.History(ctx, r, func(row *tikv.Row) bool { return wait.Sleep(ctx, s.rowTime) && visit(row) }); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// read runs request to its end on one shard, and returns how many reads that took.
+func (s *hookedStore) read(t *testing.T, request order) int64 {
+	s.fakeStore = newFakeStore(1, 1)
+	run(t, s.fakeStore, func(f *fixture) {
+		f.Store = s
+		f.read(request)
+	})
+	return s.reads.Load()
+}
+
+func TestAHungReadIsGivenUpAndASlowOneGetsThroughInTheEnd(t *testing.T) {
+	store := &hookedStore{before: func(ctx context.Context, read int64) error {
+		if read == 1 {
+			<-ctx.Done()
+		}
+		wait.Sleep(ctx, 3*time.Minute)
+		return ctx.Err()
+	}}
+	store.read(t, snapshot(keyRange(0, 10)))
+}
+
+func TestHistoryThatKeepsComingIsNotStartedAgain(t *testing.T) {
+	store := &hookedStore{rowTime: 10 * time.Second}
+	if reads := store.read(t, history(keyRange(20, 60))); reads != 1 {
+		t.Errorf("ten minutes of rows took %d reads", reads)
+	}
+}
+
+func TestAFailingShardIsAskedAboutOnceASecond(t *testing.T) {
+	var heals time.Time
+	store := &hookedStore{before: func(_ context.Context, read int64) error {
+		if read == 1 {
+			heals = time.Now().Add(time.Minute)
+		}
+		if time.Now().Before(heals) {
+			return errInjected
+		}
+		return nil
+	}}
+	if reads := store.read(t, snapshot(keyRange(0, 10))); reads > 90 {
+		t.Errorf("it was asked %d times in a minute", reads)
+	}
+}
+
+// A node that has not answered may still be reading.
+func TestACancelledReadKeepsItsSlotAWhile(t *testing.T) {
+	store := newFakeStore(1, 1)
+	store.frozen = 1
+	run(t, store, func(f *fixture) {
+		_, stop := f.start(snapshot(keys.Everything))
+		time.Sleep(time.Second)
+		stop()
+		time.Sleep(time.Second)
+		if _, nodes := f.Slots.Stats(); nodes[0].ScansRunning != 1 {
+			t.Errorf("a second after its read was cancelled, the node is %v", nodes[0])
+		}
+	})
+}
+
+// lockedStore begins every page with the lock of a transaction that stays open.
+type lockedStore struct {
+	*fakeStore
+	reads, staleBypasses atomic.Int64
+}
+
+func (s *lockedStore) ReadPage(_ context.Context, r tikv.PageRequest) (tikv.Page, error) {
+	time.Sleep(time.Millisecond)
+	s.reads.Add(1)
+	if r.Bypass.TS != 0 && r.Bypass.TS != r.TS {
+		s.staleBypasses.Add(1)
+	}
+	return tikv.Page{End: r.Span.Start, Locks: []*tikv.Lock{{LockVersion: 7}}}, nil
+}
+
+func (*lockedStore) ResolveForRead(_ context.Context, ts uint64, _ []*tikv.Lock, _ tikv.Bypass) (tikv.Bypass, bool, error) {
+	return tikv.Bypass{TS: ts}, true, nil
+}
+
+// A transaction that commits after one try's timestamp may commit before the next one's.
+func TestARollingPageWaitsForALockAndJudgesItAnew(t *testing.T) {
+	store := &lockedStore{fakeStore: newFakeStore(1, 1)}
+	run(t, store.fakeStore, func(f *fixture) {
+		f.Store = store
+		request := snapshot(keys.Everything)
+		request.Source = &Snapshot{TS: func() uint64 { return snapshotTS + uint64(store.reads.Load()) }}
+		job, stop := f.start(request)
+		defer stop()
+		drain(job, time.Minute)
+		if reads := store.reads.Load(); reads < 10 || reads > 90 || !strings.Contains(job.WaitingFor(), "transaction 7") {
+			t.Errorf("after %d reads in a minute it is waiting for %s", reads, job.WaitingFor())
+		}
+		if stale := store.staleBypasses.Load(); stale > 0 {
+			t.Errorf("%d pages passed locks that were judged at another timestamp", stale)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package merge
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+func TestALostLegIsOpenedAgainThoughNoOtherPullerCouldServeIt(t *testing.T) {
+	script(t, plenty, writeFor, func(_ *testing.T, c *fakeCluster) {
+		c.cut(nil, []string{"a"})
+		time.Sleep(writeFor / 2)
+		c.locked(func() { c.lost = c.reads })
+	})
+}
+
+func TestAStalledLegMovesWithoutWaitingForTheNextComparison(t *testing.T) {
+	for phase := time.Duration(0); phase < compareInterval; phase += compareInterval / 4 {
+		script(t, plenty, writeFor, func(t *testing.T, c *fakeCluster) {
+			time.Sleep(writeFor/2 + phase)
+			c.set("a", condition{hung: true})
+			time.Sleep(1500 * time.Millisecond)
+			c.locked(func() {
+				if c.open["b"] != 1 {
+					t.Errorf("the open legs are %v", c.open)
+				}
+			})
+		})
+	}
+}
+
+// runAMinute streams a snapshot with the callbacks that change sets, and returns the bytes that reached the consumer.
+func (c *fakeCluster) runAMinute(t *testing.T, change func(context.Context, *Config)) (bytes int) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := Config{
+		Plan:    &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: c.ranges.Proto(), Unscanned: c.ranges.Proto(), ResumeTs: c.startTS, Layout: c.layout},
+		Cluster: c, Memory: budget.New(plenty),
+		Changes: func(encoded []byte) error { bytes += len(encoded); return nil },
+		Event:   func(*fairfeedv1.SubscribeResponse) error { return nil },
+	}
+	change(ctx, &config)
+	if err := Run(ctx, config); ctx.Err() == nil {
+		t.Fatal(err)
+	}
+	return bytes
+}
+
+func TestAStoppedConsumerIsNotHeldAgainstItsLeg(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(1)
+		c.runAMinute(t, func(ctx context.Context, config *Config) {
+			config.Changes = func([]byte) error { wait.Sleep(ctx, forever); return nil }
+		})
+		if c.reads != 1 || c.probes > 4 { // as it begins and ends
+			t.Errorf("it opened %d legs, and sent %d probes to its two pullers", c.reads, c.probes)
+		}
+	})
+}
+
+func TestLegsThatGetNowhereBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(1)
+		c.breakEvery = 1
+		c.runAMinute(t, func(context.Context, *Config) {})
+		if c.reads > 3*60 {
+			t.Errorf("it opened %d legs in a minute", c.reads)
+		}
+	})
+}
+
+func TestAGatewayWithNothingToSpareRelaysNoSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bytes := newFakeCluster(1).runAMinute(t, func(_ context.Context, config *Config) {
+			config.Spare = func(ctx context.Context, _ string, _ int) error { <-ctx.Done(); return ctx.Err() }
+		})
+		if bytes > 0 {
+			t.Errorf("it relayed %d bytes", bytes)
+		}
+	})
+}
