@@ -28,34 +28,37 @@ func (q eventQueue) Next(ctx context.Context) (client.Event, error) {
 // diary is a writer that notes its calls, and fails to flush once it is broken.
 type diary struct {
 	destination.Writer
-	calls  []string
+	calls  chan string
 	broken error
 }
 
 func (d *diary) Write(iter.Seq[client.Change]) error {
-	d.calls = append(d.calls, "write")
+	d.calls <- "write"
 	return nil
 }
 
 func (d *diary) Flush(checkpoint destination.Checkpoint) error {
-	d.calls = append(d.calls, fmt.Sprintf("flush %q", checkpoint.Position))
+	d.calls <- fmt.Sprintf("flush %q", checkpoint.Position)
 	return d.broken
 }
 
 func TestOnlyWhatIsFlushedIsAcknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, events, ended := new(diary), make(eventQueue), make(chan error)
+		d, events, ended := &diary{calls: make(chan string, 10)}, make(eventQueue), make(chan error)
 		p := &pump{writer: d, interval: time.Second, flushed: func(position []byte, _ int) {
-			d.calls = append(d.calls, fmt.Sprintf("ack %q", position))
+			d.calls <- fmt.Sprintf("ack %q", position)
 		}}
 		go func() { ended <- p.run(t.Context(), p.events(events)) }()
 		expect := func(step string, want ...string) {
 			t.Helper()
 			synctest.Wait()
-			if !slices.Equal(d.calls, want) {
-				t.Errorf("%s: got %q, want %q", step, d.calls, want)
+			var got []string
+			for len(d.calls) > 0 {
+				got = append(got, <-d.calls)
 			}
-			d.calls = nil
+			if !slices.Equal(got, want) {
+				t.Errorf("%s: got %q, want %q", step, got, want)
+			}
 		}
 
 		events <- client.Event{Kind: client.Rows}

@@ -131,6 +131,9 @@ func optional(data []byte, column int) parquet.Value {
 }
 
 func (w *parquetWriter) endRun() error {
+	if len(w.run[keyColumn]) == 0 {
+		return nil
+	}
 	for column, writer := range w.writer.ColumnWriters() {
 		if _, err := writer.WriteRowValues(w.run[column]); err != nil {
 			return err

@@ -172,7 +172,7 @@ func (w *writer) broadcast(kind string, notice encoding.Notice) error {
 func (w *writer) Clear(cleared keys.Share) error {
 	return w.patiently(func() error {
 		// Even the longest keys then fit a record of the default size.
-		const rangesPerNotice = 32
+		const rangesPerNotice = 16
 		for some := range slices.Chunk(encoding.Ranges(cleared), rangesPerNotice) {
 			notice := encoding.NewNotice(w.part)
 			notice.Clear = some
