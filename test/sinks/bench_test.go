@@ -27,7 +27,7 @@ var (
 	sinkCPUs = flag.String("cpus", "0-7", "the cores, as taskset lists them, of the one process that both pulls and delivers")
 	load     = flag.Float64("load", 1, "a multiple of the rates to offer")
 	parts    = flag.Int("parts", 4, "the subscription's parts")
-	window   = flag.Duration("window", 20*time.Second, "how long to measure")
+	window   = flag.Duration("window", 15*time.Second, "how long to measure")
 	profile  = flag.String("sink-profile", "", "a file for that process's CPU profile")
 
 	larkspur = flag.String("scenario", "../../scenarios/larkspur.yaml", "what to play beside a sink")
@@ -55,7 +55,8 @@ func BenchmarkThroughput(b *testing.B) {
 		{"kafka-debezium", "protocol=debezium", kafka, 1_200_000, 100},
 		{"webhook", "", webhook, 900_000, 100},
 		{"parquet", "format=parquet", files, 1_200_000, 100},
-		{"kafka-wide", "protocol=debezium", kafka, 450_000, 1024},
+		{"wide-raw", "", kafka, 450_000, 1024},
+		{"wide-debezium", "protocol=debezium", kafka, 450_000, 1024},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			pinned := filepath.Join(b.TempDir(), "fairfeed")
