@@ -135,8 +135,8 @@ func (g *Governor) shedLocked(slices int) {
 	before, in := g.standbys.shed, &g.inbound
 	g.repairWait = (g.repairWait + 1) * min(g.Reads.Waiting(queue.History), 1)
 	overloaded := g.overloadedLocked() || in.scarce() && g.repairWait > scarceFor/2
-	// A puller owns about as many slices as it stands by for.
-	fits := !in.scarce() || in.spare() > in.live/float64(max(2*slices-before, 1))
+	// A puller owns about as many slices as it stands by for. One that comes back must leave as much again for bulk work.
+	fits := !in.scarce() || in.spare() > 2*in.live/float64(max(2*slices-before, 1))
 	g.standbys.step(overloaded, fits, slices)
 	if g.standbys.shed != before {
 		in.overloadedSteps, g.outbound.overloadedSteps, g.processors.overloadedSteps, g.repairWait = 0, 0, 0, 0
