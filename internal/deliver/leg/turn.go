@@ -151,7 +151,12 @@ func (p *replayPace) await(ctx context.Context, bytes int, freeAfter time.Durati
 	}
 	p.turns.Do(func() { p.turn = l.changesTurn(l.ranges) })
 	defer func() { p.lastSent = time.Now() }()
-	return l.awaitTurn(ctx, p.turn, time.Time{}, bytes, latest)
+	// An exact snapshot's pages go first, since a slot that they leave idle is lost. A rolling one's wait for its changes.
+	var due time.Time
+	if !l.request.Rolling {
+		due = time.Now().Add(scanWindow)
+	}
+	return l.awaitTurn(ctx, p.turn, due, bytes, latest)
 }
 
 // note follows each batch.
