@@ -59,7 +59,7 @@ func newController(target time.Duration, least float64) *controller {
 func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.live += (live - c.live) / 3
 	c.bulk += (bulk - c.bulk) / 3
-	c.proven = max(c.proven*(1-1/float64(scarceFor)), bulk*3/2, openingRate)
+	c.proven = max(c.proven*(1-1/float64(scarceFor)), 2*c.bulk, openingRate)
 	c.totals = [window]float64(append(c.totals[1:], c.live+c.bulk))
 	c.highest = max(c.highest*(1-1.0/fade), c.total())
 	delay, growing := max(queue, backlog/backlogTargets), backlog > c.backlog
@@ -70,7 +70,9 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 		if c.capacity > 0 && slices.Min(c.totals[:])*safeShare > c.capacity { // the last queue had some other cause
 			c.capacity, c.share, c.stepsSinceFull = 0, openingRate/c.floor(), scarceFor
 		}
-		c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
+		if !c.scarce() || 2*c.bulk > c.rate { // a rate that goes unused proves nothing
+			c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
+		}
 		c.rate = max(min(c.share*c.spare(), c.proven), c.floor())
 		c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0
 		return
