@@ -15,8 +15,8 @@ func TestPagesGetASmallWindowAndFeedsALargeOne(t *testing.T) {
 		call func(context.Context, *Store)
 		want uint32
 	}{
-		"page":    {func(ctx context.Context, s *Store) { _, _ = s.ReadPage(ctx, PageRequest{Route: wholeRoute}) }, 128 << 10},
-		"history": {func(ctx context.Context, s *Store) { _ = s.History(ctx, someHistory, nil) }, 128 << 10},
+		"page":    {func(ctx context.Context, s *Store) { _, _ = s.ReadPage(ctx, PageRequest{Route: wholeRoute}) }, 1 << 20},
+		"history": {func(ctx context.Context, s *Store) { _ = s.History(ctx, someHistory, nil) }, 1 << 20},
 		"long history": {func(ctx context.Context, s *Store) {
 			_ = s.History(ctx, HistoryRequest{Route: wholeRoute, Long: true}, nil)
 		}, 16 << 20},

@@ -88,7 +88,7 @@ const (
 	firstCohort = 5 * time.Second
 	// An established leg that is behind may send a block in this time without asking. That is
 	// its live share, and a little more, so it gains ground however little there is to spare.
-	freeBlockTime = feed.PublishInterval * 4 / 5
+	freeBlockTime = feed.PublishInterval * 19 / 20
 )
 
 // established reports whether a stream that opens at a position needs no probation.
