@@ -5,11 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
-
-const heartbeatAfter = time.Second
 
 // Next blocks for the next event. An error other than ctx's is final, and is a gRPC status.
 // It tells a successor that this consumer has stopped.
@@ -78,7 +77,7 @@ func (s *Stream) awaitLease(ctx context.Context) (waitingFor string, _ error) {
 			waitingFor = "a puller to confirm that no other consumer has taken over"
 		}
 		if heartbeat == nil {
-			heartbeat = time.After(heartbeatAfter)
+			heartbeat = time.After(merge.HeartbeatAfter)
 		}
 		select {
 		case <-turn:

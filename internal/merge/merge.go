@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	heartbeatAfter = time.Second
+	// HeartbeatAfter is how long a stream may go without an event.
+	HeartbeatAfter = time.Second
 	// tickInterval is how often a snapshot's progress is checkpointed.
 	tickInterval = 250 * time.Millisecond
 )
@@ -186,7 +187,7 @@ func (m *merger) tick() error {
 	switch {
 	case m.moved():
 		return m.checkpoint()
-	case time.Since(m.lastEvent) < heartbeatAfter:
+	case time.Since(m.lastEvent) < HeartbeatAfter:
 		return nil
 	}
 	heartbeat := &fairfeedv1.Heartbeat{WaitingFor: m.slowest().merged.waitingFor}

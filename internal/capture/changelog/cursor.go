@@ -12,7 +12,7 @@ import (
 
 // A cursor that is behind gathers blocks up to either of these.
 const (
-	batchBytes  = 256 << 10
+	BatchBytes  = 256 << 10
 	batchBlocks = 256
 )
 
@@ -101,7 +101,7 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 	batch.LowTS = math.MaxUint64
 	var space [blocksPerLock]block
 	var ahead []block
-	for blocks := 0; c.runBytes+len(c.fromDisk) < batchBytes && blocks < batchBlocks; blocks++ {
+	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks; blocks++ {
 		if len(ahead) == 0 {
 			var err error
 			if ahead, err = c.peek(space[:0]); len(ahead) == 0 {
@@ -167,7 +167,7 @@ func (c *Cursor) readChunks(b *block) error {
 			continue
 		}
 		if c.fromDisk == nil {
-			c.fromDisk = bufpool.Get(batchBytes + 2*chunkBytes)
+			c.fromDisk = bufpool.Get(BatchBytes + 2*chunkBytes)
 		}
 		read, err := b.file.Read(c.fromDisk, chunk.extent)
 		if err != nil {

@@ -2,11 +2,14 @@ package catalog
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
@@ -37,10 +40,13 @@ func TestStoredFormat(t *testing.T) {
 
 	var golden map[string][]byte
 	check(t, json.Unmarshal(must(os.ReadFile(goldenFile)), &golden))
-	for key := range golden {
-		if w.count(key) == 0 {
-			t.Errorf("the key %q is no longer written", key)
-		}
+	var written []string
+	for _, kv := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
+		written = append(written, string(kv.Key))
+	}
+	addedByFormat2 := []string{latestHeadKey}
+	if want := slices.Sorted(slices.Values(slices.AppendSeq(addedByFormat2, maps.Keys(golden)))); !slices.Equal(written, want) {
+		t.Errorf("the keys are %q, want %q", written, want)
 	}
 
 	etcd := catalogtest.Etcd(t)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -26,8 +27,8 @@ import (
 const (
 	// maxUnsentBytes is how far a job reads ahead of its consumer.
 	maxUnsentBytes = 16 << 20
-	// Pages that are ready together are handed over together, up to either of these.
-	batchPages, batchBytes = 128, 256 << 10
+	// Pages that are ready together are handed over together, up to batchPages or the size of a batch from the log.
+	batchPages = 128
 	// pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
 	pollInterval = 100 * time.Millisecond
 )
@@ -197,7 +198,7 @@ func (j *Job) offer() chan<- []Page {
 		return nil
 	}
 	j.batch = nil
-	for bytes, n := 0, 0; n < min(len(j.unsent), batchPages) && bytes < batchBytes && (n == 0 || j.unsent[n-1].spill == nil); n++ {
+	for bytes, n := 0, 0; n < min(len(j.unsent), batchPages) && bytes < changelog.BatchBytes && (n == 0 || j.unsent[n-1].spill == nil); n++ {
 		j.batch = append(j.batch, j.unsent[n].page)
 		bytes += len(j.unsent[n].page.Changes)
 	}

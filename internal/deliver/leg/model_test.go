@@ -198,3 +198,13 @@ func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit f
 }
 
 func (feedOf) Now() uint64 { return now() }
+
+func (feedOf) Count(set keys.Set) *fairfeedv1.ShardCounts {
+	counts := new(fairfeedv1.ShardCounts)
+	for _, letter := range letters {
+		if set.Overlaps(shard(letter)) {
+			counts.Total++
+		}
+	}
+	return counts
+}

@@ -140,3 +140,17 @@ func TestAPullerAsksMoreForALegTheFullerItIs(t *testing.T) {
 		t.Errorf("calm, it answers %v; crowded, %v; and full, %v", calm, crowded, full)
 	}
 }
+
+func TestARefillThatWouldGainLittleIsGivenUpEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+		service.config.Backfill.Gate = headroom.NewGate(1e15, 512<<10) // so that it cannot wait in memory
+		giveDisk(t, m, service, 40<<10)
+		r := &reader{model: m, service: service, ts: now()}
+		time.Sleep(2 * time.Minute)
+		r.readUntil(t, r.ts+1)
+		if behind := tso.Sub(now(), r.ts); behind > time.Minute {
+			t.Errorf("it waited for a refill that left it %v behind, where key order brings everything", behind)
+		}
+	})
+}
