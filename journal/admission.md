@@ -31,15 +31,15 @@ Two rules were considered, by arithmetic alone, for ten shards behind five scans
 | Queue behind everything unfinished | 8 hours, paced |
 | Take turns: each rival gets one shard ahead of each of ours | 4.6 s |
 
-The scheduler takes turns, so the second is the true one. Its exact form visits every rival, which would make 50,000 creates quadratic.
-The catalog instead keeps two running sums for each node, snapshots and shards, and the forecast uses the lesser of
-all their shards and one turn each. That is exact when the rivals are all larger or all smaller, and too high for a mixture.
+The scheduler serves snapshots of like size oldest first, and lets sizes take turns, so the forecast does both: the first rule within a factor of about eight, and the second across.
+Its exact form visits every rival, which would make 50,000 creates quadratic. The catalog draws up the line with running sums, and reuses it for 2 ms for each hundred subscriptions.
+It takes every rival to be spread evenly over the nodes.
 
 ## Choices
 
 - Pacing is computed at each status call and never stored. The first scan of a cluster has no measured cost, and a stored verdict would stay wrong.
 - A snapshot with no consumer yet counts as a rival, since its consumer may connect at any moment. A paused or failed one does not.
-- A create of up to 32 shards uses the costs last heard. Otherwise one frozen puller would add a second to it.
+- A create of up to 32 shards waits at most 0.2 s to hear from the pullers, once a second. Otherwise one frozen puller would add a second to each.
 
 ## What was wrong at first
 
