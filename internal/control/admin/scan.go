@@ -128,11 +128,15 @@ func estimateTotals(scan *fairfeedv1.ScanStatus, total, left admission.Amount) {
 		return
 	}
 	scan.RowsEstimate = scan.Rows + uint64(max(left.Rows, 1))
-	// The store gives small shards no size in bytes, so the rows so far stand in.
-	if total.Bytes == 0 && scan.Rows > 0 {
-		left.Bytes = left.Rows * float64(scan.Bytes) / float64(scan.Rows)
+	// The store gives small shards no size in bytes, so the rows so far say how much of that they hide.
+	hidden := left.Shards * admission.UnsizedBytes
+	switch {
+	case scan.Rows > 0:
+		byRows := left.Rows * float64(scan.Bytes) / float64(scan.Rows)
+		scan.BytesEstimate = scan.Bytes + uint64(max(min(byRows, left.Bytes+hidden), left.Bytes, 0))
+	case left.Bytes > hidden:
+		scan.BytesEstimate = uint64(left.Bytes)
 	}
-	scan.BytesEstimate = scan.Bytes + uint64(max(left.Bytes, 0))
 }
 
 // scanLimit is something other than the store that bounds a snapshot's speed.

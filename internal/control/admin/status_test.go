@@ -9,6 +9,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -73,6 +74,16 @@ func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
 	w.consume("orders", start)
 	if sub = w.show("orders"); sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {
 		t.Errorf("with every leg past its snapshot, the status is %v", sub)
+	}
+}
+
+func TestAFewLargeShardsDoNotHideTheBytesOfManySmallOnes(t *testing.T) {
+	left := admission.Amount{Shards: 1000, Rows: 90_000, Bytes: 2 << 20}
+	unbegun, begun := new(fairfeedv1.ScanStatus), &fairfeedv1.ScanStatus{Rows: 10_000, Bytes: 2_000_000}
+	estimateTotals(unbegun, left, left)
+	estimateTotals(begun, left, left)
+	if unbegun.BytesEstimate != 0 || begun.BytesEstimate != 20_000_000 {
+		t.Errorf("the estimates are %d bytes at first, and %d a tenth of the way", unbegun.BytesEstimate, begun.BytesEstimate)
 	}
 }
 

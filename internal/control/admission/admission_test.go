@@ -129,7 +129,7 @@ func TestProgressFollowsBytes(t *testing.T) {
 		}
 		return 96_000
 	})
-	if got := emptyThenFull.Progress(keys.Set{{Start: key(320), End: key(640)}}, 0); got.Share > 0.02 || got.ShardsDone != 320 {
+	if got := emptyThenFull.Progress(keys.Set{{Start: key(320), End: key(640)}}, 0); got.Share > 0.03 || got.ShardsDone != 320 {
 		t.Errorf("with only the empty half done, the progress is %+v", got)
 	}
 }

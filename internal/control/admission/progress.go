@@ -10,8 +10,8 @@ const (
 	maxSections = 32
 	// shardsPerSection keeps a small subscription to one question for the placement server.
 	shardsPerSection = 8
-	// shardOverheadBytes is what a shard weighs beside its rows, so that nearly empty ones count.
-	shardOverheadBytes = 1 << 20
+	// UnsizedBytes is the most that the store's size of a shard leaves out. Every shard weighs that much more, so small ones count.
+	UnsizedBytes = 2 << 20
 	// unfinishedShare is the most that a snapshot can show while any key is owed.
 	unfinishedShare = 0.999
 )
@@ -44,7 +44,7 @@ func (a Amount) plus(times float64, other Amount) Amount {
 	return Amount{a.Shards + times*other.Shards, a.Rows + times*other.Rows, a.Bytes + times*other.Bytes}
 }
 
-func (a Amount) weight() float64 { return a.Bytes + shardOverheadBytes*a.Shards }
+func (a Amount) weight() float64 { return a.Bytes + UnsizedBytes*a.Shards }
 
 // Total returns the size of the whole snapshot. Its rows and bytes are 0 if they are unknown.
 func (c Census) Total() Amount { return c.amount(0, c.Shards) }
