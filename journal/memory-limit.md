@@ -50,6 +50,8 @@ In the second row the healthy consumer got all 100 rows. Forty uploads that stop
 - The 4 MiB window between pullers, harmless for one stream, was most of the 501 MiB.
 - Once memory held, the twelve streams still did not open. Each `Open` searched for every range three times, took longer than the client's 3 s, and was tried again.
   Sets that share their ranges are now walked in one pass, and the twelve finish in about 8 s.
+- A full heap was taken to be the callers' doing. In the history check, pullers limited to 64 MiB fill it by themselves: every stream was refused, and three runs delivered nothing.
+  A few streams and small requests are now served however full it is.
 
 ## What is still open
 

@@ -93,8 +93,13 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	left := min(progress.Left.Shards, float64(held+max(activity.queued+activity.scanning, 1)))
 	plan := s.scanPlan(o.sub.Ticket(), census, left, spent)
 	forecast := plan.Forecast()
-	limit := o.tightestLimit(activity, progress, elapsed-o.sub.FirstConsumerWait())
-	scan.SecondsLeftEstimate = max(forecast.Left, limit.left).Seconds()
+	var byPast time.Duration
+	if progress.Share > 0 {
+		byPast = admission.Seconds(max(elapsed-o.sub.FirstConsumerWait(), 0).Seconds() * (1 - progress.Share) / progress.Share)
+	}
+	limit := o.tightestLimit(activity, progress, byPast)
+	// The store has no known cost until a whole shard has been read.
+	scan.SecondsLeftEstimate = cmp.Or(max(forecast.Left, limit.left), byPast).Seconds()
 	if !o.sub.Rolling && progress.Share == 0 {
 		scan.Advice = plan.RollingAdvice(max(forecast.Left, limit.left))
 	}
@@ -148,13 +153,10 @@ type scanLimit struct {
 	own bool
 }
 
-// tightestLimit weighs the rate limit against the pace of a snapshot that has been open for
-// so long. Only its past tells what a slow consumer, or a puller with no room, will allow.
-func (o *observation) tightestLimit(activity scanActivity, progress admission.Progress, open time.Duration) scanLimit {
-	var byPast, byRate time.Duration
-	if progress.Share > 0 {
-		byPast = admission.Seconds(max(open, 0).Seconds() * (1 - progress.Share) / progress.Share)
-	}
+// tightestLimit weighs the rate limit against what the snapshot's pace so far
+// leaves. Only its past tells what a slow consumer, or a puller with no room, will allow.
+func (o *observation) tightestLimit(activity scanActivity, progress admission.Progress, byPast time.Duration) scanLimit {
+	var byRate time.Duration
 	rate := o.sub.ScanRowsPerSecond
 	if rate > 0 {
 		byRate = admission.Seconds(progress.Left.Rows / float64(rate))

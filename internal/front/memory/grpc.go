@@ -25,18 +25,27 @@ func (g *Guard) ServerOptions() []grpc.ServerOption {
 func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	if !info.IsClientStream { // Streams both ways carry slots and leases, without which no work ends.
 		defer g.streams.Add(-1)
-		// Idle streams may not fill the heap: there must be room for the moment when all have something to send.
-		spare := min(g.streams.Add(1)*streamBytes, 2*g.transitBytes)
-		done, err := g.promise(stream.Context(), streamBytes, spare)
-		if err != nil {
+		if err := g.admitStream(stream.Context(), g.streams.Add(1)); err != nil {
 			return err
 		}
-		// By then its goroutines have started, so that the next collection will count them.
-		time.AfterFunc(maxPatience, done)
 	}
 	c := g.newCall(stream.Context())
 	defer c.end()
 	return handle(server, rationedStream{stream, c})
+}
+
+// admitStream waits for room for the last of so many streams.
+func (g *Guard) admitStream(ctx context.Context, streams int64) error {
+	if streams <= assuredStreams {
+		return nil
+	}
+	// Idle streams may not fill the heap: there must be room for the moment when all have something to send.
+	done, err := g.promise(ctx, streamBytes, min(streams*streamBytes, 2*g.transitBytes))
+	if err == nil {
+		// By then its goroutines have started, so that the next collection will count them.
+		time.AfterFunc(maxPatience, done)
+	}
+	return err
 }
 
 // Registrar returns one whose services' unary calls g rations. An interceptor

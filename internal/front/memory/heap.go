@@ -98,6 +98,9 @@ func (h *heap) tryPromise(bytes, spare int64) (free int64, busy bool) {
 	defer h.mu.Unlock()
 	unmeasured := h.promised + h.spent[0] + h.spent[1]
 	free = int64(usableShare*float64(h.limit)) - h.measured - unmeasured - spare
+	if spare == 0 {
+		free = max(free, assuredBytes-h.promised)
+	}
 	if bytes <= free {
 		h.promised += bytes
 	}

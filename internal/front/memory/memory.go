@@ -22,7 +22,10 @@ import (
 
 const (
 	// One part in transitDivisor of the heap is for bytes in transit.
-	transitDivisor = 6
+	transitDivisor, minTransitBytes = 6, 16 << 20
+	// However full the heap is, assuredStreams are served, and requests that need assuredBytes
+	// together. Turning those away would stop the puller's work, and free next to nothing.
+	assuredStreams, assuredBytes = 256, 8 << 20
 	// connectionBytes is what an idle connection takes, in buffers and stacks.
 	connectionBytes = 48 << 10
 	// Stalled connections are closed once the heap is fuller than this.
@@ -76,7 +79,7 @@ const (
 
 // New returns a guard, which closes nothing until Run.
 func New(config Config) *Guard {
-	transitBytes := config.HeapBytes / transitDivisor
+	transitBytes := max(config.HeapBytes/transitDivisor, minTransitBytes)
 	g := &Guard{
 		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{},
 		transit: semaphore.NewWeighted(transitBytes), transitBytes: transitBytes,
@@ -105,8 +108,11 @@ func (g *Guard) Run(ctx context.Context) {
 // patience returns how long a connection may stall, if memory is short. It falls with the
 // shortage, so that many stalled readers keep others waiting hardly longer than a few.
 func (g *Guard) patience() (_ time.Duration, short bool) {
-	wanted, fullness := g.wanted.Load(), g.heap.fullness()
-	share := min(float64(g.transitBytes)/float64(g.transitBytes+wanted), (1-fullness)/(1-crowdedShare))
+	share := float64(g.transitBytes) / float64(g.transitBytes+g.wanted.Load())
+	fullness := g.heap.fullness()
+	if g.streams.Load() > assuredStreams {
+		share = min(share, (1-fullness)/(1-crowdedShare))
+	}
 	return max(time.Duration(share*float64(maxPatience)), minPatience), share < 1
 }
 

@@ -49,7 +49,7 @@ func (service) DescribeSubscription(context.Context, *fairfeedv1.DescribeSubscri
 }
 
 // start returns a guard, and a way to open connections to the server behind it.
-func start(t *testing.T) (*Guard, func() fairfeedv1.FairfeedClient) {
+func start(t *testing.T, heapBytes int64) (*Guard, func() fairfeedv1.FairfeedClient) {
 	guard := New(Config{HeapBytes: heapBytes, Logger: slog.New(slog.DiscardHandler), Copies: func(request any) Size {
 		if describe, ok := request.(*fairfeedv1.DescribeSubscriptionRequest); ok && describe.Name == "vast" {
 			return Size{Elements: 2_000_000}
@@ -87,7 +87,7 @@ func readAll(stream fairfeedv1.Fairfeed_SubscribeClient, err error) error {
 
 // Together the stalled readers want four times the budget, and they answer pings, so nothing else would end them.
 func TestStalledReadersMakeWayAndLeakNothing(t *testing.T) {
-	guard, dial := start(t)
+	guard, dial := start(t, heapBytes)
 	var stalled []fairfeedv1.Fairfeed_SubscribeClient
 	for range 2 * guard.transitBytes / messageBytes {
 		stream, err := dial().Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))
@@ -126,7 +126,7 @@ func TestStalledReadersMakeWayAndLeakNothing(t *testing.T) {
 }
 
 func TestAStalledReaderIsLeftAloneWhileThereIsRoom(t *testing.T) {
-	guard, dial := start(t)
+	guard, dial := start(t, heapBytes)
 	stalled, err := dial().Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))
 	if err := readAll(dial().Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))); err != nil {
 		t.Fatal(err)
@@ -140,7 +140,7 @@ func TestAStalledReaderIsLeftAloneWhileThereIsRoom(t *testing.T) {
 }
 
 func TestCallsAreWeighedBeforeTheyAreDecodedOrAnswered(t *testing.T) {
-	_, dial := start(t)
+	_, dial := start(t, heapBytes)
 	client := dial()
 	create := func(ranges int) error {
 		spec := new(fairfeedv1.SubscriptionSpec)
@@ -159,6 +159,22 @@ func TestCallsAreWeighedBeforeTheyAreDecodedOrAnswered(t *testing.T) {
 		if err := create(100_000); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// The puller's own work may fill a small heap, and turning its few callers away would cure nothing.
+func TestAFullHeapStillServesAFewCallers(t *testing.T) {
+	guard, dial := start(t, 1<<20)
+	client := dial()
+	if err := readAll(client.Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))); err != nil {
+		t.Error(err)
+	}
+	spec := &fairfeedv1.SubscriptionSpec{Prefixes: make([][]byte, 1000)}
+	if _, err := client.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec}); err != nil {
+		t.Error(err)
+	}
+	if _, short := guard.patience(); short {
+		t.Error("slow readers would be closed")
 	}
 }
 
