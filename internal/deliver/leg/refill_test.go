@@ -59,14 +59,16 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 
 // A refill of so little disk loses ground, so only key order can finish.
 func TestOneCrashDoesNotCondemnAConsumerToSlowRefills(t *testing.T) {
-	for _, diskBytes := range []int64{0, 8 << 10} {
+	for _, diskBytes := range []int64{0, 16 << 10} {
 		synctest.Test(t, func(t *testing.T) {
 			m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
 			giveDisk(t, m, service, diskBytes)
 			r := &reader{model: m, service: service, ts: now()}
 			time.Sleep(2 * time.Minute)
 			service.config.Refills.Leave(refill.Reader{Start: subscribed[0].Start}, refill.Note{OwedTo: now()})
-			r.readUntil(t, now())
+			if passes := r.readUntil(t, now())[errRefillSent]; passes > 5 || diskBytes > 0 && passes == 0 {
+				t.Errorf("with %d bytes of disk it was sent %d refills", diskBytes, passes)
+			}
 		})
 	}
 }

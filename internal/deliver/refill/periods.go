@@ -15,7 +15,7 @@ import (
 const (
 	periodCount = 32
 	// extentBytes is the most that is written at a time, and the least that is read.
-	extentBytes = 128 << 10
+	extentBytes = 64 << 10
 )
 
 // ErrUnreadable means that a period has been damaged or given up.
