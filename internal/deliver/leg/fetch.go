@@ -20,6 +20,7 @@ const resolvePoll = 50 * time.Millisecond
 // that the store has resolved, so the store's answer is final and the log takes over exactly there.
 func (l *leg) fetchMissing(ctx context.Context, missing keys.Set, upTo uint64) error {
 	defer l.status.behind()()
+	l.debt.keyOrder = true
 	resolved := l.resolved(missing)
 	request, err := l.historyRequest(ctx, missing, upTo, resolved)
 	if err != nil {

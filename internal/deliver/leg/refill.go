@@ -39,8 +39,8 @@ type debt struct {
 	upTo uint64
 	// forgotten says that the consumer has come back for history that it was being sent.
 	forgotten bool
-	// gap says that its last leg met a gap in the log.
-	gap bool
+	// keyOrder says that no refill is worth trying: its last leg met a gap or outlasted the log, or this one has done without.
+	keyOrder bool
 	// slowSince is when its refills began to gain too little, or zero.
 	slowSince time.Time
 	// step is the time that the next watermark may add.
@@ -53,18 +53,18 @@ func (l *leg) reader() refill.Reader {
 
 func (l *leg) recall() {
 	note := l.service.config.Refills.Recall(l.reader())
-	l.debt.gap, l.debt.slowSince = note.Gap, note.SlowSince
+	l.debt.keyOrder, l.debt.slowSince = note.LeftLog, note.SlowSince
 	if l.ts < note.OwedTo && !l.request.Remembers {
 		l.debt.forgotten, l.debt.upTo = true, note.OwedTo
 	}
 }
 
 func (l *leg) leaveNote(end error) {
-	note := refill.Note{OwedTo: l.debt.upTo, Gap: errors.Is(end, errGap)}
+	note := refill.Note{OwedTo: l.debt.upTo, LeftLog: errors.Is(end, errGap) || errors.Is(end, errFellBehind)}
 	if errors.Is(end, errRefillSent) {
 		note.SlowSince = l.debt.slowSince
 	}
-	if note != (refill.Note{}) || l.debt.gap {
+	if note != (refill.Note{}) || l.debt.keyOrder {
 		l.service.config.Refills.Leave(l.reader(), note)
 	}
 }
@@ -77,12 +77,13 @@ func (l *leg) noteStride(watermark uint64) {
 	}
 }
 
-// wantsRefill is false for a gap in a running stream, which goes quickest straight from the store.
+// wantsRefill is false for a running stream that has left the log. A gap goes quickest straight
+// from the store, and a debt that has outgrown the log would only crowd the same disk.
 func (l *leg) wantsRefill(missing keys.Set) bool {
 	if l.debt.forgotten {
 		return l.ts < l.debt.upTo
 	}
-	return !l.debt.gap && l.debt.slowSince.IsZero() && slices.Equal(missing, l.ranges)
+	return !l.debt.keyOrder && l.debt.slowSince.IsZero() && slices.Equal(missing, l.ranges)
 }
 
 // fetchInTimeOrder sends one refill, unless that proves not to be worth the wait.

@@ -82,7 +82,7 @@ func TestOnlyAWholeLegBehindTheLogWaitsForARefill(t *testing.T) {
 	}{
 		{debt{}, subscribed, true},
 		{debt{}, one, false},
-		{debt{gap: true}, subscribed, false},
+		{debt{keyOrder: true}, subscribed, false},
 		{debt{forgotten: true, upTo: 11}, one, true},
 		{debt{forgotten: true, upTo: 11}, nil, true},
 		{debt{forgotten: true, upTo: 10}, nil, false},

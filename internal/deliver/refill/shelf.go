@@ -47,8 +47,8 @@ type Reader struct {
 type Note struct {
 	// OwedTo is the end of the changes that the log could not give it with watermarks, or 0.
 	OwedTo uint64
-	// Gap says that it ended at a gap in the log.
-	Gap bool
+	// LeftLog says that it ended at a gap in the log, or fell off its end.
+	LeftLog bool
 	// SlowSince is when the stream's refills began to gain too little, or zero.
 	SlowSince time.Time
 }
