@@ -79,7 +79,7 @@ func (r *consumerRole) noteStatusLocked(c *reader, answer *fairfeedv1.Subscripti
 	}
 	c.trace.Statuses = append(c.trace.Statuses, status)
 	if scan.GetShardsTotal() > 0 {
-		c.percentScanned = 100 * float64(scan.ShardsDone) / float64(scan.ShardsTotal)
+		c.percentScanned = 100 * scan.ShareDone
 	}
 }
 

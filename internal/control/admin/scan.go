@@ -93,10 +93,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	left := min(progress.Left.Shards, float64(held+max(activity.queued+activity.scanning, 1)))
 	plan := s.scanPlan(o.sub.Ticket(), census, left, spent)
 	forecast := plan.Forecast()
-	var byPast time.Duration
-	if progress.Share > 0 {
-		byPast = admission.Seconds(max(elapsed-o.sub.FirstConsumerWait(), 0).Seconds() * (1 - progress.Share) / progress.Share)
-	}
+	byPast := leftAtPastPace(elapsed-o.sub.FirstConsumerWait(), progress.Share)
 	limit := o.tightestLimit(activity, progress, byPast)
 	// The store has no known cost until a whole shard has been read.
 	scan.SecondsLeftEstimate = cmp.Or(max(forecast.Left, limit.left), byPast).Seconds()
@@ -125,6 +122,16 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		return scan, join("waiting for a consumer to read the snapshot", pacing)
 	}
 	return scan, cmp.Or(pacing, activity.reason())
+}
+
+// leftAtPastPace returns how much longer a snapshot needs that has been open for so long, or 0 if it is too soon to say.
+func leftAtPastPace(open time.Duration, share float64) time.Duration {
+	// An acknowledgement is about this old. Early in a scan, taking it for the present would add many times that.
+	const ackAge = time.Second
+	if share == 0 || open <= ackAge {
+		return 0
+	}
+	return max(admission.Seconds((open-ackAge).Seconds()/share)-open, ackAge)
 }
 
 // estimateTotals adds what is left to what is done.
