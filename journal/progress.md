@@ -26,10 +26,11 @@ The stand-in's sizes are off by up to 10%, as real ones are.
 
 | Scenario | Worst error of the estimate | Bound |
 |---|---|---|
-| `cases/large-shard-progress.yaml` | LARGE s | 8 s |
-| `scan-status.yaml` | 0.25 s | 3 s |
+| `cases/large-shard-progress.yaml` | 5.7 and 7.0 s while the scan kept its consumer's pace; 11 to 17 s on a loaded machine, where the traced runs halved their pace after 10 s | 8 s |
+| `scan-status.yaml` | 0.14 to 0.25 s | 3 s |
 
 ## What was guessed wrong
 
-- The first version called a snapshot finished when its legs were, and was 5.7 s out in the first scenario. Buffers hold seconds of a slow consumer's rows, so it now waits for the acknowledgement.
-- The placement server sizes a small shard as 1 MiB, which would make Larkspur's 6 GB look like 440 GiB. Such shards count for no bytes, and the mean row so far stands in.
+- The first version called a snapshot finished when its legs were. Buffers hold seconds of a slow consumer's rows, so it now waits for the acknowledgement.
+- The store has no measured cost until a whole shard is read, so one large shard had no estimate. Its own pace so far stands in, less a second for the acknowledgement's age.
+- The placement server sizes a small shard as 1 MiB, which would make Larkspur's 6 GB look like 440 GiB. Such shards count for no bytes, and the mean row so far stands in. Doing that only when every shard was small left Larkspur's total seven times too low.
