@@ -233,12 +233,16 @@ func (j *Job) shrink() {
 
 // free ends reads that the job has collected.
 func (j *Job) free(reads []*read) {
+	j.status.forget(reads)
+	j.release(reads)
+}
+
+func (j *Job) release(reads []*read) {
 	var bytes int64
 	for _, r := range reads {
 		bytes += r.paid.Memory
 		r.spill.remove()
 	}
-	j.status.forget(reads)
 	j.heldBytes -= bytes
 	j.unsentBytes -= bytes
 	j.pool.Gate.Settle(queue.Cost{Memory: -bytes})
@@ -249,7 +253,8 @@ func (j *Job) stop() {
 		j.workers.Wait()
 		close(j.results)
 	}()
-	j.free(slices.Concat(j.unsent, j.handed))
+	j.free(j.unsent)
+	j.release(j.handed) // their receiver may yet send them, so OldestTS still counts them
 	for r := range j.results {
 		j.free([]*read{r})
 	}

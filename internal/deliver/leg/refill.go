@@ -185,6 +185,8 @@ func (l *leg) sendStep(ctx context.Context, period *refill.Period, t turn) error
 		return errRefillLost
 	case err != nil:
 		return err
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
 	}
 	l.raiseTS(end)
 	return l.send(ctx, &pullerv1.ReadResponse{ResolvedTs: end})
