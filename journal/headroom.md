@@ -1,0 +1,67 @@
+# Finding what a puller has to spare
+
+## The problem
+
+`tight-links.yaml` fills links of 265 Mbit/s to four fifths with standing subscriptions, whose lag p99 is then 0.42 s. On `1092ed5` a newcomer raised that to 14 s in one run and 148 s in the next.
+Neither TCP nor Go has priorities, so priority needs a queue of our own, and that needs a rate. Nobody should have to configure it.
+
+Unless stated, figures are single runs of that scenario on 8-core virtual machines, with the kernel's BBR. Those machines were over 80% busy, and the slowest were a third slower than the quickest.
+
+## The signal
+
+| Signal | Result |
+|---|---|
+| Subscriptions slipping behind together, as on `1092ed5` | Slow consumers move it, so it had to let go after 20 s |
+| How late the store's resolved timestamps arrive | Kept only as a sign of backlog. A real placement server's clock moves in steps of 50 ms, longer than a link's whole queue |
+| The wait of the median byte at our sockets, against 40 ms | Lag 30 s. The link's queue is full at 20 to 30 ms, and the flows that starve carry few bytes |
+| **Round trips to three storage nodes, the least of them** | Chosen. No consumer or transaction is on that path |
+| The same, blamed on both directions | Capacity was underestimated, and a cold start took 85 s. The busier direction is now blamed |
+| Lost packets, beside it | Needed where a link has next to no queue: with `link_queue_ms=2`, lag was 43 s without |
+
+## The controller
+
+| Controller | Result |
+|---|---|
+| Additive increase and multiplicative decrease of bulk work | Lag 6.9 s. It overshot when live work rose, and streams moved and overloaded the next puller |
+| **A share of the capacity that live work leaves** | 0.52 s. What passes while a queue stands is the capacity, so one measurement serves for any live load |
+
+## The target
+
+We guessed that 10 ms of queue would harm nobody. But TCP sizes a window by the shortest round trip, so on a quick network a standing queue caps every flow at a few megabytes a second. Gateways' connections need more.
+
+| Target | Share of capacity used | Lag p99, seeds 21 and 121 | With a 2 ms queue | Go-live, s |
+|---|---|---|---|---|
+| 10 ms (`313a6bc`) | All | 0.64 s, 7.9 s | 10.6 s | 122, 133 |
+| 10 ms | 97% | Both under 0.6 s | Not run | 141, 96 |
+| 5 ms | All | Under 0.6 s, 1.5 s | 9.3 s | 109, 204 |
+| 5 ms | 98% | Both under 0.6 s | Under 0.6 s | 133, 127 |
+| 3 ms | 99% | Both under 0.6 s | Under 0.6 s | 114, 147 |
+| 3 ms and eight round trips (`19b9c28`) | 99% | Both under 0.6 s | 0.80 s | 102, 173 |
+| **The same** | **All** | Not run, under 0.6 s | Under 0.6 s | 69 |
+
+Between tunnelled machines the shortest round trip is about 2 ms, and jitter alone passed 10 ms at four fifths of the link. One target could not serve both networks, so it follows the round trip.
+With that, a reserve showed no gain, and went.
+
+## What each part is for
+
+| Without | What happened |
+|---|---|
+| Shedding standbys as soon as live work alone queues | `tight-links-lose-a-puller.yaml`: lag 34 s, against 0.3 s |
+| Sending streams home from a shed slice | `links-shrink.yaml`: lag 82 s, against about 55 s; its links carry half of the load for 30 s |
+| The quantum | `thin-links.yaml`: lag 1.3 s, against 0.7 s. With it the newcomer takes 1.7 times its floor there, against 1.2 |
+| Forgetting a capacity that is exceeded | On separate machines, a hiccup while connecting held a 187 MB/s link's bulk work under 3 MB/s for 13 s |
+| Excusing the link for a wait for CPU | `tight-cpu.yaml` and `slow-machine.yaml` blamed links that had no limit |
+| Probation, and oldest first | `tight-links-too-many.yaml` on `1092ed5`: lag 5 to 7 s, and no newcomer went live |
+
+## What we got wrong
+
+- **An established leg that was behind could send a quarter more than its live rate.** On links that were four fifths full, that kept the queue standing, and registrations took 50 ms each. It is now a twentieth.
+- **A gateway's window on other pullers was cut to 128 KiB,** to bound stalled readers. Over round trips of 15 ms one of Larkspur's streams then stayed 80 s behind. It now follows the memory limit.
+- **A target of 1 ms for the processors** changed nothing at Larkspur's size: row latency p99 was 81 ms against 83, on a crowded host.
+
+## What is still slow
+
+A newcomer takes 1.5 to 2.5 times what the spare capacity of all links together would allow. Its slices are fixed to two pullers each, so the fullest sets the pace while the others idle.
+Its finished slices also go live and take spare capacity from the rest. A standby that is shed and comes back reads its shards' history again, which was up to a gigabyte in a run.
+
+SEPARATE
