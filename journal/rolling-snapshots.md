@@ -21,6 +21,8 @@ Both kinds of snapshot are one `backfill.Snapshot`, whose timestamp is a functio
 - **A page cannot count as soon as it is delivered.** Its row may have been dropped for a change above the position, which the consumer is free to forget. That change would come again, but the first watermark could precede it.
   A position now counts a page once it has passed the page's timestamp, raised to that of any change that stood in for a row.
 - **We first stamped each page with the latest timestamp of any,** from any slice. Resumes then repeated rows that were up to 7 s below their position. The history check found it; each message now has its own.
+- **The overlay trusted the job to say which pages were still on their way.** A job that had ended named none, while its leg still sent the last of them under a rate limit. A stale row then followed its key's change:
+  the history check's seed 14 left two keys wrong. Whatever the overlay forgets now raises the floor below which it refuses a page.
 - **Small tasks starved large ones** at the gate. A rolling newcomer's changes kept spending what was being saved up for its next page, and `tight-links.yaml` went live after 205 s.
 
 If the remembered keys outgrow their memory, they are forgotten, and a page older than they were ends the leg. The next leg reads it again.

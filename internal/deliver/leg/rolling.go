@@ -78,6 +78,9 @@ func (l *leg) overlayLocked(message *pullerv1.ReadResponse) error {
 
 // dropReplaced also raises the pages' timestamps to the changes that stand in for their rows.
 func (o *overlay) dropReplaced(message *pullerv1.ReadResponse) error {
+	if len(message.Changes) == 0 {
+		return nil
+	}
 	var replacedAt uint64
 	message.Changes = change.Filter(message.Changes, func(row *change.Change) bool {
 		ts := o.latest[seen.Hash(row.Key)]
@@ -95,20 +98,25 @@ func (o *overlay) dropReplaced(message *pullerv1.ReadResponse) error {
 	return nil
 }
 
-// trimOverlayLocked forgets the changes that no page can be older than, or all of them if there is no memory for the rest.
+// trimOverlayLocked forgets the changes that no page should be older than, or all of them if there is no memory for the rest.
 func (l *leg) trimOverlayLocked() {
 	o, gate := l.out.overlay, l.service.config.Backfill.Gate
 	floor := o.sentTS.Load()
 	if job := l.status.snapshot.Load(); job != nil {
 		floor = min(floor, job.OldestTS())
 	}
-	maps.DeleteFunc(o.latest, func(_, ts uint64) bool { return ts <= floor })
+	o.forget(floor)
 	switch more := 2*len(o.latest) - o.room; {
 	case more <= 0:
 	case gate.TryTakeMemory(int64(more) * bytesPerKey):
 		o.room += more
 	case len(o.latest) > o.room*3/4:
-		o.latest = make(map[uint64]uint64)
-		o.minPageTS.Store(max(o.minPageTS.Load(), o.highTS))
+		o.forget(o.highTS)
 	}
+}
+
+// forget is the only way out of latest, so that no page is ever sent that a forgotten change may have overtaken.
+func (o *overlay) forget(upTo uint64) {
+	maps.DeleteFunc(o.latest, func(_, ts uint64) bool { return ts <= upTo })
+	o.minPageTS.Store(max(o.minPageTS.Load(), upTo))
 }

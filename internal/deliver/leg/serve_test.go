@@ -211,14 +211,19 @@ func TestRollingRowsNeverFollowANewerChange(t *testing.T) {
 }
 
 func TestAPageOlderThanWhatTheOverlayForgotIsNotSent(t *testing.T) {
-	r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{ResumeTs: 4})
-	r.service.config.Backfill.Gate = headroom.NewGate(1e15, 0)
-	r.beginOverlay()
-	if err := r.transmit(&pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("f000"), CommitTS: 6})}); err != nil {
-		t.Fatal(err)
-	}
-	if err := r.sendPages(t.Context(), snapshotRequest, []backfill.Page{newPage(1, 1)}); !errors.Is(err, errOvertaken) {
-		t.Errorf("a row at 5 followed a change at 6: %v", err)
+	for why, c := range map[string]struct {
+		memory   int64
+		resolved uint64
+	}{"memory is short": {}, "the page's job has ended, and the leg has passed the change": {1 << 30, 7}} {
+		r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{ResumeTs: 4})
+		r.service.config.Backfill.Gate = headroom.NewGate(1e15, c.memory)
+		r.beginOverlay()
+		if err := r.transmit(&pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("f000"), CommitTS: 6}), ResolvedTs: c.resolved}); err != nil {
+			t.Fatal(err)
+		}
+		if err := r.sendPages(t.Context(), snapshotRequest, []backfill.Page{newPage(1, 1)}); !errors.Is(err, errOvertaken) {
+			t.Errorf("when %s, a row at 5 followed a change at 6: %v", why, err)
+		}
 	}
 }
 
