@@ -23,6 +23,8 @@ const (
 	backlogTargets = 8
 	// Bulk work may always have one part in floorParts of the most that has passed, which fades by a part in fade each step.
 	floorParts, fade = 50, 6000
+	// A quantum is what the rate gives in quantumTime, within reason.
+	quantumTime, minQuantum = 30 * time.Millisecond, 4 << 10
 	// scarceFor is how many steps a resource counts as scarce after it was full.
 	scarceFor = 150
 )
@@ -94,6 +96,14 @@ func (c *controller) peak() float64 { return slices.Max(c.totals[:]) }
 func (c *controller) total() float64 { return c.totals[window-1] }
 
 func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor()) }
+
+// quantum returns the most bytes that bulk work should put on a link at once. A smaller page costs as much of a slot, so it has no bound without need.
+func (c *controller) quantum() int64 {
+	if !c.scarce() {
+		return math.MaxInt32
+	}
+	return max(int64(c.rate*quantumTime.Seconds()), minQuantum)
+}
 
 // scarce reports whether the resource is what limits bulk work.
 func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }

@@ -10,18 +10,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-const (
-	// plenty is how many like it a take that does not wait must leave room for.
-	plenty = 16
-	// A quantum is what the rate gives in quantumTime, within reason.
-	quantumTime, minQuantum = 30 * time.Millisecond, 4 << 10
-)
+// plenty is how many like it a take that does not wait must leave room for.
+const plenty = 16
 
 // Gate runs a queue.Budget by the clock. It is safe for concurrent use.
 type Gate struct {
 	origin time.Time
 	memory int64
-	// quantum is unbounded unless the rate is short of something.
+	// quantum is unbounded unless the link is short.
 	quantum atomic.Int64
 
 	mu     sync.Mutex
@@ -138,11 +134,6 @@ func (g *Gate) setRate(bytesPerSecond float64, shortage string) {
 		g.budget.SetRate(bytesPerSecond, time.Since(g.origin))
 		g.shortage = shortage
 	})
-	quantum := int64(math.MaxInt32)
-	if shortage != "" {
-		quantum = max(int64(bytesPerSecond*quantumTime.Seconds()), minQuantum)
-	}
-	g.quantum.Store(quantum)
 }
 
 // Used returns all the bytes let through so far, and the memory that is lent now.

@@ -180,6 +180,7 @@ func (g *Governor) limitLocked(gate *Gate, link *resource) {
 		shortage = fmt.Sprintf("spare capacity on the %s of puller %s", tightest.name, g.config.Self)
 	}
 	gate.setRate(min(link.rate, g.processors.rate), shortage)
+	gate.quantum.Store(link.quantum())
 }
 
 // Shed returns how many of its standby slices the puller should not follow.
