@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -60,6 +63,7 @@ func (s *subscription) keys() record.Ranges {
 // edit changes the subscription a few times, often before its consumers have taken in the last change.
 func (s *subscription) edit(ctx, faults context.Context) error {
 	for range 1 + s.random.IntN(3) {
+		before := slices.Clone(s.bands)
 		var err error
 		switch n := s.random.IntN(12); {
 		case s.current().Retried:
@@ -71,6 +75,10 @@ func (s *subscription) edit(ctx, faults context.Context) error {
 		default:
 			err = s.seek(ctx, s.drawStart(s.random.IntN(4)))
 		}
+		if s.fleet.HoldsLapse && (status.Code(err) == codes.OutOfRange || status.Code(err) == codes.FailedPrecondition) {
+			s.bands = before
+			err = s.recoverFromRefusal(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -80,6 +88,14 @@ func (s *subscription) edit(ctx, faults context.Context) error {
 		}
 	}
 	return nil
+}
+
+// recoverFromRefusal seeks a subscription that cannot be changed, since the history at its position is gone.
+func (s *subscription) recoverFromRefusal(ctx context.Context) error {
+	if err := s.fleet.refused(ctx, s.name, s.current().StartTS); err != nil {
+		return err
+	}
+	return s.seek(ctx, start{snapshot: true})
 }
 
 // changeKeys adds, removes or rescans one or two bands.

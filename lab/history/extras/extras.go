@@ -33,9 +33,9 @@ func All() Set {
 	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches}
 }
 
-// Default returns the extras that a run has unless it names its own.
+// Default leaves out three extras, with which the small pullers of an even seed can take minutes to catch up.
 func Default() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling}
+	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches}.Has)
 }
 
 // Has reports whether the set holds an extra.

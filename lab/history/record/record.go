@@ -105,7 +105,7 @@ type Edit struct {
 	Parts   []Share
 }
 
-// Refusal is a create, seek or import that was told that its history is gone.
+// Refusal is a create, seek, import or change that was told that its history is gone.
 type Refusal struct {
 	Subscription string
 	// SafePoint was read from the store after the refusal.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/history/verify"
 )
@@ -101,6 +103,9 @@ func TestChangesOfParts(t *testing.T) {
 		{"a moved key does not come", verify.Replica, func(p *play) { drop(part(p, 1), 2) }},
 		{"a new part skips what was not acknowledged", verify.Resume, func(p *play) { part(p, 1).Events[0].TS = 28 }},
 		{"a watermark below the old parts'", verify.Monotonic, func(p *play) { part(p, 0).Events[2] = watermark(49) }},
+		{"a part that still exists is refused", verify.Errors, func(p *play) {
+			p.third.Events, p.third.Code, p.third.Ended = nil, codes.InvalidArgument, 420
+		}},
 		{"a new generation", verify.Start, func(p *play) { p.Generations[1].Number = 2 }},
 		{"an old part's consumer goes on", verify.Takeover, func(p *play) {
 			p.Generations[1].Streams[0].Events[1].At, p.Generations[1].Streams[0].Events[2].At = 580, 581

@@ -118,6 +118,13 @@ func (s *stream) maybeDeleted() bool {
 	return deleted(s.g.Generation) || slices.ContainsFunc(s.g.later, deleted)
 }
 
+// maybePartless reports whether a change of parts can have done away with the stream's part before it opened.
+func (s *stream) maybePartless() bool {
+	return len(s.Events) == 0 && slices.ContainsFunc(s.g.later, func(g *record.Generation) bool {
+		return g.Divides != nil && g.Divides.Began < s.Ended && len(g.Parts) <= s.Part
+	})
+}
+
 // needed returns a timestamp below which the stream had no use for history when it ended.
 func (s *stream) needed() uint64 {
 	if s.place != nil {
@@ -139,8 +146,10 @@ func (s *stream) checkEnd() {
 		explained = s.Via == record.GRPC // the Go client reconnects by itself
 	case codes.Aborted:
 		explained = s.maybeReplaced()
-	case codes.NotFound, codes.InvalidArgument:
-		explained = s.maybeDeleted() // its position may belong to no subscription any more
+	case codes.NotFound:
+		explained = s.maybeDeleted()
+	case codes.InvalidArgument:
+		explained = s.maybeDeleted() || s.maybePartless() // its position or its part may exist no more
 	case codes.OutOfRange:
 		s.g.result.Counts.HistoryGone++
 		// History is held for the part's present consumer alone.

@@ -28,7 +28,7 @@ type truth struct {
 	versions map[string][]version
 	// changes ascend by timestamp.
 	changes []change
-	// keys numbers every key that ever had a value, or was written.
+	// keys numbers every account, and every key that ever had a value or was written.
 	keys     []string
 	numbers  map[string]int
 	accounts map[string]bool
@@ -37,7 +37,7 @@ type truth struct {
 func newTruth(h *record.History, result *Result) *truth {
 	t := &truth{versions: map[string][]version{}, numbers: map[string]int{}, accounts: map[string]bool{}}
 	for _, key := range h.Accounts {
-		t.accounts[key] = true
+		t.accounts[key], t.versions[key] = true, []version{{}} // one that is never written still counts towards the whole bank
 	}
 	for key, value := range h.Initial {
 		t.versions[key] = []version{{0, value}}
