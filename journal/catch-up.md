@@ -56,9 +56,12 @@ So do spills and a leg's progress by range, which key order needs.
 - **The log is not always in time order.** A feed's own catch-up is logged shard by shard. A consumer that comes back to such a stretch gets a refill too.
 - Trying a refill for every leg behind the log cost `laggard.yaml` 5 s, and a higher threshold did not help. A stream that has just outlasted the log owes more than the disk holds, so it does not try.
 - Hundreds of small files took 1.6 times the disk's limit. Scratch files are now counted in blocks.
+- The history check found a rolling snapshot's row after its key's later changes. A cancelled job forgot pages that its leg could still send, and a refill goes on sending for longer than the log does.
+  That fits the record, and a unit test shows the fault, but the run was not reproduced.
 
 ## What is left
 
+- With pullers of 64 MiB, two runs of the history check with a flapping consumer had streams refused for want of memory, and one of them never caught up. Whether refills are to blame is not known.
 - With 2 KB rows and a sixth of the disk, the flapping consumer needs the store at about 40 times its write rate. It was fresh at 41 s in one run, and never in three on a starved machine.
 - The next refill is not read while the last is sent, and a gate is not charged for the rows that the store sends above a refill's end.
 - None of this was run at Larkspur's size.
