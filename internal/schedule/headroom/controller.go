@@ -83,7 +83,7 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	if wasQueued { // one burst says nothing of the capacity
 		c.capacity, c.share, c.stepsSinceFull = c.peak(), safeShare, 0
 	}
-	c.rate = max(min(c.spare()*c.share, c.peak()-c.live)-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor())
+	c.rate = max(min(c.spare()*c.share, c.leftOf(c.peak()))-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor())
 	if c.rate == c.floor() && (queue > c.target || growing) {
 		c.overloadedSteps++
 	}
@@ -95,7 +95,10 @@ func (c *controller) peak() float64 { return slices.Max(c.totals[:]) }
 
 func (c *controller) total() float64 { return c.totals[window-1] }
 
-func (c *controller) spare() float64 { return max(c.capacity-c.live, c.floor()) }
+func (c *controller) spare() float64 { return max(c.leftOf(c.capacity), c.floor()) }
+
+// leftOf returns what live work leaves of a rate. A read is charged before its bytes arrive, so live work can seem less than nothing.
+func (c *controller) leftOf(rate float64) float64 { return rate - max(c.live, 0) }
 
 // quantum returns the most bytes that bulk work should put on a link at once. A smaller page costs as much of a slot, so it has no bound without need.
 func (c *controller) quantum() int64 {

@@ -67,6 +67,18 @@ func TestAQueueOfAnotherCauseIsForgottenOnceMoreHasPassed(t *testing.T) {
 	}
 }
 
+func TestReadsThatArriveAfterTheyAreChargedCostNoRate(t *testing.T) {
+	c := newController(linkTarget, linkFloor)
+	for range 10 {
+		c.step(0, 0, -20e6, 20e6)
+		for range 5 {
+			if c.step(0, 0, 4e6, 0); c.rate < openingRate {
+				t.Fatalf("with no queue the rate fell to %.0f", c.rate)
+			}
+		}
+	}
+}
+
 func TestOverloadIsSaidWhileLiveWorkAloneQueues(t *testing.T) {
 	l := newLink(1, 100e6, 1.2)
 	if l.run(5 * time.Second); !l.overloaded() || l.rate != l.floor() {
