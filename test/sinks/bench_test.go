@@ -223,6 +223,7 @@ func runSinkBeside(b *testing.B, r *rig, outage bool) {
 			worst = max(worst, last)
 		}
 	}
+	b.Logf("the sink lagged by up to %s, and at the end by %s", worst, last) // A failed run prints no metric.
 	b.ReportMetric(worst.Seconds(), "sink_lag_max_s")
 	b.ReportMetric(last.Seconds(), "sink_lag_at_end_s")
 	b.ReportMetric(float64(refused.Load()), "refusals")
