@@ -11,7 +11,7 @@ on the link and the cores that standing subscriptions need.
 | A separate `sink run` program | Isolation | Someone must deploy and restart it |
 | A consumer above the merge, in any process that offers room | Nothing to deploy, and `--sinks` separates it when that matters | One more hop, over loopback at best |
 
-The last was built. The others were not, since the first gives up fencing and the second is the third with a flag. The hop and the merge cost about 3% of the process's CPU at a million rows a second.
+The last was built. The others were not, since the first gives up fencing and the second is the third with a flag. Receiving and merging the rows takes about 3% of the process's CPU at a million rows a second.
 A sink is scheduled like any consumer, so one that is behind gets only what the live ones leave. A part whose destination cannot be opened does not subscribe at all.
 
 ## Who runs a part
