@@ -20,6 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -94,11 +95,13 @@ func newWorld(t *testing.T, seed uint64) *world {
 		return nil
 	}
 	w.feed = feed.New(config)
+	pool := &backfill.Pool{Store: w.store, Gate: headroom.NewGate(plenty, plenty), Slots: broker, Disk: disk}
+	refills := refill.NewShelf(refill.Config{Backfill: pool, Log: log, Disk: disk})
 	w.legs = leg.NewService(leg.Config{
 		Catalog: oneSubscription{sub: &catalog.Subscription{Parts: []catalog.Part{{Ranges: keys.Set{keys.Everything}}}}},
 		Feed:    w.feed, Log: log, Sends: headroom.NewGate(plenty, plenty),
-		Backfill: &backfill.Pool{Store: w.store, Gate: headroom.NewGate(plenty, plenty), Slots: broker, Disk: disk},
-		Room:     func() headroom.Room { return headroom.Room{} }, Shed: func() keys.Set { return nil }, PlacementSilence: func() time.Duration { return 0 },
+		Backfill: pool, Refills: refills,
+		Room: func() headroom.Room { return headroom.Room{} }, Shed: func() keys.Set { return nil }, PlacementSilence: func() time.Duration { return 0 },
 		Layout: func() *pullerv1.Layout { return new(pullerv1.Layout) },
 	})
 
@@ -106,6 +109,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.stop = stop
 	w.parts.Go(func() { _ = broker.Run(ctx) })
 	w.parts.Go(func() { log.Run(ctx) })
+	w.parts.Go(func() { refills.Run(ctx) })
 	w.parts.Go(func() { w.feed.Run(ctx) })
 	w.parts.Go(func() {
 		for wait.Sleep(ctx, time.Duration(200+seed%3*400)*time.Millisecond) {
