@@ -65,5 +65,7 @@ The clock is most of the cost of a row. A flag set by a timer would be cheaper, 
 
 - The history check caught a row handed out 1 ms after the successor's first. A puller had been sent SIGTERM and had left the membership with leases outstanding, so nobody asked it.
   It now sends its clients away before it leaves. A closed connection also releases only after 0.25 s, for the row in hand.
+- It caught the same after a 5 s pause of etcd (seed 1220). The pullers had gone on granting on each other's word, and their memberships lapsed as etcd woke, so again nobody was asked.
+  A puller that has vouched for a peer within a term now makes successors wait out the whole of it.
 - A puller that had lost touch ended the call. That released leases which a client beyond the same partition still relied on. It now answers with a lease of no length, and the client hangs up.
 - One second to answer a renewal was too little on a machine with several times more work than cores. It is two.

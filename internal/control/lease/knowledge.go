@@ -19,7 +19,9 @@ type knowledge struct {
 	completeAt time.Time
 	// confirmedAt is the same, on etcd's own word.
 	confirmedAt time.Time
-	heard       map[string]hearsay
+	// vouchedAt is when it last answered a peer that grants leases on its word.
+	vouchedAt time.Time
+	heard     map[string]hearsay
 	// cutOff is the peers whose last answer was that they had lost etcd too.
 	cutOff map[string]bool
 }
@@ -127,6 +129,7 @@ func (s *Service) askPeers(ctx context.Context) {
 func (s *Service) Witness(_ context.Context, request *pullerv1.WitnessRequest) (*pullerv1.WitnessResponse, error) {
 	s.mu.Lock()
 	ago := min(time.Since(s.mu.confirmedAt), s.config.term)
+	s.mu.vouchedAt = time.Now()
 	s.mu.Unlock()
 	return &pullerv1.WitnessResponse{
 		Fences: s.config.Catalog.FencesAfter(request.Revision), ConfirmedAgoMs: uint64(ago.Milliseconds()) + 1,

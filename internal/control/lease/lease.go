@@ -20,8 +20,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
-// Term is the longest that a lease lasts. It is no longer than a puller's membership
-// outlasts its contact with etcd, so a puller that is no member has no lease outstanding.
+// Term is the longest that a lease lasts. It is no longer than a puller's membership outlasts
+// its contact with etcd, so a puller that is no member has only leases that a peer vouched for.
 const Term = 5 * time.Second
 
 // Config connects a Service to its puller.
@@ -169,7 +169,7 @@ func displaces(fence *pullerv1.Fence, reader *pullerv1.Reader) bool {
 	return sessions[reader.GetPart()] > reader.GetSession()
 }
 
-// Vacate waits until no lease that this puller granted is in the way of a part's new consumer.
+// Vacate waits until no lease that this puller granted or vouched for is in the way of a part's new consumer.
 func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (*pullerv1.VacateResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
@@ -215,6 +215,9 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.hear(request.Fence)
+	if !request.Current && time.Since(s.mu.vouchedAt) < s.config.term { // the puller that asked may be no member, and so be asked by nobody
+		leases = append(leases, lease{lapses: time.Now().Add(s.config.term)})
+	}
 	for l := range s.mu.leases[request.Fence.GetName()] {
 		switch {
 		case l.reader.GetSubscriptionId() != request.Fence.GetSubscriptionId():

@@ -161,6 +161,20 @@ func TestSuccessorOutwaitsALeaseThatItCannotReach(t *testing.T) {
 	}
 }
 
+func TestSuccessorOutwaitsALeaseFromAPullerThatIsNoLongerAMember(t *testing.T) {
+	w := newWorld(t, 2*time.Second)
+	old := w.takeOver(0)
+	w.b.age()
+	w.b.askPeers(t.Context())
+	asked := time.Now()
+	_, answer := w.hold(w.b, old)
+	w.a.config.Peers = func() []string { return nil }
+	<-w.awaitTurn(w.takeOver(0))
+	if left := time.Until(asked.Add(time.Duration(answer.ValidMs) * time.Millisecond)); left > 0 {
+		t.Errorf("the predecessor's lease has %s left", left)
+	}
+}
+
 func TestPullerWithoutEtcdGrantsLeasesOnlyOnItsPeersWord(t *testing.T) {
 	for name, test := range map[string]struct {
 		cut    func(*world)
