@@ -60,6 +60,8 @@ func (h *History) plan(r *read, mostBytes int) {
 	r.maxBytes = min(max(4*int(r.job.meanBytes), minPageBytes), mostBytes, maxPageBytes)
 }
 
+func (*History) needs(r *read) uint64 { return r.oldest }
+
 func (*History) advance(t *task, done keys.Step) {
 	if done.TS < t.history.newest || done.Start > t.span.Start {
 		t.history.partial = done

@@ -276,6 +276,17 @@ func TestCollectedHistoryIsAnError(t *testing.T) {
 	})
 }
 
+func TestARollingPageThatTheStoreCollectedUnderIsReadAgain(t *testing.T) {
+	store := newFakeStore(1, 1)
+	store.safepoint = snapshotTS
+	run(t, store, func(f *fixture) {
+		var calls atomic.Uint64
+		request := snapshot(keys.Everything)
+		request.Source = &Snapshot{TS: func() uint64 { return min(snapshotTS-2+calls.Add(1), snapshotTS) }}
+		f.read(request)
+	})
+}
+
 func TestABusyNodeIsAskedSeldomAndEndsNothing(t *testing.T) {
 	store := newFakeStore(1, 200)
 	run(t, store, func(f *fixture) {

@@ -34,6 +34,8 @@ type Source interface {
 	plan(r *read, mostBytes int)
 	// read calls r.acquire and sets r.page. An error is final unless it is a setback.
 	read(ctx context.Context, r *read) error
+	// needs returns the timestamp as of which the store must have r's keys, were they read now.
+	needs(r *read) uint64
 	// advance moves t past a page that is delivered.
 	advance(t *task, done keys.Step)
 }
@@ -135,9 +137,11 @@ func (t *task) setback(err error) setback {
 func (r *read) checkSafepoint(ctx context.Context) error {
 	for {
 		safepoint, err := r.job.pool.Store.Safepoint(ctx)
-		switch {
-		case err == nil && safepoint > r.oldest:
-			return &GoneError{Needed: r.oldest, Safepoint: safepoint}
+		switch needed := r.job.request.Source.needs(r); {
+		case err == nil && safepoint > needed:
+			return &GoneError{Needed: needed, Safepoint: safepoint}
+		case err == nil && safepoint > r.oldest: // a rolling snapshot's position has moved on, and its hold with it
+			return setback("a page to be read again")
 		case err == nil:
 			return nil
 		}

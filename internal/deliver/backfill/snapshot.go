@@ -84,6 +84,8 @@ func (s *Snapshot) maxRows(r *read) int {
 	return state.maxRows
 }
 
+func (s *Snapshot) needs(*read) uint64 { return s.TS() }
+
 func (*Snapshot) advance(t *task, done keys.Step) { t.span.Start = done.End }
 
 func (s *Snapshot) read(ctx context.Context, r *read) error {
