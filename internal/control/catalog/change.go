@@ -213,7 +213,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	}
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))
-		head.Sessions = slices.Repeat([]uint64{slices.Max(head.Sessions) + 1}, len(shape.parts))
+		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))
 	}
 	if len(edit.scan) > 0 {
 		// An exact snapshot that is under way takes more keys in its stride, but cannot see what was imported after it.

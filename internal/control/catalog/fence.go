@@ -6,6 +6,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // watchPoll is how often a wait for the watch looks at the cache.
@@ -32,6 +33,15 @@ func (c *Catalog) awaitRevision(ctx context.Context, revision int64) error {
 	})
 	return err
 }
+
+// nextSession returns one that is above session, and above all that were given out under the same name before ts.
+// It counts in microseconds, which JavaScript's numbers hold exactly.
+func nextSession(session, ts uint64) uint64 {
+	return max(session, uint64(tso.Time(ts).UnixMicro())) + 1
+}
+
+// FirstSession returns that of the first consumer of each part.
+func (s *Subscription) FirstSession() uint64 { return nextSession(0, s.ID) }
 
 // Fence returns s's current sessions.
 func (s *Subscription) Fence() *pullerv1.Fence {

@@ -54,7 +54,9 @@ func TestStoredFormat(t *testing.T) {
 		must(etcd.Put(w.ctx, key, string(value)))
 	}
 	old := w.openOn(etcd)
-	if got, want := must(old.Export(w.ctx)), must(w.Export(w.ctx)); !proto.Equal(got, want) {
+	want := must(w.Export(w.ctx))
+	want.Subscriptions[0].Parts[1].Session = 1 // format 1 numbered sessions from there
+	if got := must(old.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)
 	}
 	orders := old.Cached("orders")

@@ -192,7 +192,7 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 		if err := check(sub); err != nil {
 			return err
 		}
-		head.Sessions[part]++
+		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)
 		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
 		return nil
 	})

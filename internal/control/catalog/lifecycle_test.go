@@ -46,13 +46,29 @@ func TestRacingCreatesMakeOneSubscription(t *testing.T) {
 	}
 }
 
+// A consumer that reconnects without a position is known by its session alone.
+func TestANewSubscriptionReusesNoSessionOfADeletedOne(t *testing.T) {
+	w := newWorld(t)
+	var last uint64
+	for range 3 {
+		w.create("orders", 1, span("a", "z"))
+		session := must(w.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session
+		if session <= last || session >= 1<<53 {
+			t.Errorf("session %d followed %d", session, last)
+		}
+		last = session
+		check(t, w.Delete(w.ctx, "orders"))
+		w.fake.Advance(time.Millisecond)
+	}
+}
+
 func TestRacingTakeoversGetSessionsOfTheirOwn(t *testing.T) {
 	w := newWorld(t)
-	w.create("orders", 1, span("a", "z"))
+	before := w.create("orders", 1, span("a", "z")).FirstSession() - 1
 	sessions := make([]uint64, 6)
 	var group sync.WaitGroup
 	for i := range sessions {
-		group.Go(func() { sessions[i] = must(w.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session })
+		group.Go(func() { sessions[i] = must(w.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session - before })
 	}
 	group.Wait()
 	if slices.Sort(sessions); !slices.Equal(sessions, []uint64{1, 2, 3, 4, 5, 6}) {

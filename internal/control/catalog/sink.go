@@ -31,8 +31,8 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 		}
 		head.Spec.Sink = uri
 		head.SinkVersion++
-		for part := range head.Sessions {
-			head.Sessions[part]++
+		for part, session := range head.Sessions {
+			head.Sessions[part] = nextSession(session, sub.ID)
 		}
 		return nil
 	})

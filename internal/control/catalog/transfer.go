@@ -217,7 +217,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		// The export does not know what was numbered after it.
 		in.head.ImportTs = now
 		for part, session := range in.head.Sessions {
-			in.head.Sessions[part] = max(session+1, now)
+			in.head.Sessions[part] = nextSession(session, now)
 		}
 		if edition := in.shape.editions.current(); edition > now {
 			return inFuture(edition, now)

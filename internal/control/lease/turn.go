@@ -21,10 +21,12 @@ const partingTime = 250 * time.Millisecond
 func (s *Service) TurnWait(reader *pullerv1.Reader) time.Duration {
 	sub := s.config.Catalog.Cached(reader.Name)
 	switch {
-	case reader.Session <= 1: // a peek, or the first consumer
+	case reader.Session == 0: // a peek
 		return 0
 	case sub == nil:
 		return s.config.term
+	case reader.Session == sub.FirstSession() && sub.ID == reader.SubscriptionId:
+		return 0
 	}
 	return max(time.Until(sub.Learned.Add(s.config.term)), 0)
 }
