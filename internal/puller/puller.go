@@ -202,7 +202,7 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 
 func (p *Puller) assemble(now uint64) {
 	config := &p.config
-	disk := scratch.Open(config.DataDir, config.DiskLimit)
+	disk := scratch.Open(config.DataDir, config.DiskLimit/64*63) // the file system's own records take some
 	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Probe: p.store.Probe, Logger: config.Logger, Metrics: config.Metrics})
 	p.log = changelog.New(changelog.Config{
 		Disk: disk, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
