@@ -61,11 +61,10 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 			return nil, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
 		}
 		reader.Session = sub.Parts[reader.Part].Session
-		// The predecessor's last acknowledgement may have come meanwhile, and cover rows that a clear would delete.
-		if len(start.Clear.Bounds()) > 0 {
-			if _, err := s.config.Catalog.Refresh(ctx, sub.Name); err != nil {
-				return nil, err
-			}
+		// The predecessor's last acknowledgement may have come meanwhile. A stream that began before it would
+		// put older rows in the consumer's copy, and after a crash the next would start beyond their changes.
+		if _, err := s.config.Catalog.Refresh(ctx, sub.Name); err != nil {
+			return nil, err
 		}
 		if start, err = s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition); err != nil {
 			return nil, err

@@ -151,6 +151,31 @@ func TestPullerThatMissedATakeoverRefusesTheOldSession(t *testing.T) {
 	catalogtest.WantError(t, err, codes.Aborted, "taken over")
 }
 
+// beforeTakeOver is a catalog in which something happens just before each takeover.
+type beforeTakeOver struct {
+	Catalog
+	happen func()
+}
+
+func (c beforeTakeOver) TakeOver(ctx context.Context, name string, part uint32, replaces *uint64) (*catalog.Subscription, error) {
+	c.happen()
+	return c.Catalog.TakeOver(ctx, name, part, replaces)
+}
+
+func TestASuccessorBeginsAtAnAcknowledgementThatRacedItsTakeover(t *testing.T) {
+	f := newFixture(t)
+	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	sleeper, acked := f.sleeper(), f.sub.StartTS+1
+	sleeper.config.Catalog = beforeTakeOver{sleeper.config.Catalog, func() {
+		if err := f.catalog.Ack(t.Context(), "orders", token(old, acked)); err != nil {
+			t.Error(err)
+		}
+	}}
+	if plan := catalogtest.Must(sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders"})); plan.ResumeTs != acked {
+		t.Errorf("it begins at %d, want %d", plan.ResumeTs, acked)
+	}
+}
+
 func TestPullerThatMissedASeekOpensAPeekAfterIt(t *testing.T) {
 	f := newFixture(t)
 	sleeper := f.sleeper()
