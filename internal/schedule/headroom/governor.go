@@ -16,7 +16,7 @@ import (
 
 const (
 	// Live work meets the processors' queue at each of several goroutines.
-	processorTarget = 2 * time.Millisecond
+	processorTarget = 5 * time.Millisecond
 	// Bulk work gets at least so many bytes a second of a link, and of each processor.
 	linkFloor, processorFloor = 64 << 10, 4 << 20
 )
@@ -116,11 +116,15 @@ func (g *Governor) step() {
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	runnable := g.runQueue.delay()
 	g.processors.step(runnable, runnable*backlogTargets, 0, max(read, sent))
-	if runnable > processorTarget { // that delays echoes and the reading of feeds too
+	if 2*runnable > trip.target() { // that delays echoes and the reading of feeds too
 		inQueue, outQueue, inDelay = 0, 0, 0
 	}
-	g.inbound.step(g.inbound.withLoss(inQueue, in), inDelay, float64(in.bytes)/seconds-read, read)
-	g.outbound.step(g.outbound.withLoss(outQueue, out), outDelay, float64(out.bytes)/seconds-sent, sent)
+	inQueue, outQueue = g.inbound.withLoss(inQueue, in), g.outbound.withLoss(outQueue, out)
+	if !g.config.Sockets.useLink() {
+		inQueue, outQueue, inDelay, outDelay = 0, 0, 0, 0
+	}
+	g.inbound.step(inQueue, inDelay, float64(in.bytes)/seconds-read, read)
+	g.outbound.step(outQueue, outDelay, float64(out.bytes)/seconds-sent, sent)
 	g.inbound.note(g.inbound.total())
 	g.outbound.note(g.outbound.total())
 	g.processors.note((now.processorTime - g.last.processorTime).Seconds() / seconds)

@@ -25,9 +25,11 @@ type Sockets struct {
 }
 
 type socket struct {
-	conn   syscall.RawConn
-	last   socketState
-	lastAt time.Time
+	conn syscall.RawConn
+	// loopback says that it crosses no link.
+	loopback bool
+	last     socketState
+	lastAt   time.Time
 }
 
 // socketState is the kernel's account of one connection.
@@ -78,10 +80,17 @@ func (s *Sockets) add(conn net.Conn, err error) (net.Conn, error) {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.open = append(s.open, &socket{conn: raw, lastAt: time.Now()})
+			s.open = append(s.open, &socket{conn: raw, loopback: tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback(), lastAt: time.Now()})
 		}
 	}
 	return conn, err
+}
+
+// useLink reports whether any connection leaves the machine. If none does, whatever delays them is no link.
+func (s *Sockets) useLink() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.open, func(socket *socket) bool { return !socket.loopback })
 }
 
 func (s *Sockets) sense() (in, out flow) {
