@@ -41,6 +41,9 @@ func (g *Guard) admitStream(ctx context.Context, streams int64) error {
 	}
 	// Idle streams may not fill the heap: there must be room for the moment when all have something to send.
 	done, err := g.promise(ctx, streamBytes, min(streams*streamBytes, 2*g.transitBytes))
+	if status.Code(err) == codes.ResourceExhausted { // nothing is wrong with the call, and consumers take this code to another puller
+		return status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
 	if err == nil {
 		// By then its goroutines have started, so that the next collection will count them.
 		time.AfterFunc(maxPatience, done)
