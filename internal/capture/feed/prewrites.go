@@ -70,7 +70,8 @@ func (t *lockTable) put(s *shard, row *tikv.Row, now uint64) (grown int64) {
 		return 0 // an older write, or a heartbeat
 	default:
 		differs := l.delete || len(l.value()) > 0 && !bytes.Equal(l.value(), row.Value)
-		l.disputed = !s.initialized && row.Generation == l.generation && (l.disputed || differs)
+		unsettled := !s.initialized || l.disputed && len(row.Value) == 0 // a heartbeat does not repeat a long value
+		l.disputed = unsettled && row.Generation == l.generation && (l.disputed || differs)
 		grown = -l.bytes()
 	}
 	size := len(row.Key) + len(row.Value) + len(row.OldValue)

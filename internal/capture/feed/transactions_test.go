@@ -87,7 +87,7 @@ func TestLockIsAsOldAsItsPrewrite(t *testing.T) {
 // Each flush of a pipelined transaction replaces the key's lock, and TiKV does not say which is the later.
 func TestKeyWrittenTwiceInOneTransaction(t *testing.T) {
 	first, second, deletion, end := prewrite("b", "first", 110), prewrite("b", "second", 110), erase(prewrite("b", "", 110)), commit("b", 110, 120)
-	short := end
+	short, heartbeat := end, prewrite("b", "", 110)
 	short.Value = second.Value
 	for name, test := range map[string]struct {
 		rows []tikv.Row
@@ -101,6 +101,7 @@ func TestKeyWrittenTwiceInOneTransaction(t *testing.T) {
 		"a long put overtakes the scan":    {[]tikv.Row{second, first, initialized, end}, nil},
 		"a put overtakes a scanned delete": {[]tikv.Row{second, deletion, end, initialized}, nil},
 		"a later put settles it":           {[]tikv.Row{deletion, first, initialized, second, end}, []string{"PUT b=second@120"}},
+		"a heartbeat settles nothing":      {[]tikv.Row{second, deletion, initialized, heartbeat, end}, nil},
 		"the same put twice":               {[]tikv.Row{second, second, initialized, end}, []string{"PUT b=second@120"}},
 	} {
 		t.Run(name, func(t *testing.T) {
