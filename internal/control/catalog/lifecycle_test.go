@@ -125,3 +125,13 @@ func TestSeek(t *testing.T) {
 	_, err = w.ReadAcked(w.ctx, old, 0)
 	wantError(t, err, codes.Aborted, "seek")
 }
+
+// The first session waits for no predecessor, and an earlier release's consumer has a session that counts from 1.
+func TestOnlyAPartsFirstConsumerGetsTheFirstSession(t *testing.T) {
+	sub := newWorld(t).create("orders", 1, span("a", "z"))
+	for _, session := range []uint64{1, 7, sub.FirstSession()} {
+		if next := nextSession(session, sub.ID); next <= sub.FirstSession() {
+			t.Errorf("session %d follows %d, and the first is %d", next, session, sub.FirstSession())
+		}
+	}
+}
