@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
@@ -151,22 +152,26 @@ func TestPullerThatMissedATakeoverRefusesTheOldSession(t *testing.T) {
 	catalogtest.WantError(t, err, codes.Aborted, "taken over")
 }
 
-// beforeTakeOver is a catalog in which something happens just before each takeover.
-type beforeTakeOver struct {
-	Catalog
+// beforeTxn is an etcd in which something happens just before each transaction.
+type beforeTxn struct {
+	clientv3.KV
 	happen func()
 }
 
-func (c beforeTakeOver) TakeOver(ctx context.Context, name string, part uint32, replaces *uint64) (*catalog.Subscription, error) {
-	c.happen()
-	return c.Catalog.TakeOver(ctx, name, part, replaces)
+func (kv beforeTxn) Txn(ctx context.Context) clientv3.Txn {
+	kv.happen()
+	return kv.KV.Txn(ctx)
 }
 
+// The acknowledgement lands between the takeover's read and its write, and does not fail that write.
 func TestASuccessorBeginsAtAnAcknowledgementThatRacedItsTakeover(t *testing.T) {
 	f := newFixture(t)
-	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
-	sleeper, acked := f.sleeper(), f.sub.StartTS+1
-	sleeper.config.Catalog = beforeTakeOver{sleeper.config.Catalog, func() {
+	old, acked := f.open(new(fairfeedv1.SubscribeRequest)).Reader, f.sub.StartTS+1
+	etcd := clientv3.NewCtxClient(t.Context())
+	etcd.KV = f.catalogConfig.Etcd.KV
+	f.catalogConfig.Etcd = etcd
+	sleeper := f.sleeper()
+	etcd.KV = beforeTxn{etcd.KV, func() {
 		if err := f.catalog.Ack(t.Context(), "orders", token(old, acked)); err != nil {
 			t.Error(err)
 		}
