@@ -2,17 +2,24 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/tikv"
 
+	"github.com/fairfeed/fairfeed/lab/store"
+	"github.com/fairfeed/fairfeed/lab/store/node"
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
 
@@ -88,6 +95,83 @@ func TestOlderFlushFromTheScanFollowsANewerLiveOne(t *testing.T) {
 		})
 		return slices.Equal(sizes, []uint64{generation, generation - 1, 0})
 	})
+}
+
+// relayUntil stands between a node and placement. It breaks the first link on which placement sends fatal, which never arrives.
+func (c *cluster) relayUntil(fatal []byte) (address string, broken *atomic.Bool) {
+	listener, broken := must(net.Listen("tcp", "127.0.0.1:0")), new(atomic.Bool)
+	c.t.Cleanup(func() { _ = listener.Close() })
+	relay := func(near net.Conn) {
+		defer func() { _ = near.Close() }()
+		far, err := net.Dial("tcp", c.placement.Endpoints[0].Listen)
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(far, near)
+			_ = far.Close()
+		}()
+		var all []byte
+		for chunk := make([]byte, 1<<16); ; {
+			n, err := far.Read(chunk)
+			all = append(all[max(len(all)-len(fatal), 0):], chunk[:n]...)
+			if err != nil || bytes.Contains(all, fatal) && !broken.Swap(true) {
+				return
+			}
+			_, _ = near.Write(chunk[:n])
+		}
+	}
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go relay(near)
+		}
+	}()
+	return listener.Addr().String(), broken
+}
+
+func TestRegistrationEndsOrHearsOfAFlushThatItsNodeMissed(t *testing.T) {
+	c := newCluster(t, quietNode...)
+	key, later, startTS := []byte("order"), bytes.Repeat([]byte("later"), 60), c.now()
+	relay, broken := c.relayUntil(later)
+	c.stopNode[0]()
+	c.launch(node.Run, store.Config{Scenario: c.scenario, Dir: c.nodeDirs[0], Placement: relay, Endpoints: freePorts()})
+	var region *pdpb.Region
+	locked := func() (value []byte, served bool) {
+		if region = c.regionAt(23); region.Leader.GetStoreId() == 0 {
+			return nil, false
+		}
+		kv, where := c.kv(region)
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second) // the address may still be the stopped node's
+		defer cancel()
+		reply, err := kv.KvBufferBatchGet(ctx, &kvrpcpb.BufferBatchGetRequest{Context: where, Keys: [][]byte{key}, Version: startTS})
+		for _, pair := range reply.GetPairs() {
+			value = pair.Value
+		}
+		return value, err == nil && reply.RegionError == nil
+	}
+	c.until("the node is back", func() bool { _, served := locked(); return served })
+	stream, _ := c.register(region, startTS)
+	c.flush(region, startTS, 1)
+
+	kv, where := c.kv(region)
+	_, _ = kv.KvFlush(c.ctx, &kvrpcpb.FlushRequest{
+		Context: where, Mutations: []*kvrpcpb.Mutation{{Key: key, Value: later}}, PrimaryKey: key, StartTs: startTS, Generation: 2, LockTtl: 600_000,
+	})
+	c.until("the node has the later lock", func() bool { value, _ := locked(); return bytes.Equal(value, later) })
+	if !broken.Load() {
+		t.Fatal("the node missed nothing")
+	}
+	kv, where = c.kv(region)
+	commitTS := c.now()
+	must(kv.KvCommit(c.ctx, &kvrpcpb.CommitRequest{Context: where, Keys: [][]byte{key}, StartVersion: startTS, CommitVersion: commitTS}))
+	rows, ended := readTo(stream, commitTS)
+	if ended == nil && !slices.ContainsFunc(rows, func(r *cdcpb.Event_Row) bool { return bytes.Equal(r.Value, later) }) {
+		t.Errorf("the feed has %s", outline(rows))
+	}
 }
 
 func TestPipelinedStreamLeavesNoLockAndKeepsItsWord(t *testing.T) {
