@@ -10,6 +10,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
+// bytesPerPositionByte keeps a snapshot's positions to a hundredth of its stream.
+const bytesPerPositionByte = 100
+
 // scannedPages is one message of a snapshot. A position counts it only from ts on, so
 // that it never rests on a row or a change which its consumer may still forget.
 type scannedPages struct {
@@ -41,6 +44,12 @@ func (m *merger) moved() bool {
 	return ts > m.at.TS || m.countedAt(ts) > 0
 }
 
+// affordsCheckpoint spaces a snapshot's large positions by what is delivered between them.
+// Were they spaced by time alone, a consumer whose connections are shorter would never get one.
+func (m *merger) affordsCheckpoint() bool {
+	return m.unpaidBytes <= 0 || !slices.ContainsFunc(m.pieces, func(p *piece) bool { return p.merged.scanning })
+}
+
 // checkpoint reports the position. It is the same for every piece, however far
 // ahead some are, so that it promises a consumer no more than its watermark does.
 func (m *merger) checkpoint() error {
@@ -66,6 +75,7 @@ func (m *merger) checkpoint() error {
 	if err != nil {
 		return err
 	}
+	m.unpaidBytes = bytesPerPositionByte * len(token)
 	checkpoint := &fairfeedv1.Checkpoint{Position: token, ResumeTs: m.at.TS}
 	if len(m.at.Unscanned) == 0 && m.at.TS >= m.Plan.WatermarkFloor {
 		checkpoint.Watermark = m.at.TS

@@ -9,7 +9,6 @@ package merge
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -22,7 +21,7 @@ import (
 const (
 	// HeartbeatAfter is how long a stream may go without an event.
 	HeartbeatAfter = time.Second
-	// tickInterval is how often a snapshot's progress is checkpointed.
+	// tickInterval is the longest that a snapshot's progress waits for a checkpoint.
 	tickInterval = 250 * time.Millisecond
 )
 
@@ -80,6 +79,8 @@ type merger struct {
 	scanned    []scannedPages
 	snapshotTS uint64
 	lastEvent  time.Time
+	// unpaidBytes is how much more must be delivered before a snapshot's next checkpoint is worth its size.
+	unpaidBytes int
 
 	// After a split, each piece also remembers its siblings' changes, up to inheritedTS. A
 	// rewind makes that wrong up to voidTS: if they merged, it would strip the replay.
@@ -157,7 +158,7 @@ func (m *merger) handle(r report) error {
 	message, merged := r.message, &r.piece.merged
 	merged.waitingFor = message.WaitingFor
 	if len(message.Changes) > 0 {
-		m.lastEvent = time.Now()
+		m.lastEvent, m.unpaidBytes = time.Now(), m.unpaidBytes-len(message.Changes)
 		if err := m.Changes(message.Changes); err != nil {
 			return err
 		}
@@ -166,8 +167,7 @@ func (m *merger) handle(r report) error {
 	if message.Snapshot {
 		m.noteScanned(r.piece, message)
 	}
-	// A position is large during a snapshot, so until its last piece ends it waits for a tick.
-	if (message.ResolvedTs != 0 || message.Snapshot) && !slices.ContainsFunc(m.pieces, func(p *piece) bool { return p.merged.scanning }) && m.moved() {
+	if (message.ResolvedTs != 0 || message.Snapshot) && m.affordsCheckpoint() && m.moved() {
 		return m.checkpoint()
 	}
 	return nil

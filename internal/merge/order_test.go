@@ -109,3 +109,37 @@ func TestOldChangesKeepInStep(t *testing.T) {
 		})
 	}
 }
+
+// No time passes here, as for a consumer that keeps crashing before the first tick.
+func TestASnapshotIsCheckpointedByWhatItDelivers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		changes := change.Append(nil, &change.Change{Key: []byte("k"), Value: make([]byte, 1000), CommitTS: 1})
+		legs := scriptedLegs{newFakeCluster(1), func(_ bool, ts uint64, send deliver) (err error) {
+			for ; err == nil; ts++ {
+				err = send(&pullerv1.ReadResponse{Changes: changes, ResolvedTs: ts + 1})
+			}
+			return err
+		}}
+		legs.cut(nil, []string{"a"})
+		var messages, checkpoints int
+		err := Run(t.Context(), Config{
+			Plan:    &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Unscanned: legs.ranges.Proto(), Rolling: true, Layout: legs.layout},
+			Cluster: legs, Memory: budget.New(plenty),
+			Changes: func([]byte) error {
+				if messages++; messages == 1000 {
+					return errCaughtUp
+				}
+				return nil
+			},
+			Event: func(event *fairfeedv1.SubscribeResponse) error {
+				if event.GetCheckpoint() != nil {
+					checkpoints++
+				}
+				return nil
+			},
+		})
+		if !errors.Is(err, errCaughtUp) || checkpoints < 10 || checkpoints > 500 {
+			t.Errorf("%d checkpoints came in %d messages, and then %v", checkpoints, messages, err)
+		}
+	})
+}
