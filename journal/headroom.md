@@ -48,7 +48,7 @@ With that, a reserve showed no gain, and went.
 |---|---|
 | Shedding standbys as soon as live work alone queues | `tight-links-lose-a-puller.yaml`: lag 34 s, against 0.3 s |
 | Sending streams home from a shed slice | `links-shrink.yaml`: lag 82 s, against about 55 s; its links carry half of the load for 30 s |
-| The quantum | `thin-links.yaml`: lag 1.3 s, against 0.7 s. With it the newcomer takes 1.7 times its floor there, against 1.2 |
+| The quantum | `thin-links.yaml`: lag 1.3 s, against 0.7 s. Only links have one |
 | Forgetting a capacity that is exceeded | On separate machines, a hiccup while connecting held a 187 MB/s link's bulk work under 3 MB/s for 13 s |
 | Excusing the link for a wait for CPU | `tight-cpu.yaml` and `slow-machine.yaml` blamed links that had no limit |
 | Probation, and oldest first | `tight-links-too-many.yaml` on `1092ed5`: lag 5 to 7 s, and no newcomer went live |
@@ -58,10 +58,36 @@ With that, a reserve showed no gain, and went.
 - **An established leg that was behind could send a quarter more than its live rate.** On links that were four fifths full, that kept the queue standing, and registrations took 50 ms each. It is now a twentieth.
 - **A gateway's window on other pullers was cut to 128 KiB,** to bound stalled readers. Over round trips of 15 ms one of Larkspur's streams then stayed 80 s behind. It now follows the memory limit.
 - **A target of 1 ms for the processors** changed nothing at Larkspur's size: row latency p99 was 81 ms against 83, on a crowded host.
+  On a host that withheld a quarter of the CPU, 2 ms all but stopped a newcomer in `larkspur-chaos.yaml`. It is now 5 ms.
+- **Loopback was taken for a link.** Its round trips only measure the wait for CPU, so `slow-machine.yaml` blamed a link that did not exist. Storage nodes on loopback are not timed.
+- **Live work could be measured as less than nothing,** when more bulk bytes were granted than had yet passed. `large-shard-progress.yaml` failed with 39 s until that was clamped.
+- **The window on a node's reads went from 128 KiB to 1 MiB,** among other changes (`cd062b3`). [scale.md](scale.md) has the reason for the smaller one, which has not been measured again.
 
 ## What is still slow
 
 A newcomer takes 1.5 to 2.5 times what the spare capacity of all links together would allow. Its slices are fixed to two pullers each, so the fullest sets the pace while the others idle.
 Its finished slices also go live and take spare capacity from the rest. A standby that is shed and comes back reads its shards' history again, which was up to a gigabyte in a run.
 
-SEPARATE
+## Results
+
+Three seeds of `tight-links.yaml` on `e5db341` met every goal, and were live after 101, 105 and 87 s. Builds shortly before it missed the 0.6 s goal in some runs, with 0.60 to 0.98 s.
+
+| Scenario | Result |
+|---|---|
+| `tight-links-lose-a-puller.yaml`, three seeds | Lag about 0.3 s; the newcomer takes 2.1 to 3.6 times its floor |
+| `inbound-bound.yaml`, `wide-fan-out.yaml`, `thin-links.yaml` | Pass, at 1.03, 1.18 and 1.21 times the floor |
+| `uneven-links.yaml` | **Misses:** 1.5 to 1.9 times the floor, and lag up to 5.1 s |
+| `long-round-trips.yaml` | **Misses:** 1.85 times the floor |
+| `skewed-writes.yaml` | **Misses:** live after 122 to 140 s where 120 are allowed, and lag up to 17 s |
+
+## Separate machines
+
+`larkspur.yaml` with three pullers on 8-core machines, whose links were capped at 1,500 Mbit/s. The tunnels between them kept those machines 85 to 96% busy, and some hosts withheld a fifth of the CPU. **No run passed.** Every row was right.
+
+| Run | Cold start | Standing lag p99 | The newcomer |
+|---|---|---|---|
+| Best | 64 s | 2.08 s | Not live by 300 s |
+| Worst | 130 s | 83 s | Not live. A node had ten tasks where nine are allowed |
+
+`larkspur-chaos.yaml` on the same machines, with no cap, [collapsed](rolling-snapshots.md#exact-beside-rolling): the store sent over 100 GB of history.
+We have not traced why. The likely cause is that with nothing to spare, a leg that is behind gains only a twentieth, so it is still behind when the next fault comes.

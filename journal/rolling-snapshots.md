@@ -24,9 +24,39 @@ Both kinds of snapshot are one `backfill.Snapshot`, whose timestamp is a functio
 - **The overlay trusted the job to say which pages were still on their way.** A job that had ended named none, while its leg still sent the last of them under a rate limit. A stale row then followed its key's change:
   the history check's seed 14 left two keys wrong. Whatever the overlay forgets now raises the floor below which it refuses a page.
 - **Small tasks starved large ones** at the gate. A rolling newcomer's changes kept spending what was being saved up for its next page, and `tight-links.yaml` went live after 205 s.
+- **A snapshot was checkpointed four times a second,** since its positions are large. A consumer whose connections lasted 110 ms read the same rows 1,195 times, and never got one (the history check's seed 3021).
+  A checkpoint now also goes whenever a hundred times its size has been delivered.
 
 If the remembered keys outgrow their memory, they are forgotten, and a page older than they were ends the leg. The next leg reads it again.
 
 ## Exact beside rolling
 
-FIGURES
+One run each. To play the rolling ones, add `--set timeline.0.start=rolling` to `bin/fairfeed-lab run scenarios/NAME.yaml`.
+
+`larkspur.yaml` at `a2718f1`, on a quiet machine of 32 cores:
+
+| | Exact | Rolling |
+|---|---|---|
+| Standing lag, p99 and longest | 0.52 s, 0.71 s | 0.54 s, 0.67 s |
+| Row latency p99 (the goal is 50 ms) | **71 ms** | **70 ms** |
+| Live after | 109.7 s | 109.9 s |
+| Pages from the store | 6.52 GB | 6.50 GB |
+| History from the store, for all subscriptions | 1.40 GB | 1.22 GB |
+| Snapshot rows repeated | 0 | 0 |
+| The hold's greatest age | 112 s | 11 s |
+
+With no fault and a log that outlasts the scan, rolling buys only the younger hold.
+
+`larkspur-chaos.yaml` on separate 8-core machines, whose tunnels took most of their CPU. **Both runs failed** on freshness, though every row was right:
+
+| | Exact | Rolling |
+|---|---|---|
+| Standing lag p99 | 330 s | 383 s |
+| Live after | Not by 630 s | Not by 630 s |
+| History from the store | 138 GB | 109 GB |
+| Snapshot rows repeated | 16,361 | 4.8 million |
+| Changes repeated | 86 million | 45 million |
+| The hold's greatest age | 629 s | 493 s |
+
+We expected rolling to keep the hold young here too. But a rolling position is no newer than its slowest slice, and pages above it are read again after a crash.
+[headroom.md](headroom.md#separate-machines) has what went wrong on those machines.

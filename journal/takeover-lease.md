@@ -69,3 +69,6 @@ The clock is most of the cost of a row. A flag set by a timer would be cheaper, 
   A puller that has vouched for a peer within a term now makes successors wait out the whole of it.
 - A puller that had lost touch ended the call. That released leases which a client beyond the same partition still relied on. It now answers with a lease of no length, and the client hangs up.
 - One second to answer a renewal was too little on a machine with several times more work than cores. It is two.
+- An acknowledgement could race a takeover's write to the catalog (seed 2111). A test now plays that race.
+
+A puller forgets on restart that it has vouched for a peer. No run has shown harm from it.
