@@ -59,7 +59,7 @@ With that, a reserve showed no gain, and went.
 - **A gateway's window on other pullers was cut to 128 KiB,** to bound stalled readers. Over round trips of 15 ms one of Larkspur's streams then stayed 80 s behind. It now follows the memory limit.
 - **A target of 1 ms for the processors** changed nothing at Larkspur's size: row latency p99 was 81 ms against 83, on a crowded host.
   On a host that withheld a quarter of the CPU, 2 ms all but stopped a newcomer in `larkspur-chaos.yaml`. It is now 5 ms.
-- **Loopback was taken for a link.** Its round trips only measure the wait for CPU, so `slow-machine.yaml` blamed a link that did not exist. Storage nodes on loopback are not timed.
+- **Loopback was taken for a link.** Its round trips only measure the wait for CPU, so `slow-machine.yaml` blamed a link that did not exist. A puller whose storage nodes are all on loopback now blames no link.
 - **Live work could be measured as less than nothing,** when more bulk bytes were granted than had yet passed. `large-shard-progress.yaml` failed with 39 s until that was clamped.
 - **The window on a node's reads went from 128 KiB to 1 MiB,** among other changes (`cd062b3`). [scale.md](scale.md) has the reason for the smaller one, which has not been measured again.
 
