@@ -178,12 +178,12 @@ func (s *Service) identify(ctx context.Context, reader *pullerv1.Reader) (*catal
 	switch {
 	case sub.ID != reader.SubscriptionId:
 		return nil, status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", sub.Name)
-	case sub.Generation == reader.Generation && reader.Division < sub.Division:
+	case sub.Generation != reader.Generation:
+		return nil, status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q; subscribe again without a position", sub.Name)
+	case reader.Division < sub.Division:
 		return nil, position.Displaced(reader)
 	case part >= len(sub.Parts):
 		return nil, status.Errorf(codes.InvalidArgument, "subscription %q has parts 0 to %d, and no part %d", sub.Name, len(sub.Parts)-1, part)
-	case sub.Generation != reader.Generation:
-		return nil, status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q; subscribe again without a position", sub.Name)
 	case reader.Session != 0 && sub.Parts[part].Session != reader.Session:
 		return nil, position.Displaced(reader)
 	case sub.Lost:

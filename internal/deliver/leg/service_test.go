@@ -200,6 +200,10 @@ func TestPositionsDieWithTheirGeneration(t *testing.T) {
 	catalogtest.Must(f.catalog.Seek(t.Context(), f.sub, 0, false, admission.Census{}))
 	f.refuses(old, codes.Aborted, "a seek")
 	f.refuses(&fairfeedv1.SubscribeRequest{Session: reader.Session}, codes.Aborted, "a seek")
+	ofRemovedPart := proto.CloneOf(reader)
+	ofRemovedPart.Part = 1
+	_, err := f.admit(t.Context(), ofRemovedPart)
+	catalogtest.WantError(t, err, codes.Aborted, "a seek")
 
 	if err := f.catalog.Delete(t.Context(), "orders"); err != nil {
 		t.Fatal(err)
