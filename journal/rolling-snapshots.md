@@ -31,7 +31,7 @@ If the remembered keys outgrow their memory, they are forgotten, and a page olde
 
 ## Exact beside rolling
 
-One run each. To play the rolling ones, add `--set timeline.0.start=rolling` to `bin/fairfeed-lab run scenarios/NAME.yaml`.
+One run each. The rolling ones add `--set timeline.0.start=rolling` to `bin/fairfeed-lab run scenarios/larkspur.yaml`, and `--set timeline.1.start=rolling` for `larkspur-chaos.yaml`.
 
 `larkspur.yaml` at `a2718f1`, on a quiet machine of 32 cores:
 
