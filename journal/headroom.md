@@ -62,6 +62,7 @@ With that, a reserve showed no gain, and went.
 - **Loopback was taken for a link.** Its round trips only measure the wait for CPU, so `slow-machine.yaml` blamed a link that did not exist. A puller whose storage nodes are all on loopback now blames no link.
 - **Live work could be measured as less than nothing,** when more bulk bytes were granted than had yet passed. `large-shard-progress.yaml` failed with 39 s until that was clamped.
 - **The window on a node's reads went from 128 KiB to 1 MiB,** among other changes (`cd062b3`). [scale.md](scale.md) has the reason for the smaller one, which has not been measured again.
+  In `real-size.yaml` on five 8-core machines, 128 KiB gave 1.19 times the floor once and did not finish twice, with tasks waiting up to 859 s. 1 MiB gave 1.22, and did not finish once. The machines differed more than the windows.
 
 ## What is still slow
 
