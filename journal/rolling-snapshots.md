@@ -47,7 +47,19 @@ One run each. The rolling ones add `--set timeline.0.start=rolling` to `bin/fair
 
 With no fault and a log that outlasts the scan, rolling buys only the younger hold.
 
-`larkspur-chaos.yaml` on separate 8-core machines, whose tunnels took most of their CPU. **Both runs failed** on freshness, though every row was right:
+`larkspur-chaos.yaml` on such a machine. Both runs passed:
+
+| | Exact, at `8aef33e` | Rolling, at `b953177` |
+|---|---|---|
+| The worst subscription's lag p99 | 10.0 s | 10.3 s |
+| Live after | 172 s | 162 s |
+| History from the store | 10.2 GB | 8.0 GB |
+| Snapshot rows repeated | 0 | 0 |
+| Changes repeated | 1.6 million | 3.0 million |
+| The hold's greatest age | 173 s | 49 s |
+| Cold start | 20 s | 60 s, on a host that made its cores wait nearly three times as long |
+
+The same, on earlier builds and separate 8-core machines, whose tunnels took most of their CPU. **Both runs failed** on freshness, though every row was right:
 
 | | Exact | Rolling |
 |---|---|---|
