@@ -3,9 +3,6 @@ package catalog
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -31,7 +28,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 			}
 		}
 		e := c.entry(name)
-		if err := checkReader(e.sub, reader); err != nil {
+		if err := e.checkAck(reader); err != nil {
 			if fresh {
 				return err
 			}
@@ -78,35 +75,16 @@ func (c *Catalog) CheckPast(ctx context.Context, ts uint64) error {
 	return err
 }
 
-func checkReader(sub *Subscription, reader *pullerv1.Reader) error {
-	if err := checkGeneration(sub, reader.Name, reader.SubscriptionId, reader.Generation); err != nil {
+// checkAck says why a position of reader cannot be merged into e, which is empty if there is no such subscription.
+func (e entry) checkAck(reader *pullerv1.Reader) error {
+	if e.sub == nil {
+		return notFound(reader.Name)
+	}
+	if err := e.sub.checkReader(reader); err != nil {
 		return err
 	}
-	if reader.Division < sub.Division {
-		return position.Displaced(reader)
-	}
-	if err := sub.checkPart(reader.Part); err != nil {
-		return err
-	}
-	if sub.Parts[reader.Part].Session != reader.Session {
-		return position.Displaced(reader)
-	}
-	if !sub.shape.editions.knows(reader.Edition) {
-		return invalid("the position is of edition %d, which subscription %q does not know", reader.Edition, sub.Name)
-	}
-	return nil
-}
-
-// checkGeneration returns an error unless current, which may be nil, is the one described.
-func checkGeneration(current *Subscription, name string, id, generation uint64) error {
-	switch {
-	case current == nil:
-		return notFound(name)
-	case current.ID != id:
-		return status.Errorf(codes.NotFound, "the position belongs to a deleted subscription that was also named %q", name)
-	case current.Generation != generation:
-		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d",
-			name, generation, current.Generation)
+	if !e.sub.shape.editions.knows(reader.Edition) {
+		return invalid("the position is of edition %d, which subscription %q does not know", reader.Edition, reader.Name)
 	}
 	return nil
 }

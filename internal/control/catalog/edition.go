@@ -122,8 +122,8 @@ type Resumption struct {
 	ReplanTS uint64
 }
 
-// Resume returns how a stream of sub begins at a position of some edition, or at the acknowledged one if from is nil.
-// The position must be of sub's division.
+// Resume returns how a stream of sub begins at a position of some edition, which must be of sub's division. If from is nil
+// it begins at the cached acknowledgement, so call Refresh first.
 func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position, edition uint64) (Resumption, error) {
 	editions := sub.shape.editions
 	if from != nil && !editions.knows(edition) {

@@ -159,11 +159,11 @@ func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32)
 	if err := sub.checkPart(part); err != nil {
 		return position.Position{}, err
 	}
-	if _, err := c.Refresh(ctx, sub.Name); err != nil {
+	e, err := c.refreshEntry(ctx, sub.Name)
+	if err != nil {
 		return position.Position{}, err
 	}
-	e := c.entry(sub.Name)
-	if err := checkGeneration(e.sub, sub.Name, sub.ID, sub.Generation); err != nil {
+	if err := e.sub.checkReader(&pullerv1.Reader{SubscriptionId: sub.ID, Generation: sub.Generation, Division: e.sub.Division}); err != nil {
 		return position.Position{}, err
 	}
 	return e.progress[part].position(sub.Parts[part].Ranges), nil

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
@@ -63,7 +64,7 @@ func (r released) wantPositionsResume(w *world) {
 		reader, at, err := position.Decode(token)
 		check(w.t, err)
 		sub := w.Cached(name)
-		check(w.t, checkGeneration(sub, name, reader.SubscriptionId, reader.Generation))
+		check(w.t, sub.checkReader(&pullerv1.Reader{SubscriptionId: reader.SubscriptionId, Generation: reader.Generation}))
 		start, acked := must(w.Resume(sub, reader.Part, &at, reader.Edition)), w.Acked(sub, reader.Part)
 		wantPosition(w.t, start.At, acked.TS, acked.Unscanned...)
 		if start.Reassigned || len(start.Clear.Bounds()) > 0 {

@@ -95,10 +95,3 @@ func (s *Subscription) FirstConsumerWait() time.Duration {
 func (s *Subscription) sameAcceptance(other *Subscription) bool {
 	return s.head.AcceptTs == other.head.AcceptTs
 }
-
-func (s *Subscription) checkPart(part uint32) error {
-	if int(part) >= len(s.Parts) {
-		return invalid("subscription %q has parts 0 to %d, and no part %d", s.Name, len(s.Parts)-1, part)
-	}
-	return nil
-}

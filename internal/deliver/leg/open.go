@@ -40,37 +40,51 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	if takeOver && reader.Generation == sub.Generation && reader.Division < sub.Division {
 		from, reader.Division = nil, sub.Division
 	}
-	if sub, err = s.identify(ctx, reader); err != nil {
-		return nil, err
-	}
-	if from == nil && sub.Failure != "" {
-		return nil, status.Error(codes.OutOfRange, sub.Failure)
-	}
-	start, err := s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition)
+	sub, start, err := s.resume(ctx, reader, from)
 	if err != nil {
 		return nil, err
 	}
 	if takeOver {
-		sub, err = s.config.Catalog.TakeOver(ctx, sub.Name, reader.Part, request.ReplacesSession)
+		err := s.takeOver(ctx, reader, request.ReplacesSession)
 		if other, ok := errors.AsType[*catalog.OtherSessionError](err); ok {
 			return &pullerv1.Plan{CurrentSession: &other.Current}, nil
 		} else if err != nil {
 			return nil, err
 		}
-		if sub.Generation != reader.Generation || sub.Division > reader.Division {
-			return nil, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
-		}
-		reader.Session = sub.Parts[reader.Part].Session
 		// The predecessor's last acknowledgement may have come meanwhile. A stream that began before it would
 		// put older rows in the consumer's copy, and after a crash the next would start beyond their changes.
-		if _, err := s.config.Catalog.Refresh(ctx, sub.Name); err != nil {
-			return nil, err
-		}
-		if start, err = s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition); err != nil {
+		if sub, start, err = s.resume(ctx, reader, from); err != nil {
 			return nil, err
 		}
 	}
 	return s.plan(ctx, sub, reader, start, request.LastWatermark)
+}
+
+// resume returns where reader's stream begins: at from, or if that is nil at the acknowledgement that the catalog last read.
+func (s *Service) resume(ctx context.Context, reader *pullerv1.Reader, from *position.Position) (*catalog.Subscription, catalog.Resumption, error) {
+	sub, err := s.identify(ctx, reader)
+	if err != nil {
+		return nil, catalog.Resumption{}, err
+	}
+	if from == nil && sub.Failure != "" {
+		return nil, catalog.Resumption{}, status.Error(codes.OutOfRange, sub.Failure)
+	}
+	start, err := s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition)
+	return sub, start, err
+}
+
+// takeOver gives reader a new session, and has the catalog read the last acknowledgement of the old one.
+func (s *Service) takeOver(ctx context.Context, reader *pullerv1.Reader, replaces *uint64) error {
+	sub, err := s.config.Catalog.TakeOver(ctx, reader.Name, reader.Part, replaces)
+	if err != nil {
+		return err
+	}
+	if sub.ID != reader.SubscriptionId || sub.Generation != reader.Generation || sub.Division > reader.Division {
+		return status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
+	}
+	reader.Session = sub.Parts[reader.Part].Session
+	_, err = s.config.Catalog.Refresh(ctx, reader.Name)
+	return err
 }
 
 // readPosition decodes the request's position, and makes reader of its generation, edition and division.
@@ -162,32 +176,11 @@ func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.
 	return sub, err
 }
 
-// identify is admit for a reader of any edition. It asks etcd only where the cache may be the one that is behind.
+// identify is admit for a reader of any edition.
 func (s *Service) identify(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error) {
-	sub, err := s.config.Catalog.Get(ctx, reader.GetName())
-	if err != nil {
-		return nil, err
-	}
-	part := int(reader.Part)
-	if sub.ID != reader.SubscriptionId || sub.Generation < reader.Generation || sub.Generation == reader.Generation && sub.Edition < reader.Edition ||
-		part < len(sub.Parts) && sub.Parts[part].Session < reader.Session {
-		if sub, err = s.config.Catalog.Refresh(ctx, reader.Name); err != nil {
-			return nil, err
-		}
-	}
-	switch {
-	case sub.ID != reader.SubscriptionId:
-		return nil, status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", sub.Name)
-	case sub.Generation != reader.Generation:
-		return nil, status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q; subscribe again without a position", sub.Name)
-	case reader.Division < sub.Division:
-		return nil, position.Displaced(reader)
-	case part >= len(sub.Parts):
-		return nil, status.Errorf(codes.InvalidArgument, "subscription %q has parts 0 to %d, and no part %d", sub.Name, len(sub.Parts)-1, part)
-	case reader.Session != 0 && sub.Parts[part].Session != reader.Session:
-		return nil, position.Displaced(reader)
-	case sub.Lost:
+	sub, err := s.config.Catalog.Identify(ctx, reader)
+	if err == nil && sub.Lost {
 		return nil, status.Error(codes.FailedPrecondition, sub.Failure)
 	}
-	return sub, nil
+	return sub, err
 }

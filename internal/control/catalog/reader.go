@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// Identify returns reader's subscription, or why reader is not one of its consumers or peeks. The reader may
+// be of an earlier edition. It asks etcd only if the reader knows of something that the cache does not.
+func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subscription, error) {
+	sub, err := c.Get(ctx, reader.GetName())
+	if err == nil && sub.mayPrecede(reader) {
+		sub, err = c.Refresh(ctx, reader.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sub, sub.checkReader(reader)
+}
+
+// mayPrecede reports whether reader could be of a later revision than s.
+func (s *Subscription) mayPrecede(reader *pullerv1.Reader) bool {
+	switch {
+	case s.ID != reader.SubscriptionId:
+		return true
+	case s.Generation != reader.Generation:
+		return s.Generation < reader.Generation
+	}
+	return s.Edition < reader.Edition || int(reader.Part) < len(s.Parts) && s.Parts[reader.Part].Session < reader.Session
+}
+
+// checkReader names the widest change that has ended reader, since the narrower ones follow from it.
+func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
+	switch {
+	case s.ID != reader.SubscriptionId:
+		return status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", s.Name)
+	case s.Generation != reader.Generation:
+		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position",
+			s.Name, reader.Generation, s.Generation)
+	case reader.Division < s.Division:
+		return position.Displaced(reader)
+	}
+	if err := s.checkPart(reader.Part); err != nil {
+		return err
+	}
+	if reader.Session != 0 && reader.Session != s.Parts[reader.Part].Session {
+		return position.Displaced(reader)
+	}
+	return nil
+}
+
+func (s *Subscription) checkPart(part uint32) error {
+	if int(part) >= len(s.Parts) {
+		return invalid("subscription %q has parts 0 to %d, and no part %d", s.Name, len(s.Parts)-1, part)
+	}
+	return nil
+}
