@@ -18,12 +18,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-const (
-	// HeartbeatAfter is how long a stream may go without an event.
-	HeartbeatAfter = time.Second
-	// tickInterval is the longest that a snapshot's progress waits for a checkpoint.
-	tickInterval = 250 * time.Millisecond
-)
+// HeartbeatAfter is how long a stream may go without an event, or keep its progress to itself.
+const HeartbeatAfter = time.Second
 
 // Cluster reaches the pullers. Errors are gRPC statuses.
 type Cluster interface {
@@ -78,7 +74,9 @@ type merger struct {
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
 	scanned    []scannedPages
 	snapshotTS uint64
-	lastEvent  time.Time
+	// pulse fires HeartbeatAfter from the last event, changes aside. lastChanges is when those last went.
+	pulse       *time.Timer
+	lastChanges time.Time
 	// unpaidBytes is how much more must be delivered before a snapshot's next checkpoint is worth its size.
 	unpaidBytes int
 
@@ -91,7 +89,7 @@ type merger struct {
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
-		Config: config, reports: make(chan report),
+		Config: config, reports: make(chan report), pulse: time.NewTimer(HeartbeatAfter),
 		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
 	if config.Ranges != nil {
@@ -121,8 +119,6 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (m *merger) loop(ctx context.Context) (err error) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
 	for err == nil {
 		// A busy consumer's time goes to the piece that holds its watermark back. What others send ahead, a crash may lose.
 		reports, slowest := m.reports, m.slowest()
@@ -137,8 +133,8 @@ func (m *merger) loop(ctx context.Context) (err error) {
 			m.recut(ctx, layout)
 		case r := <-reports:
 			err = m.handle(r)
-		case <-ticker.C:
-			err = m.tick()
+		case <-m.pulse.C:
+			err = m.beat()
 		}
 	}
 	return err
@@ -158,7 +154,7 @@ func (m *merger) handle(r report) error {
 	message, merged := r.message, &r.piece.merged
 	merged.waitingFor = message.WaitingFor
 	if len(message.Changes) > 0 {
-		m.lastEvent, m.unpaidBytes = time.Now(), m.unpaidBytes-len(message.Changes)
+		m.lastChanges, m.unpaidBytes = time.Now(), m.unpaidBytes-len(message.Changes)
 		if err := m.Changes(message.Changes); err != nil {
 			return err
 		}
@@ -183,11 +179,13 @@ func (m *merger) slowest() *piece {
 	return slowest
 }
 
-func (m *merger) tick() error {
-	switch {
-	case m.moved():
+// beat sends a checkpoint if there is any progress to report, and otherwise a heartbeat if the stream has been silent.
+func (m *merger) beat() error {
+	if m.moved() {
 		return m.checkpoint()
-	case time.Since(m.lastEvent) < HeartbeatAfter:
+	}
+	if silent := time.Since(m.lastChanges); silent < HeartbeatAfter {
+		m.pulse.Reset(HeartbeatAfter - silent)
 		return nil
 	}
 	heartbeat := &fairfeedv1.Heartbeat{WaitingFor: m.slowest().merged.waitingFor}
@@ -198,6 +196,6 @@ func (m *merger) tick() error {
 }
 
 func (m *merger) emit(event *fairfeedv1.SubscribeResponse) error {
-	m.lastEvent = time.Now()
+	m.pulse.Reset(HeartbeatAfter)
 	return m.Event(event)
 }

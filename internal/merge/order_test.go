@@ -110,7 +110,7 @@ func TestOldChangesKeepInStep(t *testing.T) {
 	}
 }
 
-// No time passes here, as for a consumer that keeps crashing before the first tick.
+// No time passes here, as for a consumer that keeps crashing within a second.
 func TestASnapshotIsCheckpointedByWhatItDelivers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		changes := change.Append(nil, &change.Change{Key: []byte("k"), Value: make([]byte, 1000), CommitTS: 1})
