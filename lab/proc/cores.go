@@ -1,7 +1,10 @@
 package proc
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -12,18 +15,26 @@ import (
 // coresDealt counts the cores that TakeCores has handed out.
 var coresDealt atomic.Int64
 
-// TakeCores picks some of the cores that this process may use. It deals them
-// from the highest down, and shares one only when all are taken.
-func TakeCores(count int) ([]int, error) {
+// AllowedCores lists, ascending, the cores that this process may use.
+func AllowedCores() (allowed []int, _ error) {
 	var set unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &set); err != nil {
 		return nil, err
 	}
-	var allowed []int
 	for core := 0; len(allowed) < set.Count(); core++ {
 		if set.IsSet(core) {
 			allowed = append(allowed, core)
 		}
+	}
+	return allowed, nil
+}
+
+// TakeCores picks some of the cores that this process may use. It deals them
+// from the highest down, and shares one only when all are taken.
+func TakeCores(count int) ([]int, error) {
+	allowed, err := AllowedCores()
+	if err != nil {
+		return nil, err
 	}
 	if count > len(allowed) {
 		return nil, fmt.Errorf("%d cores are wanted, and there are %d", count, len(allowed))
@@ -37,11 +48,25 @@ func TakeCores(count int) ([]int, error) {
 
 // OnCores confines a process to some cores.
 func OnCores(cores ...int) Confinement {
+	return func() error { return confineThread(0, cores) }
+}
+
+// ConfineSelf moves all of this process's threads to some cores.
+func ConfineSelf(cores ...int) error {
+	threads, err := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		err = errors.Join(err, confineThread(thread.PID, cores))
+	}
+	runtime.GOMAXPROCS(len(cores))
+	return err
+}
+
+func confineThread(id int, cores []int) error {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
 	}
-	return func() error { return unix.SchedSetaffinity(0, &set) }
+	return unix.SchedSetaffinity(id, &set)
 }
 
 // Demand is the time for which the process's living threads have run, or waited for a core.

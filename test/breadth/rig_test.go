@@ -1,7 +1,9 @@
 package breadth
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"hash/maphash"
 	"io"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/pprof"
 	"strconv"
 	"testing"
 	"time"
@@ -27,7 +30,7 @@ const patience = 5 * time.Minute
 var (
 	bin       = flag.String("bin", "../../bin", "the directory that holds fairfeed and fairfeed-lab")
 	readyLine = regexp.MustCompile(`ready: pd (\S+), pullers (\S+)\n`)
-	cpuLine   = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
+	profiles  = flag.String("profiles", "", "a directory for CPU profiles of the small subscriptions' puller and consumers")
 )
 
 // rig is a running `fairfeed-lab up` with one puller.
@@ -82,14 +85,34 @@ func (r *rig) puller(b *testing.B) *fairfeedv1.PullerStatus {
 	return must(r.api.GetClusterStatus(b.Context(), new(fairfeedv1.GetClusterStatusRequest))).Pullers[0]
 }
 
-func (r *rig) pullerCPU() time.Duration {
-	response, err := http.Get("http://" + r.server + "/metrics")
+func (r *rig) get(path string) []byte {
+	response, err := http.Get("http://" + r.server + path)
 	if err != nil {
 		panic(err)
 	}
 	defer response.Body.Close()
-	seconds := cpuLine.FindSubmatch(must(io.ReadAll(response.Body)))[1]
-	return time.Duration(must(strconv.ParseFloat(string(seconds), 64)) * float64(time.Second))
+	return must(io.ReadAll(response.Body))
+}
+
+func (r *rig) metric(name string) float64 {
+	value := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(r.get("/metrics"))[1]
+	return must(strconv.ParseFloat(string(value), 64))
+}
+
+func (r *rig) pullerCPU() time.Duration {
+	return time.Duration(r.metric("process_cpu_seconds_total") * float64(time.Second))
+}
+
+// profile records the puller and this process for a while, if -profiles is set.
+func (r *rig) profile(length time.Duration) {
+	if *profiles == "" {
+		return
+	}
+	own := must(os.Create(filepath.Join(*profiles, "consumers.pprof")))
+	err := pprof.StartCPUProfile(own)
+	puller := r.get(fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds()))
+	pprof.StopCPUProfile()
+	must(0, errors.Join(err, own.Close(), os.WriteFile(filepath.Join(*profiles, "puller.pprof"), puller, 0o600)))
 }
 
 // keys returns the range between two positions, which are measured in shards.

@@ -3,6 +3,7 @@ package breadth
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -25,7 +26,7 @@ store:
   shards: %[1]d
   data: [{range: [0, %[1]d], rows_per_shard: 10, value_bytes: [[100, 1]]}]
   resolved_interval_ms: 1000
-pullers: {count: 1, memory_gib: 4}
+pullers: {count: 1, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 8}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
 	callsAtOnce = 32
@@ -35,15 +36,30 @@ writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 
 // BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
 // share connections, since one each would pass the limits on files and ports.
+// The puller has up to eight cores, and they have the others.
 func BenchmarkSmallSubscriptions(b *testing.B) {
-	for _, count := range []int{2000, 5000, 12_000, 20_000, 50_000} {
+	pullerCores := min(8, runtime.NumCPU()/2)
+	for _, count := range []int{5000, 20_000, 50_000, 100_000} {
 		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
-			r := start(b, fmt.Sprintf(smallScenario, count, count/5))
+			r := start(b, fmt.Sprintf(smallScenario, count, count/5, pullerCores))
+			leaveCores(b, pullerCores)
 			for b.Loop() {
 				r.serveSmall(b, count)
 			}
 		})
 	}
+}
+
+// leaveCores keeps this process off its highest cores, where the lab pins a puller, until the benchmark ends.
+func leaveCores(b *testing.B, count int) {
+	all := must(proc.AllowedCores())
+	confine := func(cores []int) {
+		if err := proc.ConfineSelf(cores...); err != nil {
+			b.Fatal(err)
+		}
+	}
+	confine(all[:len(all)-count])
+	b.Cleanup(func() { confine(all) })
 }
 
 func (r *rig) serveSmall(b *testing.B, count int) {
@@ -98,9 +114,11 @@ func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams 
 	}
 	time.Sleep(time.Until(workload.Time(settled)))
 	began, puller, own := time.Now(), r.pullerCPU(), must(proc.OwnUsage()).CPU
+	r.profile(consumeFor / 2)
 	consumers.Wait()
 	b.ReportMetric(float64(r.pullerCPU()-puller)/float64(time.Since(began)), "puller-cores")
 	b.ReportMetric(float64(must(proc.OwnUsage()).CPU-own)/float64(time.Since(began)), "consumer-cores")
+	b.ReportMetric(r.metric("process_resident_memory_bytes")/(1<<30), "puller-GiB")
 	b.ReportMetric(slices.Max(lags).Seconds(), "max-lag-s")
 }
 
