@@ -44,13 +44,16 @@ type model struct {
 	// startTS is where the feed began, which it reports as resolved before the store has got there.
 	startTS uint64
 
-	mu      sync.Mutex
-	random  *rand.Rand
-	commits map[string][]uint64
-	since   keys.Timeline
-	mark    feed.Mark
-	gapTS   uint64
-	fetches map[string]int
+	mu sync.Mutex
+	// The writer and the reader wake at the same instants, in either order, so each has its own dice.
+	random, readerRandom *rand.Rand
+	// loseNext makes the next commit to a subscribed key a gap.
+	loseNext bool
+	commits  map[string][]uint64
+	since    keys.Timeline
+	mark     feed.Mark
+	gapTS    uint64
+	fetches  map[string]int
 }
 
 func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, gapEvery int) (*model, *Service) {
@@ -58,7 +61,7 @@ func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, ga
 	m := &model{
 		log: changelog.New(changelog.Config{Disk: disk, MemoryBytes: logBytes, Logger: quiet}), lag: lag, gapEvery: gapEvery,
 		random: rand.New(rand.NewPCG(seed, 0)), commits: make(map[string][]uint64), fetches: make(map[string]int),
-		news: make(chan struct{}, 1),
+		readerRandom: rand.New(rand.NewPCG(seed, 1)), news: make(chan struct{}, 1),
 	}
 	broker := slots.New(slots.Config{Self: "self", Cap: 1, Logger: quiet})
 	broker.SetMembers([]string{"self"})
@@ -86,7 +89,7 @@ func (m *model) locked(do func()) {
 }
 
 func (m *model) roll(n int) (rolled int) {
-	m.locked(func() { rolled = m.random.IntN(n) })
+	m.locked(func() { rolled = m.readerRandom.IntN(n) })
 	return rolled
 }
 
@@ -98,9 +101,10 @@ func (m *model) commitLocked() {
 			continue
 		}
 		m.commits[string(letter)] = append(m.commits[string(letter)], now())
-		if m.gapEvery > 0 && m.random.IntN(m.gapEvery) == 0 {
+		byChance := m.gapEvery > 0 && m.random.IntN(m.gapEvery) == 0
+		if byChance || m.loseNext && subscribed.Overlaps(shard(letter)) {
 			m.since.Raise(shard(letter), now())
-			m.gapTS = now()
+			m.gapTS, m.loseNext = now(), false
 			continue
 		}
 		block = change.Append(block, &change.Change{Key: []byte{byte(letter)}, CommitTS: now(), Op: fairfeedv1.Change_PUT})
@@ -115,6 +119,21 @@ func (m *model) commitLocked() {
 	select {
 	case m.news <- struct{}{}:
 	default:
+	}
+}
+
+func (m *model) loseCommit() { m.locked(func() { m.loseNext = true }) }
+
+func (m *model) loseCommitInAStall() {
+	time.Sleep(4 * time.Second)
+	m.loseCommit()
+	time.Sleep(4 * time.Second)
+}
+
+// outlastLog waits until the log has lost a block that is yet to be written.
+func (m *model) outlastLog() {
+	for began := now(); m.log.Floor() <= began; {
+		time.Sleep(time.Second)
 	}
 }
 

@@ -31,6 +31,9 @@ type reader struct {
 	rolling    bool
 	// After life changes it crashes, and forgets all above ts; 0 is never. Each takes it a tenth of what the store takes.
 	life, lived int
+	// mishap happens once, at a change that comes from the log, and mishapEnded is how that leg ended.
+	mishap      func()
+	mishapEnded error
 
 	ts        uint64
 	ahead     keys.Timeline
@@ -61,6 +64,7 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 			request.Ahead = append(request.Ahead, &pullerv1.Progress{Range: step.Proto(), Ts: step.TS})
 		}
 		r.got = make(map[string][]uint64)
+		mishapWasDue := r.mishap != nil
 		l := newLeg(r.service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(message *pullerv1.ReadResponse) error {
 			if err := r.receive(message); err != nil || r.ts < until || len(r.unscanned) > 0 {
 				return err
@@ -68,6 +72,9 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 			return errCaughtUp
 		})
 		err := l.serve(ctx, r.service.config.Feed.(feedOf))
+		if mishapWasDue && r.mishap == nil {
+			r.mishapEnded = err
+		}
 		if ends[err]++; !slices.Contains([]error{errCaughtUp, errGap, errFellBehind, errOvertaken, errRefillSent, errRefillLost, errCrashed}, err) {
 			t.Fatalf("%v short of the end: %v", tso.Sub(until, r.ts), err)
 		}
@@ -87,6 +94,10 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 	for c := range change.All(message.Changes) {
 		if err := r.age(); err != nil {
 			return err
+		}
+		if fromLog := len(c.Value) == 0; fromLog && r.mishap != nil {
+			r.mishap()
+			r.mishap = nil
 		}
 		key := string(c.Key)
 		r.latest[key], r.highTS = max(r.latest[key], c.CommitTS), max(r.highTS, c.CommitTS)
@@ -170,11 +181,12 @@ func TestLegsAreCompleteAndInOrder(t *testing.T) {
 	for name, c := range map[string]struct {
 		logBytes             int64
 		gapEvery, stallEvery int
+		mishap               func(*model)
 		ends                 error
 	}{
-		"gaps in the log":   {logBytes: 1 << 30, gapEvery: 150, ends: errGap},
-		"gaps while behind": {logBytes: 1 << 30, gapEvery: 150, stallEvery: 20, ends: errGap},
-		"a short log":       {logBytes: 8 << 10, gapEvery: 500, stallEvery: 40, ends: errFellBehind},
+		"gaps in the log":   {logBytes: 1 << 30, gapEvery: 150, mishap: (*model).loseCommit, ends: errGap},
+		"gaps while behind": {logBytes: 1 << 30, gapEvery: 150, stallEvery: 20, mishap: (*model).loseCommitInAStall, ends: errGap},
+		"a short log":       {logBytes: 8 << 10, gapEvery: 500, stallEvery: 40, mishap: (*model).outlastLog, ends: errFellBehind},
 	} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(name, " with seed ", seed), func(t *testing.T) {
@@ -182,8 +194,13 @@ func TestLegsAreCompleteAndInOrder(t *testing.T) {
 					m, service := startModel(t, seed, c.logBytes, 300*time.Millisecond, c.gapEvery)
 					r := &reader{model: m, service: service, stallEvery: c.stallEvery, ts: now(), unscanned: subscribed}
 					time.Sleep(time.Duration(seed) * 4 * time.Second)
-					if ends := r.readUntil(t, tso.Add(now(), 90*time.Second)); ends[c.ends] == 0 {
-						t.Errorf("the legs ended with %v", ends)
+					r.readUntil(t, tso.Add(now(), 90*time.Second))
+
+					// A reader that stalls may be served by the store throughout, so chance alone need not bring the ending.
+					r.stallEvery, r.mishap = 0, func() { c.mishap(m) }
+					ends := r.readUntil(t, tso.Add(now(), 30*time.Second))
+					if !errors.Is(r.mishapEnded, c.ends) {
+						t.Errorf("the leg that met the mishap ended with %v, and all of them with %v", r.mishapEnded, ends)
 					}
 				})
 			})
