@@ -58,7 +58,7 @@ func startDestinations(t *testing.T, r *rig) (subjects []subject, kafka *brokers
 // Every kind of sink goes through the same faults at once, and is held to the same audit.
 func TestConformance(t *testing.T) {
 	t.Parallel()
-	r := startRig(t, "testdata/small.yaml", nil)
+	r := startRig(t, "testdata/sink-source.yaml", nil)
 	// Two are pullers, so that the sinks lose their sources too.
 	hosts := []*child{r.addHost(), r.addHost(), r.addHost("--sinks=only")}
 	subjects, kafka := startDestinations(t, r)

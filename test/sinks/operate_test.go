@@ -22,7 +22,7 @@ func direct(address string) string { return address }
 // TestOperating does what an operator would, on a quiet cluster whose one puller runs the sinks.
 func TestOperating(t *testing.T) {
 	t.Parallel()
-	shared := startRig(t, "testdata/small.yaml", []string{"pullers.flags=[]", "pullers.memory_gib=2", "writes=[]"})
+	shared := startRig(t, "testdata/sink-source.yaml", []string{"pullers.flags=[]", "pullers.memory_gib=2", "writes=[]"})
 	for name, test := range map[string]func(*testing.T, *rig){
 		"create says what is wrong":                   createSaysWhatIsWrong,
 		"a bad row stops the sink until it is mended": badRowStopsTheSink,
