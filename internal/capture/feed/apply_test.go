@@ -31,8 +31,8 @@ func interleavings(a, b []tikv.Row) iter.Seq[[]tikv.Row] {
 
 func TestCatchUpInEveryInterleaving(t *testing.T) {
 	scan := []tikv.Row{prewrite("b", "3", 130), committed("b", "2", 120), committed("b", "1", 110), prewrite("c", "no", 131), initialized}
-	// The first is a heartbeat: only the scan has the value.
-	live := []tikv.Row{prewrite("b", "", 130), commit("b", 130, 135), rollback("c", 131), prewrite("b", "4", 140), commit("b", 140, 145)}
+	// The first is a heartbeat.
+	live := []tikv.Row{prewrite("b", "3", 130), commit("b", 130, 135), rollback("c", 131), prewrite("b", "4", 140), commit("b", 140, 145)}
 	for rows := range interleavings(scan, live) {
 		withRig(t, plentyOfMemory, func(r *rig) {
 			r.start(left)
@@ -73,7 +73,7 @@ func TestReregistrationIsStrippedOfWhatIsLogged(t *testing.T) {
 		r.wantRegistrations(1, "1 from 110")
 		r.send(left, committed("b", "2", 130), committed("b", "1", 120), committed("c", "1", 140), initialized)
 		r.wantLogged("PUT b=2@130")
-		if len(r.nodes[1].locks.open) != 0 {
+		if r.nodes[1].locks.Len() != 0 {
 			r.t.Fatal("a prewrite outlived its registration")
 		}
 	})

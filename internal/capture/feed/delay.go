@@ -43,7 +43,7 @@ func (t *transit) delay() time.Duration { return max(t.latest-t.usual, 0) }
 
 // timeLocked notes the arrival of a node's highest timestamp so far, unless a lock held that back.
 func (n *node) timeLocked(ts uint64, listed []*shard) {
-	if !slices.ContainsFunc(listed, func(s *shard) bool { return s != nil && s.oldestLock() <= ts }) {
+	if !slices.ContainsFunc(listed, func(s *shard) bool { return s != nil && s.rows.OldestLock() <= ts }) {
 		n.transit.arrived(ts, time.Now())
 		n.pulse.timed, n.pulse.timedRound = true, n.pulse.round
 	}

@@ -69,9 +69,7 @@ func (n *node) publishLocked() {
 	for _, s := range e.initialized {
 		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0, nil
 		s.setState(live)
-		if s.locks != nil { // a failover brings the locks that the old leader stranded
-			n.reportLocksLocked(s)
-		}
+		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded
 	}
 	for ids := range slices.Chunk(e.listed, shardsPerPass) {
 		shards := n.warmLocked(ids)

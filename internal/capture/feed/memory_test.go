@@ -49,6 +49,19 @@ func TestHugeTransactionIsLeftToTheStore(t *testing.T) {
 	}
 }
 
+// A transaction that locks a key after the shard was resolved past its start holds nothing back, so the shard resumes beside it.
+func TestHeartbeatIsNotTakenForTheValueOfAShedLock(t *testing.T) {
+	withRig(t, scarceMemory, func(r *rig) {
+		r.startLive(left)
+		r.resolve(120, left)
+		r.flood(func(key, value string) tikv.Row { return prewrite(key, value, 110) })
+		r.resolve(120, left)
+		r.send(left, prewrite("b0", "", 110), commit("b0", 110, 130))
+		r.wantLogged()
+		r.wantCoverage(left.Range, 130, 120)
+	})
+}
+
 func TestHugeCatchUpFinishesWithAGap(t *testing.T) {
 	withRig(t, scarceMemory, func(r *rig) {
 		r.start(left)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -26,7 +27,11 @@ type model struct {
 	// versions are Committed rows, oldest first. locks are Prewrite rows, with a CommitTS once that is decided.
 	versions map[string][]tikv.Row
 	locks    map[string]tikv.Row
-	nodes    [1 + modelNodes]modelStream
+	// lastStart keeps a key's transactions apart.
+	lastStart map[string]uint64
+	nodes     [1 + modelNodes]modelStream
+	// With rewrites, an open transaction may write a key again, or send a heartbeat that lacks its value.
+	rewrites bool
 }
 
 type modelStream struct {
@@ -39,12 +44,14 @@ type modelRegistration struct {
 	tikv.Request
 	// scan is the rows still to be sent, the last of which is Initialized.
 	scan []tikv.Row
+	// resolved never falls, not even for a lock that starts below it.
+	resolved uint64
 }
 
 func newModel(random *rand.Rand) *model {
 	return &model{
 		random: random, lastShard: 1, shards: []tikv.Route{route(1, 1, 1, "", "q")},
-		versions: make(map[string][]tikv.Row), locks: make(map[string]tikv.Row),
+		versions: make(map[string][]tikv.Row), locks: make(map[string]tikv.Row), lastStart: make(map[string]uint64),
 	}
 }
 
@@ -65,10 +72,7 @@ func (m *model) write(key string) {
 	lock, locked := m.locks[key]
 	switch {
 	case !locked:
-		row := prewrite(key, "", m.timestamp())
-		if row.Delete = m.random.IntN(5) == 0; !row.Delete {
-			row.Value = fmt.Append(nil, row.StartTS)
-		}
+		row := m.draw(key, m.startTS(key))
 		if m.random.IntN(3) == 0 {
 			row.Kind, row.CommitTS = tikv.Committed, m.timestamp()
 			m.versions[key] = append(m.versions[key], row)
@@ -81,18 +85,49 @@ func (m *model) write(key string) {
 		m.versions[key] = append(m.versions[key], lock)
 		delete(m.locks, key)
 		row := commit(key, lock.StartTS, lock.CommitTS)
-		row.Delete = lock.Delete
+		row.Delete, row.Value = lock.Delete, short(lock.Value)
 		m.emit(row)
 	case m.random.IntN(5) == 0:
 		delete(m.locks, key)
 		m.emit(rollback(key, lock.StartTS))
-	case m.random.IntN(5) == 0:
-		lock.Value = nil // a heartbeat
+	case m.rewrites && m.random.IntN(2) == 0:
+		m.locks[key] = m.draw(key, lock.StartTS)
+		m.emit(m.locks[key])
+	case m.random.IntN(3) == 0 && (m.rewrites || bytes.Equal(short(lock.Value), lock.Value)):
+		lock.Value = short(lock.Value) // a heartbeat
 		m.emit(lock)
 	default:
 		lock.CommitTS = m.timestamp()
 		m.locks[key] = lock
 	}
+}
+
+// startTS is now, or for a transaction that writes late, any time since the key's last change.
+func (m *model) startTS(key string) uint64 {
+	now, versions := m.timestamp(), m.versions[key]
+	if len(versions) == 0 || m.random.IntN(2) == 0 {
+		return now
+	}
+	earliest := max(versions[len(versions)-1].CommitTS, m.lastStart[key])
+	return now - m.random.Uint64N(now-earliest)
+}
+
+// draw returns the prewrite of a delete, or of an empty, a short or a long value.
+func (m *model) draw(key string, startTS uint64) tikv.Row {
+	m.lastStart[key] = startTS
+	value := []string{"", "", fmt.Sprint(m.random.IntN(100)), fmt.Sprint(m.timestamp()), fmt.Sprint(m.timestamp())}
+	kind := m.random.IntN(len(value))
+	row := prewrite(key, value[kind], startTS)
+	row.Delete = kind == 0
+	return row
+}
+
+// short returns what a lock or a commit record holds of a value.
+func short(value []byte) []byte {
+	if len(value) > 2 {
+		return nil
+	}
+	return value
 }
 
 func (m *model) emit(row tikv.Row) {
@@ -213,11 +248,14 @@ func (m *model) publishResolved(node uint64) {
 		if !known {
 			group = tikv.Resolved{Group: reg.Group, TS: now}
 		}
+		resolved := now
 		for key, lock := range m.locks {
 			if reg.Route.Range.Contains(key) {
-				group.TS = min(group.TS, lock.StartTS)
+				resolved = min(resolved, lock.StartTS)
 			}
 		}
+		reg.resolved = max(reg.resolved, resolved)
+		group.TS = min(group.TS, reg.resolved)
 		group.Shards = append(group.Shards, reg.Route.Shard)
 		groups[reg.Group] = group
 	}

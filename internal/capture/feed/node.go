@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -41,7 +42,7 @@ type node struct {
 	// event is still to come. A successor must not take their name.
 	retired map[registration]struct{}
 	outbox  []tikv.Request
-	locks   lockTable
+	locks   assembly.Locks
 	pulse   pulse
 	transit transit
 	effects effects
@@ -83,7 +84,7 @@ func (f *Feed) nodeLocked(id uint64) *node {
 		n = &node{
 			id: id, feed: f, wakeSender: wait.NewSignal(), wakeDialer: wait.NewSignal(),
 			shards: newRoster(), retired: make(map[registration]struct{}),
-			locks: lockTable{open: make(map[lockID]*lock)}, pulse: newPulse(),
+			pulse:  newPulse(),
 			cancel: func(error) {}, retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
 		}
 		f.nodes[id], f.nodeList = n, append(f.nodeList, n)

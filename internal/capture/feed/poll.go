@@ -3,11 +3,10 @@ package feed
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
-	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -78,9 +77,9 @@ func (p *poll) read(ctx context.Context, f *Feed) (err error) {
 	heard()
 	request := tikv.HistoryRequest{Route: p.route, Span: p.route.Range, From: p.from, To: p.to, Heard: heard}
 	return f.store.History(ctx, request, func(row *tikv.Row) bool {
-		p.overflowed = !f.pollMemory.TryTake(heldBytes(row))
+		p.overflowed = !f.pollMemory.TryTake(assembly.RowBytes(row))
 		if !p.overflowed {
-			p.rows, p.bytes = append(p.rows, row.Clone()), p.bytes+heldBytes(row)
+			p.rows, p.bytes = append(p.rows, row.Clone()), p.bytes+assembly.RowBytes(row)
 		}
 		return !p.overflowed
 	})
@@ -121,10 +120,7 @@ func (n *node) logPollLocked(s *shard, p *poll) {
 	if p.overflowed {
 		n.gapLocked(s, p.to, "out_of_memory")
 	}
-	slices.SortFunc(p.rows, byCommit)
-	for i := range p.rows {
-		n.commitLocked(s, seen.Hash(p.rows[i].Key), &p.rows[i], true)
-	}
+	n.finishCatchUpLocked(s, p.rows)
 	n.raiseLocked(s, p.to)
 	n.publishLocked()
 	n.feed.showResolvedLocked(s)

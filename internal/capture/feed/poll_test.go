@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -67,7 +68,7 @@ func TestUnfedKeysArePolledShortOfTheirLocks(t *testing.T) {
 
 func TestPollLeavesAGapForWhatItCannotLog(t *testing.T) {
 	rows := []tikv.Row{committed("r1", "2", 120), committed("r1", "1", 110)}
-	withPolls(t, 4*heldBytes(&rows[0]), set("r", "s"), &polledStore{lockTS: 130, rows: rows}, func(r *rig) {
+	withPolls(t, 4*assembly.RowBytes(&rows[0]), set("r", "s"), &polledStore{lockTS: 130, rows: rows}, func(r *rig) {
 		r.wantLogged()
 		r.wantCoverage(span("r", "s"), 130, 130)
 	})

@@ -118,7 +118,8 @@ func (n *node) deregisterLocked(s *shard) {
 		n.wakeSender.Raise()
 	}
 	n.registrations--
-	n.locks.dropAll(s)
+	n.locks.Drop(&s.rows)
+	s.rows.TakeHeld()
 	s.initialized = false
 }
 
@@ -139,7 +140,7 @@ func (f *Feed) interruptLocked(s *shard) {
 		if a.stopPoll != nil {
 			a.stopPoll()
 		}
-		a.ticket, a.stopPoll, a.held, a.hinted = nil, nil, nil, false
+		a.ticket, a.stopPoll, a.hinted = nil, nil, false
 		s.setState(lookingUp)
 	}
 	f.recountLocked(s)

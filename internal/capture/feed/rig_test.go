@@ -325,7 +325,7 @@ func (r *rig) audit() {
 	var count [replaced]uint64
 	var inDoubt uint64 // whole catch-ups, which have given their slots back
 	var bytes int64
-	locks := 0
+	locks, shedding := 0, 0 // a shard that sheds may list one lock that its node does not have
 	for _, s := range auditTable(r.t, &r.table) {
 		if s.resolved != s.published() {
 			r.t.Fatalf("%v is resolved to %d, and published as %d", s.span(), s.resolved, s.published())
@@ -336,18 +336,24 @@ func (r *rig) audit() {
 		if count[s.state]++; s.state == catchingUp && s.attempt.inDoubt {
 			inDoubt++
 		}
-		bytes += s.bytes
-		for l := s.locks; l != nil; l = l.next {
+		if s.rows.Recount() != 0 {
+			r.t.Fatalf("the memory of %v changed without being counted", s.span())
+		}
+		bytes += s.rows.Bytes()
+		for range s.rows.OpenLocks() {
 			locks++
+		}
+		if s.rows.Shedding() {
+			shedding++
 		}
 	}
 	for _, n := range r.nodeList {
-		locks -= len(n.locks.open)
+		locks -= n.locks.Len()
 		if n.registrations != n.shards.count {
 			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, n.shards.count)
 		}
 	}
-	if bytes != r.memoryBytes || locks != 0 {
+	if bytes != r.memoryBytes || locks < 0 || locks > shedding {
 		r.t.Fatalf("the shards hold %d bytes of the feed's %d, and %d locks more than the nodes", bytes, r.memoryBytes, locks)
 	}
 	var waiting, running uint64
@@ -363,7 +369,7 @@ func (r *rig) audit() {
 func (r *rig) accountedFor(s *shard) bool {
 	switch s.state {
 	case unfollowed:
-		return s.resolved == never && s.bytes == 0
+		return s.resolved == never && s.rows.Bytes() == 0
 	case backingOff, polled:
 		return slices.ContainsFunc(r.retries, func(e retry) bool { return e.shard == s && e.due.Equal(s.attempt.due) })
 	case parked:

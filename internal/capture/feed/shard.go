@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -31,18 +31,19 @@ const never = math.MaxUint64
 
 // shard is one entry of the table: a shard of the store, or a range for which
 // no route is known. There are millions, so what a healthy one does not need
-// hangs off two pointers, and what each resolved round touches fits a cache line.
+// hangs off pointers, and what each resolved round touches fits a cache line.
 type shard struct {
-	// While it is queued, registered or polled, its node's mutex guards resolved, start, irregular, round,
-	// initialized, behindLock, seen, locks and bytes, and other fields change under both mutexes.
+	// While it is queued, registered or polled, its node's mutex guards resolved, start, unverified, round,
+	// initialized, behindLock and rows, and other fields change under both mutexes.
 
 	// resolved is the store's word that no more commits will come at or below it, or 0 before the store
 	// has spoken for all of the range. It is published as leaf.resolved[slot], and is all that readers see.
-	resolved  uint64
-	group     uint64
-	irregular *irregularity
-	leaf      *leaf
-	slot      uint16
+	resolved uint64
+	group    uint64
+	// unverified is the history check that its catch-up awaits, if any.
+	unverified *awaitedCheck
+	leaf       *leaf
+	slot       uint16
 	// round is the stream's round in which it was last listed.
 	round       uint16
 	state       state
@@ -52,14 +53,10 @@ type shard struct {
 	// behindLock says that a transaction may have held it when it was last registered.
 	behindLock bool
 	// start is where this feed chose to begin. A transaction may still commit below it.
-	start uint64
-	// seen is its logged changes above its checkpoint.
-	seen    seen.Set
-	locks   *lock
+	start   uint64
+	rows    assembly.Shard
 	attempt *attempt // nil while live or unfollowed
-	// bytes is its share of Feed.memoryBytes.
-	bytes  int64
-	liveAt uint64
+	liveAt  uint64
 	// since is the timestamp above which the log was given all of its changes.
 	since uint64
 	// route has a Shard of 0 if only the range is known, and perhaps a Version below which routes are stale.
@@ -87,8 +84,6 @@ type attempt struct {
 	abandoned bool
 	// quietTicks counts watchdog ticks since its catch-up last brought a row.
 	quietTicks, stalls int
-	// held is the commits and rollbacks that arrived before it was initialized.
-	held []tikv.Row
 	// Until pollUntil it is polled rather than registered. stopPoll ends the poll that is under way.
 	pollUntil time.Time
 	stopPoll  context.CancelFunc
@@ -96,26 +91,9 @@ type attempt struct {
 	inDoubt bool
 }
 
-// irregularity is what only a few shards carry, for a short time.
-type irregularity struct {
-	// verifiedBy, unless 0, is the history check that its catch-up awaits.
-	verifiedBy uint64
-	// pendingTS is how far it may then advance, short of its oldest lock.
-	pendingTS uint64
-	// floors says where changes above the resolved timestamp are to be dropped all the same:
-	// in the further half of a merge, and in a gap.
-	floors keys.Timeline
-	// shedding says that the shard ran out of memory. It drops every change until
-	// shedLockTS, the latest transaction whose prewrites it dropped, is over, and
-	// then declares a gap up to shedCommitTS, the latest commit that it dropped.
-	shedding                 bool
-	shedLockTS, shedCommitTS uint64
-}
-
 func (s *shard) span() keys.Range  { return s.route.Range }
 func (s *shard) published() uint64 { return s.leaf.resolved[s.slot] }
 func (s *shard) registered() bool  { return s.state == catchingUp || s.state == live }
-func (s *shard) shedding() bool    { return s.irregular != nil && s.irregular.shedding }
 
 // checkpoint returns the timestamp above which its changes are still wanted.
 func (s *shard) checkpoint() uint64 { return max(s.start, s.resolved) }
@@ -143,38 +121,4 @@ func (s *shard) setState(to state) {
 	s.leaf.summary.states[s.state]--
 	s.leaf.summary.states[to]++
 	s.state = to
-}
-
-func (s *shard) makeIrregular() *irregularity {
-	if s.irregular == nil {
-		s.irregular = new(irregularity)
-	}
-	return s.irregular
-}
-
-// inherit takes over, for the keys that they share, what from knows of the log.
-func (s *shard) inherit(from *shard) {
-	s.seen.AddAll(&from.seen)
-	if from.irregular == nil {
-		return
-	}
-	o := s.makeIrregular()
-	for _, floor := range from.irregular.floors.Clip(s.span()) {
-		o.floors.Raise(floor.Range, floor.TS)
-	}
-	o.shedding = o.shedding || from.irregular.shedding
-	o.shedLockTS = max(o.shedLockTS, from.irregular.shedLockTS)
-	o.shedCommitTS = max(o.shedCommitTS, from.irregular.shedCommitTS)
-}
-
-// oldestLock returns the start timestamp of the oldest transaction open in the shard, or never.
-func (s *shard) oldestLock() uint64 {
-	oldest := uint64(never)
-	if s.shedding() && s.irregular.shedLockTS != 0 {
-		oldest = s.irregular.shedLockTS
-	}
-	for l := s.locks; l != nil; l = l.next {
-		oldest = min(oldest, l.id.startTS)
-	}
-	return oldest
 }

@@ -32,7 +32,7 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// simulate plays a history and heals it. One seed in three has little memory.
+// simulate plays a history and heals it. One seed in three has little memory, and one in two has pipelined transactions.
 func simulate(t *testing.T, seed uint64, play func(*simulation)) {
 	memoryBytes := int64(plentyOfMemory)
 	if seed%3 == 2 {
@@ -41,12 +41,20 @@ func simulate(t *testing.T, seed uint64, play func(*simulation)) {
 	withRig(t, memoryBytes, func(r *rig) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := &simulation{rig: r, dice: random, store: newModel(random), logged: make(map[string][]uint64)}
+		s.store.rewrites = seed%2 == 1
 		play(s)
 		s.heal()
 		if shed := r.gaps("out_of_memory"); shed > 0 && memoryBytes == plentyOfMemory {
 			t.Errorf("%d gaps with memory to spare", shed)
 		}
-		if gaps := r.gaps("inverted_commits") + r.gaps("commit_without_prewrite"); gaps > 0 {
+		gaps := r.gaps("inverted_commits")
+		if memoryBytes == plentyOfMemory { // or else a shed lock may be open when its shard resumes
+			gaps += r.gaps("commit_without_prewrite")
+		}
+		if memoryBytes == plentyOfMemory && !s.store.rewrites {
+			gaps += r.gaps("ambiguous_prewrites")
+		}
+		if gaps > 0 {
 			t.Errorf("%d gaps from a store that kept its order", gaps)
 		}
 	})

@@ -105,10 +105,10 @@ func (f *Feed) waitingForLocked(s *shard) string {
 	var what string
 	switch s.state {
 	case live:
-		if startTS := s.oldestLock(); startTS != never && tso.Sub(f.Now(), startTS) >= regroupAfter {
+		if startTS := s.rows.OldestLock(); startTS != never && tso.Sub(f.Now(), startTS) >= regroupAfter {
 			return fmt.Sprintf("transaction %d, open for %s", startTS, tso.Sub(f.Now(), startTS).Round(time.Second))
 		}
-		if s.irregular != nil && s.irregular.verifiedBy > f.history.finished.Load().number {
+		if s.unverified != nil && s.unverified.number > f.history.finished.Load().number {
 			return "the placement server to confirm that its history was whole"
 		}
 		return "the node's next resolved timestamp"

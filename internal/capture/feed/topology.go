@@ -156,7 +156,7 @@ func (f *Feed) splitLocked(s *shard, key string) *shard {
 	right := f.table.split(s, key)
 	s.route = tikv.Route{Range: s.span(), Version: s.route.Version}
 	right.route.Version, right.since, right.state = s.route.Version, s.since, s.state
-	right.inherit(s)
+	right.rows.Inherit(&s.rows, right.span())
 	f.recountLocked(right)
 	if s.attempt != nil {
 		s.attempt.hinted = false
@@ -201,10 +201,10 @@ func (f *Feed) mergeLocked(parts []*shard) *shard {
 	s.setSince(since)
 	s.setResolved(resolved)
 	for _, floor := range floors {
-		s.makeIrregular().floors.Raise(floor.Range, floor.TS)
+		s.rows.Skip(floor.Range, floor.TS)
 	}
 	for _, part := range parts[1:] {
-		s.inherit(part)
+		s.rows.Inherit(&part.rows, s.span())
 		f.forgetLocked(part)
 	}
 	f.recountLocked(s)

@@ -22,7 +22,7 @@ const (
 // named after that transaction, as the store gives a whole group the minimum of
 // its shards.
 func (n *node) examineLocksLocked(s *shard) {
-	f, startTS := n.feed, s.oldestLock()
+	f, startTS := n.feed, s.rows.OldestLock()
 	if startTS == never {
 		// The store hides the prewrites of some transactions, but not their hold. A
 		// shard that has only just caught up is as far behind, and a slow start has millions.
@@ -47,26 +47,20 @@ func (n *node) examineLocksLocked(s *shard) {
 // noteLocksLocked records whether the registration that s has just caught up on may have
 // been made behind a lock. After an error it may, even if the lock has gone since.
 func (n *node) noteLocksLocked(s *shard) {
-	s.behindLock = s.attempt.cause != "" || tso.Sub(max(n.feed.Now(), n.pulse.highTS), s.oldestLock()) >= regroupAfter/2
+	s.behindLock = s.attempt.cause != "" || tso.Sub(max(n.feed.Now(), n.pulse.highTS), s.rows.OldestLock()) >= regroupAfter/2
 }
 
 // reportLocksLocked tells the resolver of each transaction in s that may be dead, and returns the age of
 // the oldest lock. A frozen node strands many at once, and they must not wait for each other.
 func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 	var last uint64
-	report := func(startTS, seenTS uint64) {
+	for startTS, seenTS := range s.rows.OpenLocks() {
 		age := n.heldForLocked(seenTS)
 		if startTS != last && age >= locks.Lifetime {
 			n.feed.resolver.Report(s.route, startTS)
 			last = startTS
 		}
 		oldest = max(oldest, age)
-	}
-	if s.shedding() && s.irregular.shedLockTS != 0 {
-		report(s.irregular.shedLockTS, s.irregular.shedLockTS)
-	}
-	for l := s.locks; l != nil; l = l.next {
-		report(l.id.startTS, l.seenTS)
 	}
 	return oldest
 }

@@ -102,6 +102,11 @@ func TestKeyWrittenTwiceInOneTransaction(t *testing.T) {
 		"a put overtakes a scanned delete": {[]tikv.Row{second, deletion, end, initialized}, nil},
 		"a later put settles it":           {[]tikv.Row{deletion, first, initialized, second, end}, []string{"PUT b=second@120"}},
 		"a heartbeat settles nothing":      {[]tikv.Row{second, deletion, initialized, heartbeat, end}, nil},
+		"an empty put, or a heartbeat":     {[]tikv.Row{initialized, first, heartbeat, end}, nil},
+		"a heartbeat overtakes the scan":   {[]tikv.Row{heartbeat, first, initialized, end}, nil},
+		"an empty put overtakes the scan":  {[]tikv.Row{first, heartbeat, initialized, end}, nil},
+		"an empty put alone":               {[]tikv.Row{heartbeat, initialized, heartbeat, end}, []string{"PUT b=@120"}},
+		"a put after a heartbeat":          {[]tikv.Row{initialized, first, heartbeat, second, end}, []string{"PUT b=second@120"}},
 		"the same put twice":               {[]tikv.Row{second, second, initialized, end}, []string{"PUT b=second@120"}},
 	} {
 		t.Run(name, func(t *testing.T) {

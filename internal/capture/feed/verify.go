@@ -19,10 +19,12 @@ type historyChecks struct {
 // historyCheck is one read of the safepoint. They are numbered from 1.
 type historyCheck struct{ number, safepoint uint64 }
 
+// awaitedCheck is the number of the check that a shard waits for, and how far it may then advance, short of its oldest lock.
+type awaitedCheck struct{ number, pendingTS uint64 }
+
 // awaitVerificationLocked asks for a check of the catch-up that s has just ended.
 func (n *node) awaitVerificationLocked(s *shard) {
-	o := s.makeIrregular()
-	o.verifiedBy, o.pendingTS = n.feed.history.started.Load()+1, s.attempt.nodeTS
+	s.unverified = &awaitedCheck{number: n.feed.history.started.Load() + 1, pendingTS: s.attempt.nodeTS}
 	n.unverified = append(n.unverified, s)
 	n.feed.wakeVerifier.Raise()
 }
@@ -36,17 +38,18 @@ func (n *node) awaitVerificationLocked(s *shard) {
 // low. The catch-up was read later still, by a leader, so it has the change or its lock.
 func (n *node) admitVerifiedLocked() {
 	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
-		if n.shards.get(s.route.Name()) != s || s.irregular == nil || s.irregular.verifiedBy == 0 || !s.initialized && !s.attempt.inDoubt {
+		if n.shards.get(s.route.Name()) != s || s.unverified == nil || !s.initialized && !s.attempt.inDoubt {
 			return true
 		}
+		pendingTS := s.unverified.pendingTS
 		if !n.verifyLocked(s) {
 			return false
 		}
 		if !s.initialized {
 			n.initializeLocked(s)
 		}
-		if !s.shedding() { // a shard that is shedding has forgotten its locks
-			n.raiseLocked(s, min(s.irregular.pendingTS, s.oldestLock()))
+		if !s.rows.Shedding() { // a shard that is shedding has forgotten its locks
+			n.raiseLocked(s, min(pendingTS, s.rows.OldestLock()))
 			n.feed.showResolvedLocked(s)
 		}
 		return true
@@ -56,10 +59,10 @@ func (n *node) admitVerifiedLocked() {
 // verifyLocked reports whether the check that s awaits is over, and gives up on what the store had collected.
 func (n *node) verifyLocked(s *shard) bool {
 	check := n.feed.history.finished.Load()
-	if check.number < s.irregular.verifiedBy {
+	if check.number < s.unverified.number {
 		return false
 	}
-	s.irregular.verifiedBy = 0
+	s.unverified = nil
 	n.noteSafepointLocked(s, check.safepoint)
 	return true
 }

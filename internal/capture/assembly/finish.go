@@ -1,0 +1,58 @@
+package assembly
+
+import (
+	"github.com/fairfeed/fairfeed/internal/model/seen"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// Verdict says what is to be done with a finished row.
+type Verdict uint8
+
+// After any of the last three, the changes that were passed on have a gap.
+const (
+	Nothing     Verdict = iota // a rollback, or a change that comes another way
+	Fresh                      // the row now has its values, and is to be passed on
+	Repeat                     // it was passed on before
+	Inverted                   // a later change of its key was passed on
+	Unannounced                // it had no prewrite
+	Ambiguous                  // its prewrites do not say which value it has
+)
+
+// Finish judges a commit or a rollback. Changes at or below checkpoint are not wanted. wasHeld says that the row
+// came during a catch-up. The values that a Fresh row is given are valid until the next Prewrite.
+func (t *Locks) Finish(s *Shard, row *tikv.Row, checkpoint uint64, wasHeld bool) Verdict {
+	hash, ifNew := seen.Hash(row.Key), Fresh
+	if row.Kind != tikv.Committed {
+		switch l := t.take(s, hash, row); {
+		case row.Kind != tikv.Commit:
+			return Nothing
+		case l == nil && wasHeld && !s.Shedding():
+			return Nothing // its lock was gone before the scan, which therefore brought the change itself
+		case l == nil:
+			ifNew = Unannounced
+		case !l.complete(row):
+			ifNew = Ambiguous
+		}
+	}
+	if r := s.rare; r != nil {
+		if r.shedding {
+			r.shedCommitTS = max(r.shedCommitTS, row.CommitTS)
+			return Nothing
+		}
+		if row.CommitTS <= r.floors.At(row.Key) {
+			return Nothing
+		}
+	}
+	if row.CommitTS <= checkpoint {
+		return Repeat
+	}
+	switch order := s.seen.Check(hash, row.CommitTS); {
+	case order == seen.Repeat:
+		return Repeat
+	case order == seen.Inverted:
+		return Inverted
+	case ifNew == Fresh:
+		s.seen.Add(hash, row.CommitTS)
+	}
+	return ifNew
+}

@@ -1,0 +1,154 @@
+// Package assembly turns the rows of a shard's change feed into committed changes, each once and in
+// its key's order. It joins prewrites to commits, holds a catch-up until it is whole, and strips
+// what an earlier registration has brought already. Where it cannot, it says so, and the caller declares a gap.
+//
+// It has no goroutine, clock or mutex. The caller guards a node's Locks and its Shards together.
+package assembly
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/seen"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// rowOverheadBytes is a lock and its map entry, or a tikv.Row with the slack of the slice that holds it.
+const rowOverheadBytes = 160
+
+// RowBytes returns the memory that a copy of row takes.
+func RowBytes(row *tikv.Row) int64 {
+	return rowOverheadBytes + int64(len(row.Key)+len(row.Value)+len(row.OldValue))
+}
+
+// ByCommit orders rows as they are to be given to Finish.
+func ByCommit(a, b tikv.Row) int { return cmp.Compare(a.CommitTS, b.CommitTS) }
+
+// Shard is one shard's rows in flight. The zero value is empty.
+type Shard struct {
+	rare *rarities
+	// seen is the changes that were passed on, above the caller's checkpoint.
+	seen  seen.Set
+	locks *lock
+	// rowBytes is the memory of its locks and held rows. counted is all of its memory at the last Recount.
+	rowBytes, counted int64
+}
+
+// rarities is what only a few shards carry, for a short time.
+type rarities struct {
+	// held is the commits and rollbacks that arrived during the catch-up.
+	held []tikv.Row
+	// floors says where changes above the checkpoint are to be dropped all the same.
+	floors keys.Timeline
+	// A shard that is shedding drops every change until shedLockTS, the latest transaction
+	// whose prewrites it dropped, is resolved. shedCommitTS is the latest commit that it dropped.
+	shedding                 bool
+	shedLockTS, shedCommitTS uint64
+}
+
+func (s *Shard) needRare() *rarities {
+	if s.rare == nil {
+		s.rare = new(rarities)
+	}
+	return s.rare
+}
+
+// Bytes returns its memory as of the last Recount.
+func (s *Shard) Bytes() int64 { return s.counted }
+
+// Recount returns by how much its memory has grown since the last call.
+func (s *Shard) Recount() (grown int64) {
+	grown = s.rowBytes + int64(s.seen.Len())*seen.EntryBytes - s.counted
+	s.counted += grown
+	return grown
+}
+
+// Hold keeps a commit or rollback until the catch-up is whole: before
+// that it may precede its prewrite, and a new version an older one.
+func (s *Shard) Hold(row *tikv.Row) {
+	r := s.needRare()
+	if r.shedding {
+		r.shedCommitTS = max(r.shedCommitTS, row.CommitTS)
+		if row.Kind == tikv.Committed || row.StartTS <= r.shedLockTS {
+			return
+		}
+	}
+	r.held = append(r.held, row.Clone())
+	s.rowBytes += RowBytes(row)
+}
+
+// HoldsInsert reports whether a change from the catch-up's scan has no previous value.
+func (s *Shard) HoldsInsert() bool {
+	return s.rare != nil && slices.ContainsFunc(s.rare.held, func(row tikv.Row) bool { return row.Kind == tikv.Committed && len(row.OldValue) == 0 })
+}
+
+// TakeHeld returns the held rows, in no order, and holds them no longer.
+func (s *Shard) TakeHeld() (held []tikv.Row) {
+	if s.rare != nil {
+		held, s.rare.held = s.rare.held, nil
+	}
+	for i := range held {
+		s.rowBytes -= RowBytes(&held[i])
+	}
+	return held
+}
+
+// Skip drops the changes of r at or below ts from now on: they are in a gap, or in the further half of a merge.
+func (s *Shard) Skip(r keys.Range, ts uint64) { s.needRare().floors.Raise(r, ts) }
+
+// Inherit takes over, for the keys of span, what from knows of the changes that were passed on.
+func (s *Shard) Inherit(from *Shard, span keys.Range) {
+	s.seen.AddAll(&from.seen)
+	if from.rare == nil {
+		return
+	}
+	r := s.needRare()
+	for _, floor := range from.rare.floors.Clip(span) {
+		r.floors.Raise(floor.Range, floor.TS)
+	}
+	r.shedding = r.shedding || from.rare.shedding
+	r.shedLockTS, r.shedCommitTS = max(r.shedLockTS, from.rare.shedLockTS), max(r.shedCommitTS, from.rare.shedCommitTS)
+}
+
+// Forget frees what was needed only to judge changes at or below ts, and reports whether a Recount is due.
+// The shard must have caught up, and not be shedding.
+func (s *Shard) Forget(ts uint64) bool {
+	if s.rare != nil {
+		s.rare.floors.Forget(ts)
+		if len(s.rare.floors) == 0 {
+			s.rare = nil
+		}
+	}
+	if s.seen.Len() == 0 {
+		return false
+	}
+	s.seen.Forget(ts)
+	return true
+}
+
+// HighTS returns the highest commit timestamp that was passed on.
+func (s *Shard) HighTS() uint64 { return s.seen.MaxTS() }
+
+// OpenLocks yields each lock's start timestamp, and the store's time when it came. One stands for all that were shed.
+func (s *Shard) OpenLocks() iter.Seq2[uint64, uint64] {
+	return func(yield func(startTS, seenTS uint64) bool) {
+		if s.Shedding() && s.rare.shedLockTS != 0 && !yield(s.rare.shedLockTS, s.rare.shedLockTS) {
+			return
+		}
+		for l := s.locks; l != nil && yield(l.id.startTS, l.seenTS); {
+			l = l.next
+		}
+	}
+}
+
+// OldestLock returns the start timestamp of the oldest open transaction, or math.MaxUint64.
+func (s *Shard) OldestLock() uint64 {
+	oldest := uint64(math.MaxUint64)
+	for startTS := range s.OpenLocks() {
+		oldest = min(oldest, startTS)
+	}
+	return oldest
+}

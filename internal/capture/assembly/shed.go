@@ -1,0 +1,41 @@
+package assembly
+
+import (
+	"github.com/fairfeed/fairfeed/internal/model/seen"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// Shed frees all of the shard's memory. It then passes nothing on until Resume succeeds.
+// locks is its node's, and may be nil if it is not registered.
+func (s *Shard) Shed(locks *Locks) {
+	r := s.needRare()
+	r.shedding, r.shedCommitTS = true, max(r.shedCommitTS, s.seen.MaxTS())
+	for l := s.locks; l != nil; l = l.next {
+		r.shedLockTS = max(r.shedLockTS, l.id.startTS)
+	}
+	for _, row := range s.TakeHeld() {
+		r.shedCommitTS = max(r.shedCommitTS, row.CommitTS)
+		if row.Kind != tikv.Committed { // its prewrite may be still to come, and nothing would end it
+			r.shedLockTS = max(r.shedLockTS, row.StartTS)
+		}
+	}
+	locks.Drop(s)
+	s.seen = seen.Set{}
+}
+
+// Shedding reports whether it is between Shed and Resume.
+func (s *Shard) Shedding() bool { return s.rare != nil && s.rare.shedding }
+
+// Resume ends the shedding of a shard that is resolved to ts, unless a shed transaction still holds it.
+// The changes that were passed on then have a gap up to gapTS.
+//
+// A shed lock can be open even so: one that comes after a resolved timestamp above its start does not lower it.
+func (t *Locks) Resume(s *Shard, ts uint64) (gapTS uint64, ok bool) {
+	r := s.rare
+	if ts <= r.shedLockTS {
+		return 0, false
+	}
+	t.shedTS, gapTS = max(t.shedTS, r.shedLockTS), r.shedCommitTS
+	*r = rarities{floors: r.floors}
+	return gapTS, true
+}
