@@ -199,6 +199,6 @@ func (n *node) raiseLocked(s *shard, ts uint64) {
 // gapLocked gives up on s's changes at or below ts. Its readers will get them from the store.
 func (n *node) gapLocked(s *shard, ts uint64, reason string) {
 	n.feed.metrics.gaps.WithLabelValues(reason).Inc()
-	s.rows.Skip(s.span(), ts)
+	s.rows.Skip(s.Span(), ts)
 	n.effects.gaps = append(n.effects.gaps, gap{s, ts})
 }

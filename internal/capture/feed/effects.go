@@ -55,20 +55,20 @@ func (n *node) publishLocked() {
 	}
 	f.memoryBytes += e.memoryBytes
 	for _, g := range e.gaps {
-		g.shard.setSince(max(g.shard.since, g.ts))
-		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.span()) })
+		g.shard.SetSince(max(g.shard.Since(), g.ts))
+		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.Span()) })
 	}
 	for _, s := range e.sampled {
-		s.leaf.changes += changesPerSample
+		s.CountChanges(changesPerSample)
 	}
 	for _, s := range e.registered {
-		s.setState(catchingUp)
+		s.SetState(catchingUp)
 		f.showResolvedLocked(s)
 		n.registrations++
 	}
 	for _, s := range e.initialized {
 		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0, nil
-		s.setState(live)
+		s.SetState(live)
 		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded
 	}
 	for ids := range slices.Chunk(e.listed, shardsPerPass) {
@@ -93,8 +93,8 @@ func (n *node) publishLocked() {
 
 // showResolvedLocked shows readers how far s is resolved.
 func (f *Feed) showResolvedLocked(s *shard) {
-	if s.resolved != s.published() {
-		s.publishResolved()
+	if s.resolved != s.Published() {
+		s.Publish(s.resolved)
 		f.output.advanced = true
 	}
 }

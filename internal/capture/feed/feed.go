@@ -31,6 +31,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -100,7 +101,7 @@ type Feed struct {
 	outdatedRoutes           chan tikv.Route
 
 	mu      sync.Mutex
-	table   table
+	table   keyspace.Table[*shard]
 	nodes   map[uint64]*node
 	retries retryQueue
 	backoff wait.Backoff
@@ -121,7 +122,7 @@ func New(config Config) *Feed {
 		logger: config.Logger, metrics: newMetrics(config.Metrics),
 		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(),
 		resolver: locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, Logger: config.Logger}),
-		table:    newTable(),
+		table:    keyspace.New(&shard{resolved: never, route: tikv.Route{Range: keys.Everything}}),
 		nodes:    make(map[uint64]*node),
 		backoff:  retryBackoff,
 		watches:  make(map[*Watch]struct{}),

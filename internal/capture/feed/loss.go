@@ -14,7 +14,7 @@ import (
 // suspectLossLocked follows a look-up that gave s a route older than one that it has had.
 // Usually the placement server is only behind, and that passes.
 func (f *Feed) suspectLossLocked(s *shard, route tikv.Route) {
-	if s.state == lookingUp && time.Since(s.attempt.began) > flapWindow {
+	if s.State() == lookingUp && time.Since(s.attempt.began) > flapWindow {
 		select {
 		case f.outdatedRoutes <- route:
 		default: // it will be looked up again
@@ -56,10 +56,10 @@ func (f *Feed) startOver(ctx context.Context, route tikv.Route) {
 	defer f.mu.Unlock()
 	// The gap ends the streams that are open, which the failure then keeps from opening again.
 	f.warnLocked(now, func(w *Watch) bool { return w.ranges.Overlaps(route.Range) })
-	for _, s := range f.table.find(keys.Set{route.Range}, nil) {
-		if s.state < queued && s.route.Version > route.Version {
-			s.route = tikv.Route{Range: s.span()}
-			if s.state != unfollowed {
+	for _, s := range f.table.Find(keys.Set{route.Range}, nil) {
+		if s.State() < queued && s.route.Version > route.Version {
+			s.route = tikv.Route{Range: s.Span()}
+			if s.State() != unfollowed {
 				f.interruptLocked(s)
 				f.backOffLocked(s, time.Now())
 			}

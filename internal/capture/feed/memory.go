@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func (n *node) recountLocked(s *shard) { n.effects.memoryBytes += s.rows.Recount() }
@@ -24,14 +25,7 @@ func (f *Feed) shed() {
 	if f.memoryBytes <= f.memoryLimit {
 		return
 	}
-	var holders []*shard
-	for _, c := range f.table.leaves {
-		for _, s := range c.shards {
-			if s.rows.Bytes() > 0 {
-				holders = append(holders, s)
-			}
-		}
-	}
+	holders := slices.DeleteFunc(f.table.Find(keys.Set{keys.Everything}, nil), func(s *shard) bool { return s.rows.Bytes() == 0 })
 	slices.SortFunc(holders, func(a, b *shard) int { return cmp.Compare(b.rows.Bytes(), a.rows.Bytes()) })
 	for _, s := range holders {
 		if f.memoryBytes <= f.memoryLimit/2 {

@@ -73,7 +73,7 @@ func (n *node) probeRoutesLocked() int {
 		if len(n.probes) == routeProbes {
 			break
 		}
-		n.probes = append(n.probes, s.span())
+		n.probes = append(n.probes, s.Span())
 	}
 	n.feed.wakeRouter.Raise()
 	return len(n.probes)
@@ -93,7 +93,7 @@ func (n *node) noteDepartureLocked() {
 }
 
 func (n *node) parkLocked(s *shard) {
-	s.setState(parked)
+	s.SetState(parked)
 	n.parked = append(n.parked, s)
 }
 
@@ -103,7 +103,7 @@ func (n *node) unparkLocked(count int) {
 	count = min(count, len(n.parked))
 	for _, s := range n.parked[:count] {
 		switch {
-		case s.state != parked || s.route.Node != n.id:
+		case s.State() != parked || s.route.Node != n.id:
 		case n.feed.onStandby(s): // a whole node's routes take several look-ups, and nobody waits for these
 			n.feed.backOffLocked(s, now)
 		default:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -16,7 +17,7 @@ const (
 	// pollInterval is the rest between the polls of a shard that is being written.
 	pollInterval = 200 * time.Millisecond
 	// So many polled neighbours make an idle shard rest for a second, which is TiKV's default resolved interval.
-	crowdOfPolls = maxLeafShards / 2
+	crowdOfPolls = keyspace.MaxLeafEntries / 2
 )
 
 // poll advances a shard for which a registration is of no use: it has unfed keys, or writes
@@ -103,7 +104,7 @@ func (n *node) endPollLocked(s *shard, p *poll, err error) {
 	rest := pollInterval
 	if len(p.rows) == 0 && p.to == p.now {
 		// An idle shard is kept as fresh as its node's others, unless it is one of so many that the polls would be a load.
-		crowd := min(time.Duration(s.leaf.summarize().states[polled])*time.Second/crowdOfPolls, time.Second)
+		crowd := min(time.Duration(f.table.Around(s).States[polled])*time.Second/crowdOfPolls, time.Second)
 		rest = max(rest, crowd, time.Duration(n.pulse.roundTicks)*tickInterval)
 	}
 	*a = attempt{began: time.Now().Add(rest), hinted: true, pollUntil: a.pollUntil}
@@ -111,7 +112,7 @@ func (n *node) endPollLocked(s *shard, p *poll, err error) {
 		a.cause = heldByTransaction
 		f.resolver.Report(s.route, p.to)
 	}
-	s.setState(polled)
+	s.SetState(polled)
 	f.wakeAtLocked(s, a.began)
 }
 

@@ -140,7 +140,7 @@ func (f *Feed) cutLocked(e *release) {
 	if o.unstamped >= ticksPerStamp {
 		o.unstamped, o.stampLimit = 0, never
 		for _, r := range o.slices {
-			e.stamp = append(e.stamp, keys.Step{Range: r, TS: f.table.lowestResolved(keys.Set{r})})
+			e.stamp = append(e.stamp, keys.Step{Range: r, TS: f.table.LowestResolved(keys.Set{r})})
 		}
 	}
 
@@ -149,7 +149,7 @@ func (f *Feed) cutLocked(e *release) {
 	for w := range f.watches {
 		marked := markedWatch{watch: w}
 		if marking {
-			marked.mark = Mark{Blocks: o.blocks, TS: w.minimum.compute(&f.table, w.ranges)}
+			marked.mark = Mark{Blocks: o.blocks, TS: w.minimum.Compute(&f.table, w.ranges)}
 		}
 		e.watches = append(e.watches, marked)
 	}

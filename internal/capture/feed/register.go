@@ -48,8 +48,8 @@ func (f *Feed) enqueueLocked(s *shard) {
 		task.Owner = flappingShards
 	}
 	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }
-	if s.state != polled || !s.polls() {
-		s.setState(queued)
+	if s.State() != polled || !s.polls() {
+		s.SetState(queued)
 	}
 	a.ticket = f.slots.Submit(task)
 }
@@ -58,7 +58,7 @@ func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
 	switch now := time.Now(); {
 	case f.onStandby(s):
 		return queue.Standby, now.Add(standbyDelay)
-	case s.attempt.cause == "" && s.state != polled:
+	case s.attempt.cause == "" && s.State() != polled:
 		return queue.Start, now
 	default:
 		return queue.Recovery, now
@@ -71,7 +71,7 @@ func (n *node) registerLocked(g grant) {
 	if g.attempt.abandoned {
 		return
 	}
-	polls := s.state == polled || s.polls()
+	polls := s.State() == polled || s.polls()
 	if n.refuses(g.attempt) || !polls && n.shards.get(s.route.Name()) != nil {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
@@ -130,7 +130,7 @@ func (f *Feed) interruptLocked(s *shard) {
 	if s.registered() {
 		f.nodes[s.route.Node].deregisterLocked(s)
 	}
-	if s.state != unfollowed && s.attempt == nil {
+	if s.State() != unfollowed && s.attempt == nil {
 		s.attempt = &attempt{began: time.Now()}
 	}
 	if a := s.attempt; a != nil {
@@ -141,7 +141,7 @@ func (f *Feed) interruptLocked(s *shard) {
 			a.stopPoll()
 		}
 		a.ticket, a.stopPoll, a.hinted = nil, nil, false
-		s.setState(lookingUp)
+		s.SetState(lookingUp)
 	}
 	f.recountLocked(s)
 }

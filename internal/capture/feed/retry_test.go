@@ -109,8 +109,8 @@ func TestARareErrorPassesACrowdOfTroubledShards(t *testing.T) {
 				r.reject(right, backToItsNode)
 				r.routerTurn(tikv.MaxLookup)
 				for r.Count(keys.Set{right.Range}).Queued > 0 {
-					running := r.table.find(set("b", "c"), nil)
-					running = slices.DeleteFunc(running, func(s *shard) bool { return s.state != catchingUp })
+					running := r.table.Find(set("b", "c"), nil)
+					running = slices.DeleteFunc(running, func(s *shard) bool { return s.State() != catchingUp })
 					r.send(running[0].route, initialized)
 					r.publishNodes()
 				}

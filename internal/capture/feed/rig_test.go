@@ -326,18 +326,23 @@ func (r *rig) audit() {
 	var inDoubt uint64 // whole catch-ups, which have given their slots back
 	var bytes int64
 	locks, shedding := 0, 0 // a shard that sheds may list one lock that its node does not have
-	for _, s := range auditTable(r.t, &r.table) {
-		if s.resolved != s.published() {
-			r.t.Fatalf("%v is resolved to %d, and published as %d", s.span(), s.resolved, s.published())
+	end := ""
+	for _, s := range r.table.Find(keys.Set{keys.Everything}, nil) {
+		if s.Span().Start != end || s.Span().Empty() {
+			r.t.Fatalf("the entry %v does not follow %q", s.Span(), end)
+		}
+		end = s.Span().End
+		if s.resolved != s.Published() {
+			r.t.Fatalf("%v is resolved to %d, and published as %d", s.Span(), s.resolved, s.Published())
 		}
 		if !r.accountedFor(s) {
-			r.t.Fatalf("nothing will move %v on from state %d", s.span(), s.state)
+			r.t.Fatalf("nothing will move %v on from state %d", s.Span(), s.State())
 		}
-		if count[s.state]++; s.state == catchingUp && s.attempt.inDoubt {
+		if count[s.State()]++; s.State() == catchingUp && s.attempt.inDoubt {
 			inDoubt++
 		}
 		if s.rows.Recount() != 0 {
-			r.t.Fatalf("the memory of %v changed without being counted", s.span())
+			r.t.Fatalf("the memory of %v changed without being counted", s.Span())
 		}
 		bytes += s.rows.Bytes()
 		for range s.rows.OpenLocks() {
@@ -346,6 +351,9 @@ func (r *rig) audit() {
 		if s.rows.Shedding() {
 			shedding++
 		}
+	}
+	if end != keys.Infinity {
+		r.t.Fatalf("the table ends at %q", end)
 	}
 	for _, n := range r.nodeList {
 		locks -= n.locks.Len()
@@ -367,7 +375,7 @@ func (r *rig) audit() {
 }
 
 func (r *rig) accountedFor(s *shard) bool {
-	switch s.state {
+	switch s.State() {
 	case unfollowed:
 		return s.resolved == never && s.rows.Bytes() == 0
 	case backingOff, polled:

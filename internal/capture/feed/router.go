@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -36,7 +37,7 @@ func (q *retryQueue) Pop() any {
 }
 
 func (f *Feed) backOffLocked(s *shard, due time.Time) {
-	s.setState(backingOff)
+	s.SetState(backingOff)
 	f.wakeAtLocked(s, due)
 }
 
@@ -89,15 +90,15 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 	for len(f.retries) > 0 && len(recoveries)+len(starts) < tikv.MaxLookup && !f.retries[0].due.After(now) {
 		r := heap.Pop(&f.retries).(retry)
 		switch s := r.shard; {
-		case s.state != backingOff && s.state != polled || !s.attempt.due.Equal(r.due):
+		case s.State() != backingOff && s.State() != polled || !s.attempt.due.Equal(r.due):
 		case s.attempt.hinted:
 			f.enqueueLocked(s)
 		case s.attempt.cause != "":
-			s.setState(lookingUp)
-			recoveries = append(recoveries, s.span())
+			s.SetState(lookingUp)
+			recoveries = append(recoveries, s.Span())
 		default:
-			s.setState(lookingUp)
-			starts = append(starts, s.span())
+			s.SetState(lookingUp)
+			starts = append(starts, s.Span())
 		}
 	}
 	for _, n := range f.nodeList {
@@ -124,7 +125,7 @@ func (f *Feed) useRoutes(routes []tikv.Route) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, route := range pieces(routes) {
-		old := f.table.at(route.Range.Start)
+		old := f.table.At(route.Range.Start)
 		if route.Node == 0 || old.route == route {
 			continue
 		}
@@ -143,10 +144,10 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	for _, s := range f.table.find(asked, func(c *leaf) bool { return c.summarize().states[lookingUp] > 0 }) {
+	for _, s := range f.table.Find(asked, func(leaf *keyspace.Summary) bool { return leaf.States[lookingUp] > 0 }) {
 		switch {
-		case s.state != lookingUp:
-		case unanswered.Overlaps(s.span()):
+		case s.State() != lookingUp:
+		case unanswered.Overlaps(s.Span()):
 			f.backOffLocked(s, now)
 		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):
 			f.enqueueLocked(s)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -26,7 +27,7 @@ func (f *Feed) servedElsewhere(s *shard) uint64 {
 	if !f.onStandby(s) {
 		return 0
 	}
-	return min(f.served.Load().At([]byte(s.span().Start)), tso.Add(f.Now(), -standbyHistory))
+	return min(f.served.Load().At([]byte(s.Span().Start)), tso.Add(f.Now(), -standbyHistory))
 }
 
 // promoteLocked takes the keys that w reads off standby.
@@ -39,9 +40,9 @@ func (f *Feed) promoteLocked(w *Watch) {
 // setStandbyLocked also moves the queued registrations whose urgency that changes.
 func (f *Feed) setStandbyLocked(set keys.Set) {
 	old := *f.standby.Swap(&set)
-	waiting := func(c *leaf) bool { return c.summarize().states[queued]+c.summary.states[polled] > 0 }
-	for _, s := range f.table.find(old.Subtract(set).Union(set.Subtract(old)), waiting) {
-		if (s.state == queued || s.state == polled) && s.attempt.ticket != nil {
+	waiting := func(leaf *keyspace.Summary) bool { return leaf.States[queued]+leaf.States[polled] > 0 }
+	for _, s := range f.table.Find(old.Subtract(set).Union(set.Subtract(old)), waiting) {
+		if (s.State() == queued || s.State() == polled) && s.attempt.ticket != nil {
 			class, due := f.urgency(s)
 			f.slots.Reclassify(s.attempt.ticket, class, due)
 		}
@@ -49,6 +50,6 @@ func (f *Feed) setStandbyLocked(set keys.Set) {
 }
 
 func (f *Feed) onStandby(s *shard) bool {
-	rest := f.standby.Load().From(s.span().Start)
-	return len(rest) > 0 && rest[0].Intersect(s.span()) == s.span()
+	rest := f.standby.Load().From(s.Span().Start)
+	return len(rest) > 0 && rest[0].Intersect(s.Span()) == s.Span()
 }

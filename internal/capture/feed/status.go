@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
@@ -18,16 +17,16 @@ import (
 // Count counts the followed shards that overlap set. A range with no route yet counts as one.
 func (f *Feed) Count(set keys.Set) *fairfeedv1.ShardCounts {
 	f.mu.Lock()
-	states := f.table.countStates(set)
+	states := f.table.CountStates(set)
 	// A shard that spans an end of the unfed keys is two or three entries.
 	var last *shard
 	for _, key := range tikv.PieceKeys {
-		s := f.table.at(key)
-		if s.route.Shard == 0 || !set.Overlaps(s.span()) {
+		s := f.table.At(key)
+		if s.route.Shard == 0 || !set.Overlaps(s.Span()) {
 			continue
 		}
 		if last != nil && last != s && last.route.Shard == s.route.Shard {
-			states[last.state]--
+			states[last.State()]--
 		}
 		last = s
 	}
@@ -61,21 +60,7 @@ func (f *Feed) findSlowest(set keys.Set, n int) map[*shard]*node {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var slowest []*shard
-	bar := uint64(never)
-	for c, ranges := range f.table.overlapping(set) {
-		if c.lowestResolved() >= bar {
-			continue
-		}
-		for s := range c.within(ranges) {
-			if s.published() < bar {
-				at := sort.Search(len(slowest), func(i int) bool { return slowest[i].published() > s.published() })
-				if slowest = slices.Insert(slowest[:min(len(slowest), n-1)], at, s); len(slowest) == n {
-					bar = slowest[n-1].published()
-				}
-			}
-		}
-	}
+	slowest := f.table.LeastResolved(set, n)
 	found := make(map[*shard]*node, len(slowest))
 	for _, s := range slowest {
 		found[s] = f.nodes[s.route.Node]
@@ -92,18 +77,18 @@ func (f *Feed) describe(s *shard, n *node) *fairfeedv1.ShardStatus {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 	}
-	if s.state == unfollowed || s.state == replaced || f.nodes[s.route.Node] != n {
+	if s.State() == unfollowed || s.State() == replaced || f.nodes[s.route.Node] != n {
 		return nil
 	}
 	return &fairfeedv1.ShardStatus{
-		ShardId: s.route.Shard, Range: s.span().Proto(), ResolvedTs: s.checkpoint(), WaitingFor: f.waitingForLocked(s),
+		ShardId: s.route.Shard, Range: s.Span().Proto(), ResolvedTs: s.checkpoint(), WaitingFor: f.waitingForLocked(s),
 		NodeId: s.route.Node, NodeAddress: f.store.Address(s.route.Node),
 	}
 }
 
 func (f *Feed) waitingForLocked(s *shard) string {
 	var what string
-	switch s.state {
+	switch s.State() {
 	case live:
 		if startTS := s.rows.OldestLock(); startTS != never && tso.Sub(f.Now(), startTS) >= regroupAfter {
 			return fmt.Sprintf("transaction %d, open for %s", startTS, tso.Sub(f.Now(), startTS).Round(time.Second))
@@ -158,42 +143,23 @@ func (f *Feed) Load(set keys.Set) []*peerv1.LoadSample {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var samples []*peerv1.LoadSample
-	for c, ranges := range f.table.overlapping(set) {
-		for _, r := range ranges {
-			from, to := c.slots(r)
-			followed := to - from
-			for _, resolved := range c.resolved[from:to] {
-				if resolved == never {
-					followed--
-				}
-			}
-			if followed > 0 {
-				samples = append(samples, &peerv1.LoadSample{
-					Start: []byte(max(r.Start, c.span.Start)), Shards: uint32(followed),
-					ChangesPerSecond: c.changesPerSecond * float64(to-from) / float64(len(c.shards)),
-				})
-			}
-		}
+	for _, load := range f.table.Loads(set) {
+		samples = append(samples, &peerv1.LoadSample{Start: []byte(load.Start), Shards: uint32(load.Followed), ChangesPerSecond: load.ChangesPerSecond})
 	}
 	return samples
 }
 
 // ChangesPerSecond returns the recent rate over all followed shards.
-func (f *Feed) ChangesPerSecond() (total float64) {
+func (f *Feed) ChangesPerSecond() float64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, c := range f.table.leaves {
-		total += c.changesPerSecond
-	}
-	return total
+	return f.table.ChangesPerSecond()
 }
 
 func (f *Feed) sampleLoad(period time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, c := range f.table.leaves {
-		c.changesPerSecond, c.changes = float64(c.changes)/period.Seconds(), 0
-	}
+	f.table.SampleLoad(period)
 	f.metrics.memory.Set(float64(f.memoryBytes))
 }
 
@@ -202,22 +168,7 @@ func (f *Feed) sampleLoad(period time.Duration) {
 func (f *Feed) Checkpoint(set keys.Set) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	lowest := uint64(never)
-	for c, ranges := range f.table.overlapping(set) {
-		for from, to := range c.runs(ranges) {
-			var start uint64 // neighbours start together
-			for slot := from; slot < to; slot++ {
-				if c.resolved[slot] == 0 && start == 0 {
-					start = c.shards[slot].since
-				}
-				lowest = min(lowest, cmp.Or(c.resolved[slot], start))
-			}
-		}
-	}
-	if lowest == never {
-		return 0
-	}
-	return lowest
+	return f.table.LowestCheckpoint(set)
 }
 
 // Resolved returns the Checkpoint of all followed shards.

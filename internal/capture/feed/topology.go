@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -25,16 +26,16 @@ func (f *Feed) Follow(set keys.Set, ts uint64) {
 func (f *Feed) followLocked(set keys.Set, ts uint64) {
 	ts = max(min(ts, f.Now()), f.log.Floor(), f.forgottenTS)
 	var holes keys.Set
-	for _, s := range f.table.find(set, func(c *leaf) bool { return c.summarize().states[unfollowed] > 0 }) {
-		if s.state == unfollowed {
-			holes = append(holes, set.Clip(s.span())...)
+	for _, s := range f.table.Find(set, func(leaf *keyspace.Summary) bool { return leaf.States[unfollowed] > 0 }) {
+		if s.State() == unfollowed {
+			holes = append(holes, set.Clip(s.Span())...)
 		}
 	}
 	now := time.Now()
 	for _, hole := range holes {
 		s := f.isolateLocked(hole)[0]
 		s.attempt, s.start = &attempt{began: now}, ts
-		s.setSince(ts)
+		s.SetSince(ts)
 		s.setResolved(0)
 		f.backOffLocked(s, now)
 	}
@@ -57,7 +58,7 @@ func (f *Feed) Retain(set keys.Set) {
 	for i := 0; i < len(unwanted); i += entriesPerLock {
 		// Each span ends with the next one's first entry, so that what they free is joined.
 		last := unwanted[min(i+entriesPerLock, len(unwanted)-1)]
-		spans = append(spans, keys.Range{Start: unwanted[i].span().Start, End: last.span().End})
+		spans = append(spans, keys.Range{Start: unwanted[i].Span().Start, End: last.Span().End})
 	}
 	f.mu.Unlock()
 	for _, span := range spans {
@@ -76,32 +77,34 @@ func (f *Feed) drop(set keys.Set, span keys.Range) {
 		if s.attempt != nil {
 			s.attempt.abandoned = true
 		}
-		freed = append(freed, s.span())
+		freed = append(freed, s.Span())
 	}
 	for _, r := range keys.NewSet(freed...) {
-		s := f.table.at(r.Start)
-		f.table.join(s, r.End)
-		*s = shard{leaf: s.leaf, slot: s.slot, since: never, route: tikv.Route{Range: r}}
+		s := f.table.At(r.Start)
+		*s = shard{Place: s.Place, route: tikv.Route{Range: r}}
+		f.table.Absorb(s)
+		s.SetState(unfollowed)
+		s.SetSince(never)
 		s.setResolved(never)
 	}
 }
 
 func (f *Feed) unwantedLocked(set keys.Set, span keys.Range) []*shard {
-	followed := func(s *shard) bool { return s.state != unfollowed }
-	unwanted := f.table.outside(set, span)
+	followed := func(s *shard) bool { return s.State() != unfollowed }
+	unwanted := f.table.Outside(set, span)
 	if !slices.ContainsFunc(unwanted, followed) {
 		return nil
 	}
 	var watched []keys.Range
 	for w := range f.watches {
-		from := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].span().End > w.span.Start })
-		to := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].span().Start >= w.span.End })
+		from := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].Span().End > w.span.Start })
+		to := sort.Search(len(unwanted), func(i int) bool { return unwanted[i].Span().Start >= w.span.End })
 		if from < to {
-			watched = append(watched, w.ranges.Meeting(keys.Range{Start: unwanted[from].span().Start, End: unwanted[to-1].span().End})...)
+			watched = append(watched, w.ranges.Meeting(keys.Range{Start: unwanted[from].Span().Start, End: unwanted[to-1].Span().End})...)
 		}
 	}
 	kept := keys.NewSet(watched...)
-	unwanted = slices.DeleteFunc(unwanted, func(s *shard) bool { return kept.Overlaps(s.span()) })
+	unwanted = slices.DeleteFunc(unwanted, func(s *shard) bool { return kept.Overlaps(s.Span()) })
 	if !slices.ContainsFunc(unwanted, followed) {
 		return nil
 	}
@@ -111,23 +114,23 @@ func (f *Feed) unwantedLocked(set keys.Set, span keys.Range) []*shard {
 // adoptLocked makes route one entry of the table and returns it, unregistered.
 // It returns nil if the table knows better, or until the store has ended every registration in the way.
 func (f *Feed) adoptLocked(route tikv.Route) *shard {
-	overlapped := f.table.find(keys.Set{route.Range}, nil)
+	overlapped := f.table.Find(keys.Set{route.Range}, nil)
 	wanted := false
 	for _, s := range overlapped {
 		if s.route.Version > route.Version {
 			f.suspectLossLocked(s, route)
 			return nil
 		}
-		if s.state >= queued {
+		if s.State() >= queued {
 			return nil
 		}
-		wanted = wanted || s.state != unfollowed
+		wanted = wanted || s.State() != unfollowed
 	}
 	if !wanted {
 		return nil
 	}
 	for _, s := range overlapped {
-		if s.state != unfollowed && s.state != lookingUp {
+		if s.State() != unfollowed && s.State() != lookingUp {
 			// What lies outside route must find its own.
 			f.interruptLocked(s)
 			f.backOffLocked(s, time.Now())
@@ -135,17 +138,17 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 	}
 	s := f.mergeLocked(f.isolateLocked(route.Range))
 	s.route = route
-	s.setState(lookingUp)
+	s.SetState(lookingUp)
 	return s
 }
 
 // isolateLocked cuts the entries at both ends of r, which must not be registered, and returns those inside.
 func (f *Feed) isolateLocked(r keys.Range) []*shard {
-	parts := f.table.find(keys.Set{r}, nil)
-	if last := parts[len(parts)-1]; last.span().End > r.End {
+	parts := f.table.Find(keys.Set{r}, nil)
+	if last := parts[len(parts)-1]; last.Span().End > r.End {
 		f.splitLocked(last, r.End)
 	}
-	if parts[0].span().Start < r.Start {
+	if parts[0].Span().Start < r.Start {
 		parts[0] = f.splitLocked(parts[0], r.Start)
 	}
 	return parts
@@ -153,16 +156,17 @@ func (f *Feed) isolateLocked(r keys.Range) []*shard {
 
 // splitLocked gives both halves the same history, the same clock and no route.
 func (f *Feed) splitLocked(s *shard, key string) *shard {
-	right := f.table.split(s, key)
-	s.route = tikv.Route{Range: s.span(), Version: s.route.Version}
-	right.route.Version, right.since, right.state = s.route.Version, s.since, s.state
-	right.rows.Inherit(&s.rows, right.span())
+	version := s.route.Version
+	right := &shard{resolved: s.resolved, start: s.start, route: tikv.Route{Range: keys.Range{Start: key, End: s.Span().End}, Version: version}}
+	s.route = tikv.Route{Range: keys.Range{Start: s.Span().Start, End: key}, Version: version}
+	f.table.Split(s, right)
+	right.rows.Inherit(&s.rows, right.Span())
 	f.recountLocked(right)
 	if s.attempt != nil {
 		s.attempt.hinted = false
 		right.attempt = new(*s.attempt)
 	}
-	if s.state == backingOff {
+	if s.State() == backingOff {
 		f.backOffLocked(right, s.attempt.due)
 	}
 	return right
@@ -180,31 +184,32 @@ func (f *Feed) mergeLocked(parts []*shard) *shard {
 		start, resolved = min(start, part.checkpoint()), min(resolved, part.resolved)
 	}
 	for _, part := range parts {
-		if part.state == unfollowed {
+		if part.State() == unfollowed {
 			resolved, since = 0, max(since, start, f.forgottenTS)
 			f.retractLocked(start)
 			if f.forgottenTS > start {
-				floors.Raise(part.span(), f.forgottenTS)
+				floors.Raise(part.Span(), f.forgottenTS)
 			}
 			continue
 		}
-		since = max(since, part.since)
+		since = max(since, part.Since())
 		if part.checkpoint() > start {
-			floors.Raise(part.span(), part.checkpoint())
+			floors.Raise(part.Span(), part.checkpoint())
 		}
 		if s.attempt == nil || part.attempt.began.Before(s.attempt.began) {
 			s.attempt = part.attempt
 		}
 	}
-	f.table.join(s, parts[len(parts)-1].span().End)
+	s.route.Range.End = parts[len(parts)-1].Span().End
+	f.table.Absorb(s)
 	s.start = start
-	s.setSince(since)
+	s.SetSince(since)
 	s.setResolved(resolved)
 	for _, floor := range floors {
 		s.rows.Skip(floor.Range, floor.TS)
 	}
 	for _, part := range parts[1:] {
-		s.rows.Inherit(&part.rows, s.span())
+		s.rows.Inherit(&part.rows, s.Span())
 		f.forgetLocked(part)
 	}
 	f.recountLocked(s)

@@ -99,7 +99,7 @@ func TestManyRangesComeAndGoInSteps(t *testing.T) {
 		}
 		r.Retain(many[len(many)-1:])
 		// One range is watched and one retained, with an unfollowed entry on each side.
-		if followed, entries := r.Count(everything).Total, len(r.table.find(everything, nil)); followed != 2 || entries != 5 {
+		if followed, entries := r.Count(everything).Total, len(r.table.Find(everything, nil)); followed != 2 || entries != 5 {
 			t.Errorf("%d ranges are followed, in %d entries", followed, entries)
 		}
 	})

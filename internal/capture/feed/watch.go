@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -17,7 +18,7 @@ type Watch struct {
 	wake           wait.Signal
 	mark           atomic.Pointer[Mark]
 
-	minimum minimum // under Feed.mu
+	minimum keyspace.Minimum[*shard] // under Feed.mu
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
@@ -77,9 +78,9 @@ func (w *Watch) Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo 
 	defer f.mu.Unlock()
 	w.gapTS.Store(0)
 	var since keys.Timeline
-	for _, s := range f.table.find(w.ranges, func(c *leaf) bool { return c.summarize().since > ts }) {
-		if s.since > ts {
-			since.Raise(s.span(), s.since)
+	for _, s := range f.table.Find(w.ranges, func(leaf *keyspace.Summary) bool { return leaf.Since > ts }) {
+		if s.Since() > ts {
+			since.Raise(s.Span(), s.Since())
 		}
 	}
 	if floor := f.floorLocked(w.previousValues); floor > ts {
@@ -111,9 +112,9 @@ func (f *Feed) floorLocked(previousValues bool) uint64 {
 func (f *Feed) Coverage(set keys.Set, previousValues bool) (since, resolved uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	since = max(f.table.highestSince(set), f.floorLocked(previousValues))
+	since = max(f.table.HighestSince(set), f.floorLocked(previousValues))
 	if since == never || len(set) == 0 {
 		return 0, 0
 	}
-	return since, f.table.lowestResolved(set)
+	return since, f.table.LowestResolved(set)
 }

@@ -1,4 +1,4 @@
-package feed
+package keyspace
 
 import (
 	"slices"
@@ -6,22 +6,22 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// minimum finds the lowest resolved timestamp of a fixed set of keys, many times
+// Minimum finds the lowest resolved timestamp of a fixed set of keys, many times
 // a second. It remembers where in the table they are, so that it compares no keys.
-type minimum struct {
+type Minimum[E Entry[E]] struct {
 	// shape is the table's when parts was made.
 	shape uint64
-	parts []leafPart
+	parts []leafPart[E]
 }
 
 // leafPart is the slots of one leaf that the set overlaps.
-type leafPart struct {
-	leaf *leaf
+type leafPart[E Entry[E]] struct {
+	leaf *leaf[E]
 	// partial is nil if that is all of them.
-	partial *partialLeaf
+	partial *partialLeaf[E]
 }
 
-type partialLeaf struct {
+type partialLeaf[E Entry[E]] struct {
 	ranges keys.Set
 	// runs holds for this shape of the leaf.
 	shape uint32
@@ -30,11 +30,12 @@ type partialLeaf struct {
 
 type slotRun struct{ from, to uint16 }
 
-func (m *minimum) compute(t *table, set keys.Set) uint64 {
+// Compute is LowestResolved. Every call must pass the same table and set.
+func (m *Minimum[E]) Compute(t *Table[E], set keys.Set) uint64 {
 	if m.shape != t.shape {
 		m.locate(t, set)
 	}
-	lowest := uint64(never)
+	lowest := uint64(Never)
 	for _, p := range m.parts {
 		switch c := p.leaf; {
 		case c.lowestResolved() >= lowest:
@@ -46,18 +47,18 @@ func (m *minimum) compute(t *table, set keys.Set) uint64 {
 			}
 		}
 	}
-	if lowest == never {
+	if lowest == Never {
 		return 0 // nothing is known of keys that are not followed
 	}
 	return lowest
 }
 
-func (p *partialLeaf) runsIn(c *leaf) []slotRun {
+func (p *partialLeaf[E]) runsIn(c *leaf[E]) []slotRun {
 	if p.shape == c.shape {
 		return p.runs
 	}
 	p.shape, p.runs = c.shape, p.runs[:0]
-	for from, to := range c.runs(p.ranges) {
+	for from, to := range runs(c, p.ranges) {
 		if last := len(p.runs) - 1; last >= 0 && int(p.runs[last].to) == from {
 			p.runs[last].to = uint16(to)
 		} else {
@@ -67,12 +68,12 @@ func (p *partialLeaf) runsIn(c *leaf) []slotRun {
 	return p.runs
 }
 
-func (m *minimum) locate(t *table, set keys.Set) {
+func (m *Minimum[E]) locate(t *Table[E], set keys.Set) {
 	m.shape, m.parts = t.shape, m.parts[:0]
 	for c, ranges := range t.overlapping(set) {
-		part := leafPart{leaf: c}
+		part := leafPart[E]{leaf: c}
 		if !c.inside(ranges[0]) {
-			part.partial = &partialLeaf{ranges: ranges}
+			part.partial = &partialLeaf[E]{ranges: ranges}
 		}
 		m.parts = append(m.parts, part)
 	}

@@ -1,0 +1,48 @@
+package keyspace
+
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// Load is the followed entries and the traffic from Start up to the end of a leaf or a range.
+type Load struct {
+	Start            string
+	Followed         int
+	ChangesPerSecond float64
+}
+
+// SampleLoad turns the changes that were counted in the last period into rates.
+func (t *Table[E]) SampleLoad(period time.Duration) {
+	for _, c := range t.leaves {
+		c.changesPerSecond, c.changes = float64(c.changes)/period.Seconds(), 0
+	}
+}
+
+// ChangesPerSecond returns the last sample's rate over all keys.
+func (t *Table[E]) ChangesPerSecond() (total float64) {
+	for _, c := range t.leaves {
+		total += c.changesPerSecond
+	}
+	return total
+}
+
+// Loads describes the followed parts of set, in key order.
+func (t *Table[E]) Loads(set keys.Set) (loads []Load) {
+	for c, ranges := range t.overlapping(set) {
+		for _, r := range ranges {
+			from, to := slots(c, r)
+			load := Load{Start: max(r.Start, c.span.Start), ChangesPerSecond: c.changesPerSecond * float64(to-from) / float64(len(c.entries))}
+			for _, resolved := range c.resolved[from:to] {
+				if resolved != Never {
+					load.Followed++
+				}
+			}
+			if load.Followed > 0 {
+				loads = append(loads, load)
+			}
+		}
+	}
+	return loads
+}

@@ -1,0 +1,91 @@
+package keyspace
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// LowestResolved returns the minimum over the followed entries that overlap set, or 0 if there are none.
+func (t *Table[E]) LowestResolved(set keys.Set) uint64 {
+	return new(Minimum[E]).Compute(t, set)
+}
+
+// CountStates counts the entries that overlap set.
+func (t *Table[E]) CountStates(set keys.Set) (states [Removed]int) {
+	for c, ranges := range t.overlapping(set) {
+		if c.inside(ranges[0]) {
+			for state, n := range summarize(c).States {
+				states[state] += n
+			}
+			continue
+		}
+		for s := range within(c, ranges) {
+			states[s.place().state]++
+		}
+	}
+	return states
+}
+
+// HighestSince returns the maximum over the entries that overlap set. Every probe asks, so it seldom visits one.
+func (t *Table[E]) HighestSince(set keys.Set) (since uint64) {
+	for c, ranges := range t.overlapping(set) {
+		switch highest := summarize(c).Since; {
+		case highest <= since:
+		case c.inside(ranges[0]):
+			since = highest
+		default:
+			for s := range within(c, ranges) {
+				since = max(since, s.place().since)
+			}
+		}
+	}
+	return since
+}
+
+// Around sums up the leaf that holds s.
+func (t *Table[E]) Around(s E) *Summary { return summarize(s.place().leaf) }
+
+// LeastResolved returns the n followed entries that overlap set and are least resolved. n must be positive.
+func (t *Table[E]) LeastResolved(set keys.Set, n int) (least []E) {
+	bar := uint64(Never)
+	for c, ranges := range t.overlapping(set) {
+		if c.lowestResolved() >= bar {
+			continue
+		}
+		for s := range within(c, ranges) {
+			resolved := s.place().Published()
+			if resolved >= bar {
+				continue
+			}
+			at := sort.Search(len(least), func(i int) bool { return least[i].place().Published() > resolved })
+			least = slices.Insert(least[:min(len(least), n-1)], at, s)
+			if len(least) == n {
+				bar = least[n-1].place().Published()
+			}
+		}
+	}
+	return least
+}
+
+// LowestCheckpoint is like LowestResolved, but an entry that is not resolved yet counts with its Since.
+func (t *Table[E]) LowestCheckpoint(set keys.Set) uint64 {
+	lowest := uint64(Never)
+	for c, ranges := range t.overlapping(set) {
+		for from, to := range runs(c, ranges) {
+			var start uint64 // neighbours start together
+			for slot := from; slot < to; slot++ {
+				if c.resolved[slot] == 0 && start == 0 {
+					start = c.entries[slot].place().since
+				}
+				lowest = min(lowest, cmp.Or(c.resolved[slot], start))
+			}
+		}
+	}
+	if lowest == Never {
+		return 0
+	}
+	return lowest
+}

@@ -1,0 +1,222 @@
+// Package keyspace divides the whole key space among entries, one for each entry or range without a route, and
+// answers for any set of keys how far it is resolved. No key can be left out of a minimum, and no entry can outlive its range.
+//
+// Nothing here is safe for concurrent use, queries included.
+package keyspace
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// MaxLeafEntries balances the two costs of a minimum: the leaves inside a range and the entries at its edges.
+const MaxLeafEntries = 256
+
+// Table is a two-level tree whose leaves keep resolved timestamps in a dense array, and their minimum on demand.
+type Table[E Entry[E]] struct {
+	leaves []*leaf[E]
+	// shape changes, from 1, whenever a leaf's span does.
+	shape uint64
+}
+
+type leaf[E any] struct {
+	lowestKnown, summaryKnown bool
+	// shape changes, from 1, whenever its entries' ranges do.
+	shape    uint32
+	resolved []uint64
+	lowest   uint64
+	entries  []E
+	span     keys.Range
+	summary  Summary
+	// changes counts since the last load sample, which gave changesPerSecond.
+	changes          int
+	changesPerSecond float64
+}
+
+// Summary describes some entries.
+type Summary struct {
+	Since  uint64 // the highest
+	States [Removed]int
+}
+
+// New returns a table whose one entry, which must span all keys, is not followed.
+func New[E Entry[E]](all E) Table[E] {
+	all.place().since = Never
+	c := &leaf[E]{entries: []E{all}, resolved: []uint64{Never}}
+	renumber(c, 0)
+	return Table[E]{leaves: []*leaf[E]{c}, shape: 1}
+}
+
+// renumber follows any change to c.entries from slot on.
+func renumber[E Entry[E]](c *leaf[E], slot int) {
+	for ; slot < len(c.entries); slot++ {
+		p := c.entries[slot].place()
+		p.leaf, p.slot = c, uint16(slot)
+	}
+	c.span = keys.Range{Start: c.entries[0].Span().Start, End: c.entries[len(c.entries)-1].Span().End}
+	c.lowestKnown, c.summaryKnown = false, false
+	c.shape++
+}
+
+func (c *leaf[E]) lowestResolved() uint64 {
+	if !c.lowestKnown {
+		c.lowest, c.lowestKnown = slices.Min(c.resolved), true
+	}
+	return c.lowest
+}
+
+func summarize[E Entry[E]](c *leaf[E]) *Summary {
+	if !c.summaryKnown {
+		c.summary, c.summaryKnown = Summary{}, true
+		for _, e := range c.entries {
+			c.summary.Since = max(c.summary.Since, e.place().since)
+			c.summary.States[e.place().state]++
+		}
+	}
+	return &c.summary
+}
+
+func (c *leaf[E]) inside(r keys.Range) bool { return r.Start <= c.span.Start && c.span.End <= r.End }
+
+// slots returns the slots of the entries that overlap r.
+func slots[E Entry[E]](c *leaf[E], r keys.Range) (from, to int) {
+	from = sort.Search(len(c.entries), func(i int) bool { return c.entries[i].Span().End > r.Start })
+	to = from + sort.Search(len(c.entries)-from, func(i int) bool { return c.entries[from+i].Span().Start >= r.End })
+	return from, to
+}
+
+func (t *Table[E]) leafAt(key string) int {
+	return sort.Search(len(t.leaves), func(i int) bool { return t.leaves[i].span.End > key })
+}
+
+// overlapping yields each leaf that overlaps set, with the ranges of set that it does.
+func (t *Table[E]) overlapping(set keys.Set) iter.Seq2[*leaf[E], keys.Set] {
+	return func(yield func(*leaf[E], keys.Set) bool) {
+		for i, rest := 0, set; len(rest) > 0 && i < len(t.leaves); i++ {
+			if t.leaves[i].span.End <= rest[0].Start {
+				i = t.leafAt(rest[0].Start)
+			}
+			c := t.leaves[i]
+			n := 1
+			if rest[0].End < c.span.End {
+				n = sort.Search(len(rest), func(j int) bool { return rest[j].Start >= c.span.End })
+			}
+			if !yield(c, rest[:n]) {
+				return
+			}
+			if rest[n-1].End > c.span.End {
+				n--
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// runs yields the slots of the entries that overlap set, whose ranges must all overlap c. It
+// leaps through entries and ranges in turn, so the cost follows whichever are fewer.
+func runs[E Entry[E]](c *leaf[E], set keys.Set) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for next, rest := 0, set; len(rest) > 0 && next < len(c.entries); {
+			from, to := slots(c, rest[0])
+			if !yield(max(from, next), to) {
+				return
+			}
+			next, rest = to, rest[1:].From(c.entries[to-1].Span().End)
+		}
+	}
+}
+
+// within yields each entry of c that overlaps set, once.
+func within[E Entry[E]](c *leaf[E], set keys.Set) iter.Seq[E] {
+	return func(yield func(E) bool) {
+		for from, to := range runs(c, set) {
+			for _, s := range c.entries[from:to] {
+				if !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Outside returns the entries that do not overlap set, in the leaves that overlap span.
+func (t *Table[E]) Outside(set keys.Set, span keys.Range) []E {
+	var found []E
+	for c := range t.overlapping(keys.Set{span}) {
+		set = set.From(c.span.Start)
+		if len(set) > 0 && c.inside(set[0]) {
+			continue
+		}
+		next := 0
+		for from, to := range runs(c, set.Meeting(c.span)) {
+			found, next = append(found, c.entries[next:from]...), to
+		}
+		found = append(found, c.entries[next:]...)
+	}
+	return found
+}
+
+// Find returns the entries that overlap set, less the leaves whose summary visit, if any, refuses.
+func (t *Table[E]) Find(set keys.Set, visit func(*Summary) bool) []E {
+	var found []E
+	for c, ranges := range t.overlapping(set) {
+		if visit == nil || visit(summarize(c)) {
+			found = slices.AppendSeq(found, within(c, ranges))
+		}
+	}
+	return found
+}
+
+// Split adds right, to which s has just given the end of its range. It takes the timestamps and the state of s.
+func (t *Table[E]) Split(s, right E) {
+	p := s.place()
+	*right.place() = *p
+	c, slot := p.leaf, int(p.slot)+1
+	c.entries = slices.Insert(c.entries, slot, right)
+	c.resolved = slices.Insert(c.resolved, slot, p.Published())
+	renumber(c, slot)
+
+	if len(c.entries) > MaxLeafEntries {
+		const half = MaxLeafEntries / 2
+		second := &leaf[E]{entries: slices.Clone(c.entries[half:]), resolved: slices.Clone(c.resolved[half:])}
+		c.entries, c.resolved = slices.Clone(c.entries[:half]), slices.Clone(c.resolved[:half])
+		renumber(c, half)
+		renumber(second, 0)
+		t.shape++
+		t.leaves = slices.Insert(t.leaves, t.leafAt(second.span.Start), second)
+	}
+}
+
+// Absorb removes the entries over which s has just been extended.
+func (t *Table[E]) Absorb(s E) {
+	p, at, end := s.place(), t.leafAt(s.Span().Start), s.Span().End
+	if end > p.leaf.span.End {
+		t.shape++
+	}
+	emptied := 0
+	for i, from := at, int(p.slot)+1; i < len(t.leaves) && t.leaves[i].span.Start < end; i, from = i+1, 0 {
+		c := t.leaves[i]
+		_, to := slots(c, keys.Range{End: end})
+		for _, gone := range c.entries[from:to] {
+			gone.place().state = Removed
+		}
+		c.entries, c.resolved = slices.Delete(c.entries, from, to), slices.Delete(c.resolved, from, to)
+		if len(c.entries) == 0 {
+			emptied++
+		} else if i > at {
+			renumber(c, 0)
+		}
+	}
+	t.leaves = slices.Delete(t.leaves, at+1, at+1+emptied)
+	renumber(p.leaf, int(p.slot))
+}
+
+// At returns the entry that holds key.
+func (t *Table[E]) At(key string) E {
+	c := t.leaves[t.leafAt(key)]
+	slot, _ := slots(c, keys.Range{Start: key})
+	return c.entries[slot]
+}

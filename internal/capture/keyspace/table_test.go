@@ -1,0 +1,125 @@
+package keyspace
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+type entry struct {
+	Place[*entry]
+	keys keys.Range
+}
+
+func (e *entry) Span() keys.Range { return e.keys }
+
+func span(start, end string) keys.Range { return keys.Range{Start: start, End: end} }
+
+// auditTable checks that the entries tile the key space, and returns them.
+func auditTable(t *testing.T, table *Table[*entry]) []*entry {
+	t.Helper()
+	var all []*entry
+	end := ""
+	for _, c := range table.leaves {
+		start := end
+		for slot, s := range c.entries {
+			if s.Span().Start != end || s.Span().Empty() || s.leaf != c || int(s.slot) != slot || s.state == Removed {
+				t.Fatalf("entry %v in slot %d does not follow %q", s.Span(), slot, end)
+			}
+			all, end = append(all, s), s.Span().End
+		}
+		if c.span != (keys.Range{Start: start, End: end}) || len(c.entries) > MaxLeafEntries {
+			t.Fatalf("leaf %v holds %d entries from %q to %q", c.span, len(c.entries), start, end)
+		}
+	}
+	if end != keys.Infinity {
+		t.Fatalf("the table ends at %q", end)
+	}
+	return all
+}
+
+func TestTableAgreesWithAList(t *testing.T) {
+	const keyCount, steps = 3000, 4000
+	for seed := range uint64(3) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		key := func(n int) string { return fmt.Sprintf("%04d", n) }
+		table := New(&entry{keys: keys.Everything})
+		list := auditTable(t, &table)
+		mostLeaves := 0
+		// A watch keeps its minimum's plan from one shape of the table to the next.
+		watched, kept := keys.Set{span("0100", "0105"), span("0110", "1500"), span("2000", "2900")}, new(Minimum[*entry])
+		for step := range steps {
+			at := key(random.IntN(keyCount))
+			i := slices.IndexFunc(list, func(s *entry) bool { return s.Span().Contains(at) })
+			s := table.At(at)
+			switch {
+			case s != list[i]:
+				t.Fatalf("seed %d: key %s is in %v, not %v", seed, at, list[i].Span(), s.Span())
+			case step%10 == 0:
+				joined := 1
+				if step%1500 == 0 {
+					joined = 2 * MaxLeafEntries
+				}
+				last := min(i+joined, len(list)-1)
+				s.keys.End = list[last].Span().End
+				table.Absorb(s)
+				list = slices.Delete(list, i+1, last+1)
+			case s.Span().Start < at:
+				right := &entry{keys: span(at, s.keys.End)}
+				s.keys.End = at
+				table.Split(s, right)
+				list = slices.Insert(list, i+1, right)
+			}
+			s.SetSince(random.Uint64N(1e6))
+			s.Publish(random.Uint64N(1e6))
+			s.SetState(State(random.IntN(int(Removed))))
+			mostLeaves = max(mostLeaves, len(table.leaves))
+
+			var ranges []keys.Range
+			for range 1 + random.IntN(5) {
+				from := random.IntN(keyCount)
+				ranges = append(ranges, span(key(from), key(from+1+random.IntN(1<<random.IntN(12)))))
+			}
+			if step%4 == 0 {
+				compareQueries(t, &table, list, keys.NewSet(ranges...))
+			}
+			if got, want := kept.Compute(&table, watched), table.LowestResolved(watched); got != want {
+				t.Fatalf("seed %d, step %d: the kept minimum is %d, want %d", seed, step, got, want)
+			}
+		}
+		if !slices.Equal(auditTable(t, &table), list) || mostLeaves < 4 {
+			t.Fatalf("seed %d: the table differs from the list, or had only %d leaves", seed, mostLeaves)
+		}
+	}
+}
+
+func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.Set) {
+	t.Helper()
+	var found []*entry
+	var total Summary
+	lowest := uint64(Never)
+	for _, s := range list {
+		if set.Overlaps(s.Span()) {
+			found, lowest = append(found, s), min(lowest, s.Published())
+			total.Since = max(total.Since, s.since)
+			total.States[s.state]++
+		}
+	}
+	if got := table.Find(set, nil); !slices.Equal(got, found) {
+		t.Fatalf("found %d entries in %v, want %d", len(got), set, len(found))
+	}
+	if got := table.LowestResolved(set); got != lowest {
+		t.Fatalf("the minimum of %v is %d, want %d", set, got, lowest)
+	}
+	slices.SortStableFunc(found, func(a, b *entry) int { return cmp.Compare(a.Published(), b.Published()) })
+	if got, want := table.LeastResolved(set, 3), found[:min(len(found), 3)]; !slices.Equal(got, want) {
+		t.Fatalf("the least resolved of %v are %v, want %v", set, got, want)
+	}
+	if got := (Summary{table.HighestSince(set), table.CountStates(set)}); got != total {
+		t.Fatalf("the summary of %v is %v, want %v", set, got, total)
+	}
+}
