@@ -75,7 +75,7 @@ type oneSubscription struct {
 	sub *catalog.Subscription
 }
 
-func (c oneSubscription) Get(context.Context, string) (*catalog.Subscription, error) {
+func (c oneSubscription) Identify(context.Context, *pullerv1.Reader) (*catalog.Subscription, error) {
 	return c.sub, nil
 }
 
