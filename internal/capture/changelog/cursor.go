@@ -92,6 +92,9 @@ func (c *Cursor) Close() {
 // Passed returns how many blocks, since the log began, are behind the cursor.
 func (c *Cursor) Passed() uint64 { return c.next.Load() }
 
+// SkipTo passes the first blocks unread. The caller knows that they have nothing more for the cursor.
+func (c *Cursor) SkipTo(blocks uint64) { c.next.Store(blocks) }
+
 // Read returns the next changes without waiting for any. After an error the cursor is of no use.
 func (c *Cursor) Read() (batch Batch, _ error) {
 	defer func() {

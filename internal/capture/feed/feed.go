@@ -91,6 +91,8 @@ type Feed struct {
 	served  atomic.Pointer[keys.Timeline]
 
 	inboundDelay atomic.Int64
+	// announced counts the blocks that the watches have been told of.
+	announced atomic.Uint64
 
 	// life ends the goroutines that are started on demand.
 	life    context.Context

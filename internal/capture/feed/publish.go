@@ -10,11 +10,8 @@ import (
 )
 
 const (
-	// PublishInterval is how long a change may wait for its block, unless there are thousands of watches.
+	// PublishInterval is how long a change may wait for its block.
 	PublishInterval = 10 * time.Millisecond
-	// Each block costs every watch a look, and its cursor another. So while there are many, a small
-	// block waits one more tick for each watchesPerTick of them, up to maxTicksPerBlock.
-	watchesPerTick, maxTicksPerBlock = 1000, 10
 	// Every ticksPerStamp, a block says how far each slice is resolved.
 	ticksPerStamp = 50
 	// Marks are taken at most once in markCostMultiple times what they cost.
@@ -36,9 +33,10 @@ type output struct {
 	// advanced says that some shard was resolved since the last marks.
 	advanced  bool
 	nextMarks time.Time
-	// ticks counts those since the last release, and unstamped those since the last stamp.
-	ticks, unstamped int
-	drained          sync.Cond
+	// unstamped counts the ticks since the last stamp.
+	unstamped int
+	watches   watchIndex
+	drained   sync.Cond
 	// previousValues says whether to log them. Changes above previousSince have them.
 	previousValues atomic.Bool
 	previousSince  uint64
@@ -66,7 +64,10 @@ type release struct {
 	encoded []byte
 	changes int
 	stamp   keys.Timeline
-	watches []markedWatch
+	// blocks is the log's length after it. marks lists the watches that advance.
+	blocks  uint64
+	watches watchIndex
+	marks   []markedWatch
 }
 
 type markedWatch struct {
@@ -118,25 +119,22 @@ func (f *Feed) gather(e *release) (overLimit bool) {
 			n.overdue.Store(true)
 		}
 	}
-	o := &f.output
-	o.ticks++
-	o.unstamped++
-	*e = release{encoded: e.encoded[:0], watches: e.watches[:0]}
-	if o.ticks > min(len(f.watches)/watchesPerTick, maxTicksPerBlock-1) || len(o.encoded) >= largeBlockBytes {
-		f.cutLocked(e)
-	}
+	*e = release{encoded: e.encoded[:0], marks: e.marks[:0]}
+	f.cutLocked(e)
 	return f.memoryBytes > f.memoryLimit
 }
 
 // cutLocked fills an empty release with the output so far.
 func (f *Feed) cutLocked(e *release) {
 	o := &f.output
-	o.ticks = 0
+	o.unstamped++
 	o.encoded, e.encoded, o.changes, e.changes = e.encoded[:0], o.encoded, 0, o.changes
 	o.drained.Broadcast()
 	if e.changes > 0 {
 		o.blocks++
 	}
+	o.watches.renew(f.watches)
+	e.blocks, e.watches = o.blocks, o.watches
 	if o.unstamped >= ticksPerStamp {
 		o.unstamped, o.stampLimit = 0, never
 		for _, r := range o.slices {
@@ -145,22 +143,20 @@ func (f *Feed) cutLocked(e *release) {
 	}
 
 	began := time.Now()
-	marking := o.advanced && !began.Before(o.nextMarks)
+	if !o.advanced || began.Before(o.nextMarks) {
+		return
+	}
 	for w := range f.watches {
-		marked := markedWatch{watch: w}
-		if marking {
-			marked.mark = Mark{Blocks: o.blocks, TS: w.minimum.Compute(&f.table, w.ranges)}
+		if ts := w.minimum.Compute(&f.table, w.ranges); ts > w.markedTS {
+			w.markedTS, e.marks = ts, append(e.marks, markedWatch{w, Mark{Blocks: o.blocks, TS: ts}})
 		}
-		e.watches = append(e.watches, marked)
 	}
-	if marking {
-		o.advanced, o.nextMarks = false, began.Add(min(max(markCostMultiple*time.Since(began), minMarkInterval), maxMarkInterval))
-	}
+	o.advanced, o.nextMarks = false, began.Add(min(max(markCostMultiple*time.Since(began), minMarkInterval), maxMarkInterval))
 }
 
 // deliver logs a release, and wakes the watches that it brings news.
 func (f *Feed) deliver(e *release) {
-	touches := func(keys.Range) bool { return false }
+	var touches func(keys.Range) bool
 	if e.changes > 0 {
 		touches = f.log.Append(e.encoded)
 		f.metrics.changes.Add(float64(e.changes))
@@ -168,14 +164,18 @@ func (f *Feed) deliver(e *release) {
 	if e.stamp != nil {
 		f.stamp(e.stamp)
 	}
-	for _, marked := range e.watches {
-		w := marked.watch
-		// A stamp wakes even a watch with no news, so that its cursor does not hold the log back.
-		if w.offer(marked.mark) || e.stamp != nil || touches(w.span) {
-			w.wake.Raise()
-		}
+	// Marks are shown before anyone wakes, so that a reader sends its changes and its mark in one message.
+	for _, marked := range e.marks {
+		marked.watch.mark.Store(new(marked.mark))
 	}
-	clear(e.watches)
+	if touches != nil {
+		e.watches.each(touches, func(w *Watch) { w.touch(e.blocks) })
+		f.announced.Store(e.blocks)
+	}
+	for _, marked := range e.marks {
+		marked.watch.wake.Raise()
+	}
+	clear(e.marks)
 	if cap(e.encoded) > 8*max(len(e.encoded), largeBlockBytes) { // a burst's buffer is not kept
 		e.encoded = nil
 	}

@@ -1,38 +1,60 @@
 package feed
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-func TestManyWatchesGetFewerBlocksUnlessTheyAreLarge(t *testing.T) {
+// Watches come and go among blocks of one key each, so some are in the tree and some are newer.
+func TestAWatchIsWokenByExactlyTheBlocksThatConcernIt(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		r.start(left)
-		r.send(left, initialized)
-		r.readSafepoint(0)
-		r.publishOnce()
-		var w *Watch
-		for range 2 * watchesPerTick {
-			w = r.Watch(set("a", "m"), 100, false)
+		r.startLive(left)
+		random := rand.New(rand.NewPCG(1, 0))
+		key := func(n int) string { return fmt.Sprintf("b%03d", n) }
+		// owed is the blocks with a watch's changes that its reader has yet to pass.
+		type reader struct {
+			watch  *Watch
+			passed uint64
+			owed   []uint64
 		}
-		r.send(left, prewrite("b", "1", 110), commit("b", 110, 115))
-		r.resolve(120, left)
-		// Each message came with a tick.
-		if r.output.blocks != 0 || w.Mark().TS != 0 {
-			t.Fatalf("two ticks made %d blocks, and the mark %+v", r.output.blocks, w.Mark())
+		open := func() *reader {
+			from := random.IntN(200)
+			return &reader{watch: r.Watch(set(key(from), key(from+1+random.IntN(1<<random.IntN(7)))), 100, false), passed: r.output.blocks}
 		}
-		if r.publishOnce(); w.Mark() != (Mark{Blocks: 1, TS: 120}) {
-			t.Fatalf("the third tick made the mark %+v", w.Mark())
+		var readers []*reader
+		for range 100 {
+			readers = append(readers, open())
 		}
-		r.wantLogged("PUT b=1@115")
-
-		r.send(left, prewrite("c", strings.Repeat("v", largeBlockBytes), 130), commit("c", 130, 135))
-		if r.output.blocks != 2 {
-			t.Error("a large block was held back")
+		for ts := uint64(110); ts < 700; ts += 2 {
+			replaced := random.IntN(len(readers))
+			readers[replaced].watch.Close()
+			readers[replaced] = open()
+			block, written := r.output.blocks, key(random.IntN(200))
+			r.send(left, prewrite(written, "1", ts), commit(written, ts, ts+1))
+			for _, reader := range readers {
+				w, woken := reader.watch, false
+				select {
+				case <-w.News():
+					woken = true
+				default:
+				}
+				concerned := w.span.Contains(written)
+				if concerned {
+					reader.owed = append(reader.owed, block)
+				}
+				want := map[int]uint64{0: block + 1, 1: slices.Min(append(slices.Clone(reader.owed), block))}[len(reader.owed)]
+				if got := w.Skip(reader.passed); woken != concerned && w.Mark().Blocks != block+1 || got != max(want, reader.passed) {
+					t.Fatalf("after %s, the watch of %s is woken: %t, and skips from %d to %d with blocks %v owed", written, w.span, woken, reader.passed, got, reader.owed)
+				}
+				if random.IntN(20) == 0 {
+					reader.passed, reader.owed = block+1, nil
+				}
+			}
 		}
 	})
 }

@@ -17,8 +17,11 @@ type Watch struct {
 	gapTS          atomic.Uint64
 	wake           wait.Signal
 	mark           atomic.Pointer[Mark]
+	// touched is the log's length after the last block that may concern it, and touchedBefore after the one before that.
+	touched, touchedBefore atomic.Uint64
 
-	minimum keyspace.Minimum[*shard] // under Feed.mu
+	markedTS uint64                   // under Feed.mu
+	minimum  keyspace.Minimum[*shard] // under Feed.mu
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
@@ -35,6 +38,9 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: wait.NewSignal()}
 	w.mark.Store(new(Mark))
 	f.watches[w], f.output.advanced = struct{}{}, true
+	w.touched.Store(f.output.blocks)
+	w.touchedBefore.Store(f.output.blocks)
+	f.output.watches.opened(w)
 	if previousValues {
 		f.output.previousValues.Store(true)
 	}
@@ -48,6 +54,7 @@ func (w *Watch) Close() {
 	w.feed.mu.Lock()
 	defer w.feed.mu.Unlock()
 	delete(w.feed.watches, w)
+	w.feed.output.watches.closed()
 }
 
 // News receives when the watch may have new changes in the log, a new mark or a gap.
@@ -55,15 +62,6 @@ func (w *Watch) News() <-chan struct{} { return w.wake }
 
 // Mark returns how far the watch's shards are resolved, and where that is in the log.
 func (w *Watch) Mark() Mark { return *w.mark.Load() }
-
-// offer shows the reader a mark, if that is an advance.
-func (w *Watch) offer(mark Mark) bool {
-	if mark.TS <= w.mark.Load().TS {
-		return false
-	}
-	w.mark.Store(new(mark))
-	return true
-}
 
 // GapTS returns the timestamp at or below which the log has lost some of the
 // watch's changes since the last call of Missing, or 0. A reader checks it after

@@ -22,6 +22,7 @@ const maxFeedCatchUp = 2 * time.Minute
 type watch interface {
 	News() <-chan struct{}
 	Mark() feed.Mark
+	Skip(passed uint64) uint64
 	GapTS() uint64
 	Missing(ts uint64, ahead keys.Timeline) (missing keys.Set, upTo uint64)
 }

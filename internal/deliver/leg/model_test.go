@@ -155,6 +155,8 @@ type feedOf struct {
 
 func (f feedOf) News() <-chan struct{} { return f.m.news }
 
+func (feedOf) Skip(passed uint64) uint64 { return passed }
+
 func (f feedOf) Mark() (mark feed.Mark) {
 	f.m.locked(func() { mark = f.m.mark })
 	return mark

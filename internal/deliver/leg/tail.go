@@ -58,7 +58,8 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 	var resolved uint64
 	pace, highestAhead := newReplayPace(l), l.ahead.Max()
 	for {
-		mark, from := l.watch.Mark(), cursor.Passed()
+		mark, from := l.watch.Mark(), l.watch.Skip(cursor.Passed())
+		cursor.SkipTo(from)
 		marks.add(mark)
 		l.unreadBlocks.Store(max(mark.Blocks, from) - from)
 		batch, err := cursor.Read()

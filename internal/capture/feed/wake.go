@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// watchIndex finds the watches that a block concerns, without a look at the others.
+// It may list some that are closed. A copy is not affected by later changes.
+type watchIndex struct {
+	tree *watchTree
+	// newer were opened after the tree was made. changes counts those, and the closed.
+	newer   []*Watch
+	changes int
+}
+
+func (x *watchIndex) opened(w *Watch) { x.newer, x.changes = append(x.newer, w), x.changes+1 }
+func (x *watchIndex) closed()         { x.changes++ }
+
+// renew starts a new tree once a sixteenth of the watches have come or gone.
+func (x *watchIndex) renew(all map[*Watch]struct{}) {
+	if x.tree == nil || x.changes > len(all)/16 {
+		*x = watchIndex{tree: &watchTree{watches: slices.Collect(maps.Keys(all))}}
+	}
+}
+
+// each visits the watches whose spans a block touches. One goroutine at a time may call it, on any copy.
+func (x *watchIndex) each(touches func(keys.Range) bool, visit func(*Watch)) {
+	x.tree.each(touches, visit)
+	for _, w := range x.newer {
+		if touches(w.span) {
+			visit(w)
+		}
+	}
+}
+
+// watchTree is an interval tree. It is sorted at its first use, which needs no mutex.
+type watchTree struct {
+	watches []*Watch
+	// The middle of any stretch of watches is the root of that stretch, and covers has the stretch's span at the same index.
+	covers []keys.Range
+}
+
+func (t *watchTree) each(touches func(keys.Range) bool, visit func(*Watch)) {
+	if len(t.covers) < len(t.watches) {
+		slices.SortFunc(t.watches, func(a, b *Watch) int { return strings.Compare(a.span.Start, b.span.Start) })
+		t.covers = make([]keys.Range, len(t.watches))
+		t.cover(0, len(t.watches))
+	}
+	t.search(0, len(t.watches), touches, visit)
+}
+
+// cover fills in a stretch of covers, and returns its end.
+func (t *watchTree) cover(from, to int) (end string) {
+	if from == to {
+		return ""
+	}
+	root := (from + to) / 2
+	end = max(t.watches[root].span.End, t.cover(from, root), t.cover(root+1, to))
+	t.covers[root] = keys.Range{Start: t.watches[from].span.Start, End: end}
+	return end
+}
+
+func (t *watchTree) search(from, to int, touches func(keys.Range) bool, visit func(*Watch)) {
+	root := (from + to) / 2
+	if from == to || !touches(t.covers[root]) {
+		return
+	}
+	t.search(from, root, touches, visit)
+	if w := t.watches[root]; touches(w.span) {
+		visit(w)
+	}
+	t.search(root+1, to, touches, visit)
+}
+
+// touch tells w of a block that may have its changes, which makes the log so many blocks long.
+func (w *Watch) touch(blocks uint64) {
+	w.touchedBefore.Store(w.touched.Load())
+	w.touched.Store(blocks)
+	w.wake.Raise()
+}
+
+// Skip returns how many blocks a cursor that has passed some may count as passed, since those between have nothing for w.
+func (w *Watch) Skip(passed uint64) uint64 {
+	// These are read against the order of their writes, so a block that comes meanwhile only shortens the skip.
+	announced := w.feed.announced.Load()
+	touched := w.touched.Load()
+	switch {
+	case passed >= touched:
+		return max(passed, announced)
+	case passed >= w.touchedBefore.Load():
+		return touched - 1
+	}
+	return passed
+}
