@@ -62,7 +62,8 @@ func TestStreamsAreSpreadOverAFewConnections(t *testing.T) {
 	streams := map[string]int{}
 	for i := range 2 * maxConns {
 		local, _ := open()
-		if streams[local]++; i == 0 && local != first {
+		streams[local]++
+		if i == 0 && local != first {
 			t.Error("a lone stream got a second connection")
 		}
 	}

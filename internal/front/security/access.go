@@ -7,9 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // Role is a kind of caller. Roles combine with |.
@@ -62,12 +59,8 @@ func (g grant) covers(subscription string) bool {
 // parseAccessList reads lines of ROLE TOKEN [SUBSCRIPTION...]. Its errors quote
 // nothing from the file: on a bad line, any word may be the token.
 func parseAccessList(contents [][]byte) (*accessList, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), contents[0])
-	if err != nil {
-		return nil, err
-	}
 	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
-	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
+	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(contents[0]))
 	for i, line := range strings.Split(lines, "\n") {
 		if words := strings.Fields(comment.ReplaceAllString(line, "")); len(words) > 0 {
 			if err := list.add(words, i+1); err != nil {

@@ -2,6 +2,8 @@ package security
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,10 +26,15 @@ func TestAccessFileAsPeopleSaveIt(t *testing.T) {
 		"plain": plain, "BOM": "\ufeff" + plain, "UTF-16": utf16, "no last newline": strings.TrimSpace(plain),
 		"CRLF": strings.ReplaceAll(plain, "\n", "\r\n"), "CR": strings.ReplaceAll(plain, "\n", "\r"),
 	} {
-		list, err := parseAccessList([][]byte{[]byte(text)})
+		path := filepath.Join(t.TempDir(), "access.txt")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		guard, err := Load(Files{Access: path})
 		if err != nil {
 			t.Fatalf("%s: %v", form, err)
 		}
+		list := guard.access.get()
 		grant, err := list.admit("bearer "+secret+"==", Consumer, "")
 		if err != nil || list.peerToken != "first"+secret {
 			t.Fatalf("%s: %v, with peer token %q", form, err, list.peerToken)

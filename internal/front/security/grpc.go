@@ -89,7 +89,7 @@ func (s *guardedStream) RecvMsg(request any) error {
 	return nil
 }
 
-func (s *guardedStream) revokeWhenDenied(list *edition[*accessList], request any) {
+func (s *guardedStream) revokeWhenDenied(list *loaded[*accessList], request any) {
 	for {
 		select {
 		case <-s.ctx.Done():

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"log/slog"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const reloadInterval = time.Second
@@ -68,19 +70,12 @@ func (g *Guard) Authenticates() bool { return g.access != nil }
 
 // Run applies changes to the files until ctx ends. A file that turns bad leaves its last good contents in force.
 func (g *Guard) Run(ctx context.Context, logger *slog.Logger) {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for wait.Sleep(ctx, reloadInterval) {
 		for _, r := range g.reloaders {
 			wasStale := r.stale()
 			switch changed, err := r.reload(); {
 			case err != nil && (changed || !wasStale):
-				logger.Error("keeping the previous credentials", "err", err)
+				logger.Error("keeping the previous credentials", "error", err)
 			case err == nil && changed:
 				logger.Info("reloaded credentials", "files", r.String())
 			}

@@ -3,10 +3,11 @@ package security
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/fairfeed/fairfeed/internal/base/textfile"
 )
 
 type reloader interface {
@@ -23,7 +24,7 @@ type watched[T any] struct {
 	paths []string
 	parse func(contents [][]byte) (T, error)
 
-	current atomic.Pointer[edition[T]]
+	current atomic.Pointer[loaded[T]]
 	failed  atomic.Bool
 
 	// Only reload touches these.
@@ -31,7 +32,8 @@ type watched[T any] struct {
 	parseErr error
 }
 
-type edition[T any] struct {
+// loaded is one reading of the files.
+type loaded[T any] struct {
 	value    T
 	replaced chan struct{}
 }
@@ -52,7 +54,7 @@ func (w *watched[T]) reload() (changed bool, err error) {
 	defer func() { w.failed.Store(err != nil) }()
 	contents := make([][]byte, len(w.paths))
 	for i, path := range w.paths {
-		if contents[i], err = os.ReadFile(path); err != nil {
+		if contents[i], err = textfile.Read(path); err != nil {
 			return false, err
 		}
 	}
@@ -65,7 +67,7 @@ func (w *watched[T]) reload() (changed bool, err error) {
 		w.parseErr = fmt.Errorf("%s: %w", w, err)
 		return true, w.parseErr
 	}
-	if old := w.current.Swap(&edition[T]{value, make(chan struct{})}); old != nil {
+	if old := w.current.Swap(&loaded[T]{value, make(chan struct{})}); old != nil {
 		close(old.replaced)
 	}
 	return true, nil

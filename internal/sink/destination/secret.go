@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/base/textfile"
 )
 
 var secretReference = regexp.MustCompile(`^secret:([A-Za-z0-9][A-Za-z0-9._-]{0,127})$`)
@@ -38,7 +39,7 @@ func (e Environment) Read(secret Secret) (string, error) {
 	if e.SecretDir == "" {
 		return "", errors.New("the URI names a secret, but the process was started without --sink-secrets")
 	}
-	data, err := os.ReadFile(filepath.Join(e.SecretDir, string(secret)))
+	data, err := textfile.Read(filepath.Join(e.SecretDir, string(secret)))
 	// The name is left out, since the likeliest wrong name is the secret itself.
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("the URI names a secret that is not a file in %s", e.SecretDir)
@@ -46,7 +47,7 @@ func (e Environment) Read(secret Secret) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read secret %q: %w", secret, err)
 	}
-	text := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	text := strings.TrimSpace(string(data))
 	if text == "" {
 		return "", fmt.Errorf("secret %q is empty", secret)
 	}
