@@ -19,7 +19,7 @@ func TestChangesAreWrittenAsTheLibraryWould(t *testing.T) {
 	for n := range len(changes) + 1 {
 		event := &fairfeedv1.SubscribeResponse_Changes{Changes: &fairfeedv1.Changes{Changes: changes[:n]}}
 		line := map[string]any{"result": &fairfeedv1.SubscribeResponse{Event: event}}
-		if got, want := compact(t, changesMarshaler{marshaler}.Marshal, line), compact(t, marshaler.Marshal, line); got != want {
+		if got, want := compact(t, codec{marshaler}.Marshal, line), compact(t, marshaler.Marshal, line); got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
 		}
 	}

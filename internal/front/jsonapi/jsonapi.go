@@ -4,7 +4,9 @@ package jsonapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/textfile"
 	routes "github.com/fairfeed/fairfeed/internal/front/jsonapi/routes"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
@@ -22,10 +25,27 @@ const MaxBodyBytes = 128 << 20
 
 var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
 
+// codec is marshaler, but stricter with bodies and quicker with changes.
+type codec struct{ *runtime.JSONPb }
+
+// NewDecoder refuses a body with several values, of which the library would read only the first.
+func (c codec) NewDecoder(body io.Reader) runtime.Decoder {
+	decoder := runtime.DecoderWrapper{Decoder: json.NewDecoder(textfile.NewReader(body)), UnmarshalOptions: c.UnmarshalOptions}
+	return runtime.DecoderFunc(func(message any) error {
+		if err := decoder.Decode(message); err != nil {
+			return err
+		}
+		if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+			return errors.New("the body must be one JSON object, but more follows it")
+		}
+		return nil
+	})
+}
+
 // New returns the handler for the paths under /v1/.
 func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, error) {
 	mux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, changesMarshaler{marshaler}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec{marshaler}),
 		// Otherwise `curl -d`, which labels JSON as a form, could turn a POST into a GET.
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
@@ -39,6 +59,11 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength > limit {
 			write(w, http.StatusRequestEntityTooLarge, tooLarge(limit))
+			return
+		}
+		if r.Method != http.MethodGet && r.URL.RawQuery != "" {
+			// Ignoring them would turn ?peek=true into a takeover, and a seek to ?ts=... into one to the present.
+			WriteError(w, status.Errorf(codes.InvalidArgument, "a %s takes no query: put its fields in the JSON body", r.Method))
 			return
 		}
 		r = r.Clone(r.Context())

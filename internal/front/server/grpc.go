@@ -36,10 +36,10 @@ var grpcOptions = []grpc.ServerOption{
 	grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 500 * time.Millisecond, PermitWithoutStream: true}),
 }
 
-func (s *Server) newGRPCServer(puller Puller, rations *memory.Guard) *grpc.Server {
-	requestLimit := grpc.MaxRecvMsgSize(int(min(maxRequestBytes, rations.MaxRequestBytes())))
-	server := grpc.NewServer(slices.Concat(rations.ServerOptions(), s.config.Guard.ServerOptions(), grpcOptions, []grpc.ServerOption{requestLimit})...)
-	puller.Register(rations.Registrar(server))
+func (s *Server) newGRPCServer(puller Puller, memoryGuard *memory.Guard) *grpc.Server {
+	requestLimit := grpc.MaxRecvMsgSize(int(min(maxRequestBytes, memoryGuard.MaxRequestBytes())))
+	server := grpc.NewServer(slices.Concat(memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), grpcOptions, []grpc.ServerOption{requestLimit})...)
+	puller.Register(memoryGuard.Registrar(server))
 	reflection.Register(server)
 	return server
 }

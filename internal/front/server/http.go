@@ -23,8 +23,8 @@ import (
 
 const observers = security.Admin | security.Monitor
 
-func (s *Server) newHTTPServer(puller Puller, rations *memory.Guard, self fairfeedv1.FairfeedClient) (*http.Server, error) {
-	api, err := jsonapi.New(self, rations)
+func (s *Server) newHTTPServer(puller Puller, memoryGuard *memory.Guard, self fairfeedv1.FairfeedClient) (*http.Server, error) {
+	api, err := jsonapi.New(self, memoryGuard)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,10 @@ func TestJSONCalls(t *testing.T) {
 		{"GET /v1/subscriptions/missing/events?peek=false", "", 404, "no such subscription", &fairfeedv1.SubscribeRequest{Name: "missing", Peek: true}},
 		{"POST /v1/subscriptions", `{"title":"a"}`, 400, "title", nil},
 		{"POST /v1/subscriptions", `{"name":`, 400, "EOF", nil},
+		{"POST /v1/subscriptions", `{"name":"a"} {"name":"b"}`, 400, "more follows", nil},
+		{"POST /v1/subscriptions/a/ack", "\ufeff{}\r\n", 200, "{}", &fairfeedv1.AckRequest{Name: "a"}},
+		{"POST /v1/subscriptions/a/events?peek=true", "", 400, "takes no query", nil},
+		{"POST /v1/subscriptions/a/seek?ts=5", "", 400, "takes no query", nil},
 		{"POST /v1/cluster", "", 405, "has no POST", nil},
 		{"GET /v1/nothing", "", 404, "has no GET", nil},
 		// The fake leaves these out, and its error names the method that was reached.

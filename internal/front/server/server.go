@@ -106,13 +106,13 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 		return err
 	}
 	defer self.Close()
-	rations := memory.New(memory.Config{HeapBytes: puller.HeapBytes(), Copies: puller.Copies, Logger: s.config.Logger, Metrics: s.config.Metrics})
-	httpServer, err := s.newHTTPServer(puller, rations, fairfeedv1.NewFairfeedClient(self))
+	memoryGuard := memory.New(memory.Config{HeapBytes: puller.HeapBytes(), Copies: puller.Copies, Logger: s.config.Logger, Metrics: s.config.Metrics})
+	httpServer, err := s.newHTTPServer(puller, memoryGuard, fairfeedv1.NewFairfeedClient(self))
 	if err != nil {
 		return err
 	}
-	grpcServer := s.newGRPCServer(puller, rations)
-	mux := s.newMux(rations.Listener(puller.Sense(s.listener)))
+	grpcServer := s.newGRPCServer(puller, memoryGuard)
+	mux := s.newMux(memoryGuard.Listener(puller.Sense(s.listener)))
 	grpcListener, httpListener := mux.Match(cmux.HTTP2()), mux.Match(cmux.Any())
 
 	// The first part to return ends the others, and its error is the cause.
@@ -125,8 +125,8 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 	parts.Go(func() { stop(httpServer.Serve(httpListener)) })
 	parts.Go(func() { stop(puller.Run(working)) })
 	parts.Go(func() { s.config.Guard.Run(working, s.config.Logger) })
-	parts.Go(func() { rations.Run(working) })
-	// Not awaited: it would wait out greetingTimeout for a browser's spare connection.
+	parts.Go(func() { memoryGuard.Run(working) })
+	// Not awaited: it would wait out greetingTimeout for a browser's unused connection.
 	go func() { stop(mux.Serve()) }()
 	s.config.Logger.Info("serving", "address", s.Advertise(), "listen", s.listener.Addr().String(),
 		"tls", s.config.Guard.Encrypts(), "tokens", s.config.Guard.Authenticates())
@@ -163,7 +163,7 @@ func (s *Server) drain(ctx context.Context, puller Puller) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	if err := puller.Drain(ctx); err != nil {
-		s.config.Logger.Warn("stopping before the hand-over finished", "err", err)
+		s.config.Logger.Warn("stopping before the hand-over finished", "error", err)
 	}
 }
 

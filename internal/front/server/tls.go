@@ -49,7 +49,7 @@ func (c *tlsConn) handshake() {
 	if err == nil || errors.Is(err, io.EOF) { // A port check says nothing at all.
 		return
 	}
-	c.logger.Warn("TLS handshake failed", "client", c.RemoteAddr().String(), "err", err)
+	c.logger.Warn("TLS handshake failed", "client", c.RemoteAddr().String(), "error", err)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, plainHTTPAnswer) // The connection is closed next, whatever happens.
 	}

@@ -82,7 +82,8 @@ type view struct {
 }
 
 func (v *view) setDetail(described *fairfeedv1.Subscription, err error) {
-	if v.DetailErr = err; err != nil {
+	v.DetailErr = err
+	if err != nil {
 		return
 	}
 	v.Detail = &monitor.Subscription{Subscription: described}
