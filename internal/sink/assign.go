@@ -14,10 +14,11 @@ import (
 // Sink is a subscription's sink as it is now set. When any field changes, its parts start again.
 type Sink struct {
 	destination.Source
-	URI string
+	URI        string
+	Generation uint64
 	// Version rises whenever the sink is set.
-	Generation, Version uint64
-	Parts               int
+	Version uint64
+	Parts   int
 }
 
 // task is one part of a sink.

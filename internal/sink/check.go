@@ -59,7 +59,7 @@ func (h *Host) Check(ctx context.Context, sink Sink) error {
 			return status.Errorf(codes.FailedPrecondition, "the sink does not work from %s: %s", runners[i].Address, reply.Problem)
 		}
 	}
-	// One that is silent is about to lose its place.
+	// A runner that is silent is about to drop off the roster, so one answer is enough.
 	if !slices.Contains(failures, nil) {
 		return status.Errorf(codes.Unavailable, "no process that runs sinks answered: %s", status.Convert(failures[0]).Message())
 	}

@@ -95,20 +95,21 @@ func (h *Host) Run(ctx context.Context) {
 	workers.Go(func() { h.roster.Run(ctx) })
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
-	for running := map[task]*runner{}; ctx.Err() == nil; {
+	running := map[task]*delivery{}
+	for ctx.Err() == nil {
 		view := h.roster.View()
 		owners := assign(h.Catalog.Sinks(), view.Runners)
-		for t, r := range running {
+		for t, d := range running {
 			if owners[t] != h.Self {
-				r.stop()
+				d.stop()
 				delete(running, t)
 			}
 		}
 		for t, owner := range owners {
 			if owner == h.Self && running[t] == nil {
-				r := newRunner(ctx, h, t)
-				running[t] = r
-				workers.Go(r.run)
+				d := newDelivery(ctx, h, t)
+				running[t] = d
+				workers.Go(d.run)
 			}
 		}
 		h.roster.Report(statuses(running))
@@ -122,7 +123,7 @@ func (h *Host) Run(ctx context.Context) {
 }
 
 // statuses are sorted, so that equal ones need no write.
-func statuses(running map[task]*runner) (parts []roster.Part) {
+func statuses(running map[task]*delivery) (parts []roster.Part) {
 	byID := func(a, b task) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.part, b.part)) }
 	for _, t := range slices.SortedFunc(maps.Keys(running), byID) {
 		parts = append(parts, running[t].status())

@@ -39,7 +39,7 @@ func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission
 	if err != nil {
 		return census, err
 	}
-	s.listen(ctx, census)
+	s.refreshReports(ctx, census)
 	if request.rolling {
 		return census, nil
 	}
@@ -53,9 +53,9 @@ func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission
 	return census, nil
 }
 
-// listen refreshes what the pullers say of their costs and capacity, unless that is recent.
-func (s *Service) listen(ctx context.Context, census admission.Census) {
-	if s.heard.lately() != nil {
+// refreshReports refreshes what the pullers say of their costs and capacity, unless that is recent.
+func (s *Service) refreshReports(ctx context.Context, census admission.Census) {
+	if s.reports.recent() != nil {
 		return
 	}
 	if census.Shards <= tinyShards {
@@ -68,7 +68,7 @@ func (s *Service) listen(ctx context.Context, census admission.Census) {
 
 func (s *Service) scanPlan(ticket admission.Ticket, census admission.Census, left float64, spent time.Duration) admission.Scan {
 	return admission.Scan{
-		Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Costs: s.heard.scanCosts(), Cap: s.scanCap(),
+		Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Costs: s.reports.scanCosts(), Cap: s.scanCap(),
 	}
 }
 
@@ -133,7 +133,8 @@ func (s *Service) tally(ctx context.Context, piece keys.Set, tally *admission.Ta
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if count++; count%256 == 0 {
+		count++
+		if count%256 == 0 {
 			patience.Reset(lookupPatience)
 		}
 		if piece.Overlaps(route.Range) {

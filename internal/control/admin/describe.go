@@ -69,8 +69,8 @@ func (s *Service) describeWithoutKeys(ctx context.Context, sub *catalog.Subscrip
 
 // describeAccepted describes a generation that no consumer can have opened yet.
 func (s *Service) describeAccepted(ctx context.Context, sub *catalog.Subscription) *fairfeedv1.Subscription {
-	s.listen(ctx, sub.Census)
-	in := &inspection{now: max(sub.StartTS, tso.FromTime(sub.StartTime)), members: s.heard.lately()}
+	s.refreshReports(ctx, sub.Census)
+	in := &inspection{now: max(sub.StartTS, tso.FromTime(sub.StartTime)), members: s.reports.recent()}
 	return withRanges(s.status(sub, in, 0), sub)
 }
 

@@ -138,7 +138,7 @@ func (w *world) show(name string) *fairfeedv1.Subscription {
 // measure makes a puller report that a shard's snapshot takes this long.
 func (w *world) measure(seconds float64) {
 	w.reports["a"].ScanCosts = []*peerv1.ScanCost{{NodeId: 1, SlotSecondsPerShard: seconds, ShardsMeasured: 100}}
-	w.heard.at = time.Time{}
+	w.Service.reports.at = time.Time{}
 }
 
 func (w *world) report(puller string, report *peerv1.SubscriptionReport) {

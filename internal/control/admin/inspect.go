@@ -12,8 +12,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// perSubscription is added to an Inspect's timeout for each name in it.
-const perSubscription = 100 * time.Microsecond
+// inspectPerSubscription is added to an Inspect's timeout for each name in it.
+const inspectPerSubscription = 100 * time.Microsecond
 
 // inspection is what the cluster said at one moment.
 type inspection struct {
@@ -37,8 +37,8 @@ type member struct {
 // inspect asks every puller at once, and notes what admission needs in passing.
 func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *inspection {
 	in := &inspection{view: s.cfg.Member.View()}
-	in.members = roll(in.view)
-	asking, cancel := context.WithTimeout(ctx, statusTimeout+time.Duration(len(names))*perSubscription)
+	in.members = listMembers(in.view)
+	asking, cancel := context.WithTimeout(ctx, statusTimeout+time.Duration(len(names))*inspectPerSubscription)
 	defer cancel()
 	req := &peerv1.InspectRequest{Subscriptions: names, Slowest: slowest}
 	var group sync.WaitGroup
@@ -52,12 +52,12 @@ func (s *Service) inspect(ctx context.Context, names []string, slowest uint32) *
 		in.now = tso.FromTime(time.Now())
 	}
 	group.Wait()
-	s.heard.learn(in.members)
+	s.reports.learn(in.members)
 	return in
 }
 
-// roll lists the members, and any puller that is no longer one but still owns a slice.
-func roll(view *cluster.View) []member {
+// listMembers lists the members, and any puller that is no longer one but still owns a slice.
+func listMembers(view *cluster.View) []member {
 	var members []member
 	listed := map[string]bool{}
 	for _, info := range view.Members {

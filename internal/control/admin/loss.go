@@ -7,8 +7,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 )
 
-// strain is the load on one resource of a puller's heir.
-type strain struct {
+// heirLoad is the load on one resource of a puller's heir.
+type heirLoad struct {
 	// ratio is to the resource's limit or, if that is unknown, to its use today.
 	ratio                float64
 	resource, lost, heir string
@@ -20,7 +20,7 @@ func forecastLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest
 	for _, puller := range pullers {
 		rooms[puller.Address] = puller.Headroom
 	}
-	var fullest, unknown strain
+	var fullest, unknown heirLoad
 	for _, b := range bequests {
 		switch {
 		case b.Heir == "":
@@ -35,7 +35,7 @@ func forecastLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest
 				worst, base = &unknown, resource.LiveUse
 			}
 			if need > resource.LiveUse && base > 0 && need/base > worst.ratio {
-				*worst = strain{need / base, resource.Name, b.Owner, b.Heir}
+				*worst = heirLoad{need / base, resource.Name, b.Owner, b.Heir}
 			}
 		}
 	}

@@ -58,7 +58,7 @@ type Config struct {
 type Service struct {
 	fairfeedv1.UnimplementedFairfeedServer
 	cfg     Config
-	heard   hearsay
+	reports lastReports
 	refused *prometheus.CounterVec
 }
 

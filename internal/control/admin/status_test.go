@@ -72,7 +72,8 @@ func TestScanProgressJoinsAcksAndLegs(t *testing.T) {
 	leg.Phase = peerv1.LegReport_HISTORY
 	wantState(t, w.show("orders"), fairfeedv1.Subscription_SCANNING, "acknowledge the last")
 	w.consume("orders", start)
-	if sub = w.show("orders"); sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {
+	sub = w.show("orders")
+	if sub.Scan != nil || sub.State != fairfeedv1.Subscription_RUNNING {
 		t.Errorf("with every leg past its snapshot, the status is %v", sub)
 	}
 }
@@ -174,7 +175,8 @@ func TestOverCapacityIsSaidToThoseWhoseKeysAreThere(t *testing.T) {
 	const want = "over capacity: live changes alone fill the outbound link of puller b"
 	created := must(w.create(snapshotOf("orders", 1000)))
 	for _, sub := range []*fairfeedv1.Subscription{created, w.show("orders")} {
-		if wantState(t, sub, fairfeedv1.Subscription_PENDING, want); sub.OverCapacity != want {
+		wantState(t, sub, fairfeedv1.Subscription_PENDING, want)
+		if sub.OverCapacity != want {
 			t.Errorf("over_capacity is %q", sub.OverCapacity)
 		}
 	}
@@ -216,7 +218,8 @@ func TestClusterStatusSumsThePullers(t *testing.T) {
 	wantError(t, err, codes.InvalidArgument, "limit of 1024")
 
 	w.frozen = "a"
-	if cluster = must(setCap(0)); cluster.ScanCap != 6 || cluster.Pullers[0].Error == "" || cluster.Pullers[1].Error != "" {
+	cluster = must(setCap(0))
+	if cluster.ScanCap != 6 || cluster.Pullers[0].Error == "" || cluster.Pullers[1].Error != "" {
 		t.Errorf("the status is %v", cluster)
 	}
 }

@@ -106,19 +106,23 @@ func TestOtherSnapshotsCountUntilPausedOrDeleted(t *testing.T) {
 	if pacing.GetShardsHeldBack() != 3600 || !strings.Contains(pacing.GetReason(), "queued behind the snapshot of first") {
 		t.Fatalf("the reply's pacing is %v", pacing)
 	}
-	if must(w.create(snapshotOf("tiny", 10))); paced("tiny") || paced("first") {
+	must(w.create(snapshotOf("tiny", 10)))
+	if paced("tiny") || paced("first") {
 		t.Error("a tiny scan, or the oldest, is paced")
 	}
 	pause := func(paused bool) *fairfeedv1.Subscription {
 		return must(w.UpdateSubscription(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "first", Paused: &paused}))
 	}
-	if wantState(t, pause(true), fairfeedv1.Subscription_PAUSED, "resumed"); paced("second") {
+	wantState(t, pause(true), fairfeedv1.Subscription_PAUSED, "resumed")
+	if paced("second") {
 		t.Error("a paused scan paces another")
 	}
-	if pause(false); !paced("second") {
+	pause(false)
+	if !paced("second") {
 		t.Error("a resumed scan does not count")
 	}
-	if must(w.DeleteSubscription(w.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: "first"})); paced("second") {
+	must(w.DeleteSubscription(w.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: "first"}))
+	if paced("second") {
 		t.Error("a deleted scan paces another")
 	}
 }

@@ -9,9 +9,13 @@ import (
 	"iter"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
+
+// Backoff spaces the tries at a destination: at most 15 s apart, with its jitter.
+var Backoff = wait.Backoff{First: 150 * time.Millisecond, Max: 12 * time.Second}
 
 // Destination is a parsed sink URI. It holds no connection and no secret.
 type Destination interface {

@@ -39,7 +39,7 @@ type bucketConfig struct {
 	accessKey, secretKey, sessionToken destination.Secret
 }
 
-func parseBucket(uri *url.URL, params *destination.Params) (func(destination.Environment) (store, error), error) {
+func parseBucket(uri *url.URL, params *destination.Params) (func(destination.Environment) (place, error), error) {
 	c := &bucketConfig{
 		name: uri.Host, prefix: strings.Trim(path.Clean("/"+uri.Path), "/"),
 		region:    cmp.Or(params.Text("region"), "us-east-1"),
@@ -62,7 +62,7 @@ func parseBucket(uri *url.URL, params *destination.Params) (func(destination.Env
 	return c.connect, nil
 }
 
-// bucket is a store on S3.
+// bucket is a place on S3.
 type bucket struct {
 	*bucketConfig
 	client    *minio.Client
@@ -70,7 +70,7 @@ type bucket struct {
 	tempDir   string
 }
 
-func (c *bucketConfig) connect(env destination.Environment) (store, error) {
+func (c *bucketConfig) connect(env destination.Environment) (place, error) {
 	accessKey, accessErr := env.Read(c.accessKey)
 	secretKey, secretErr := env.Read(c.secretKey)
 	token, tokenErr := env.Read(c.sessionToken)

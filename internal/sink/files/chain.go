@@ -46,7 +46,7 @@ type listed struct {
 
 // chain is one part's markers. Each lies beside its files, whose names begin with its number.
 type chain struct {
-	store store
+	place place
 	part  int
 }
 
@@ -71,7 +71,7 @@ func (c chain) last(ctx context.Context, source destination.Source) (marker, err
 }
 
 func (c chain) lastName(ctx context.Context) (string, error) {
-	folders, err := c.store.List(ctx, c.root())
+	folders, err := c.place.List(ctx, c.root())
 	if err != nil {
 		return "", err
 	}
@@ -79,7 +79,7 @@ func (c chain) lastName(ctx context.Context) (string, error) {
 		if !folderName.MatchString(folder) {
 			continue
 		}
-		names, err := c.store.List(ctx, path.Join(c.root(), folder))
+		names, err := c.place.List(ctx, path.Join(c.root(), folder))
 		if err != nil {
 			return "", err
 		}
@@ -93,7 +93,7 @@ func (c chain) lastName(ctx context.Context) (string, error) {
 }
 
 func (c chain) read(ctx context.Context, name string) (m marker, _ error) {
-	data, err := c.store.Read(ctx, name)
+	data, err := c.place.Read(ctx, name)
 	if err != nil {
 		return m, err
 	}
@@ -113,7 +113,7 @@ func (c chain) add(ctx context.Context, m marker) error {
 	if err != nil {
 		return err
 	}
-	return c.store.Create(ctx, c.stem(m.Sequence)+".json", append(data, '\n'))
+	return c.place.Create(ctx, c.stem(m.Sequence)+".json", append(data, '\n'))
 }
 
 // sweep removes the files that were written for a marker, which must exist, by writers that did not add it.
@@ -127,11 +127,11 @@ func (c chain) sweep(ctx context.Context, sequence uint64) error {
 	for _, file := range winner.Files {
 		keep[file.Path] = true
 	}
-	names, err := c.store.List(ctx, path.Dir(stem))
+	names, err := c.place.List(ctx, path.Dir(stem))
 	for _, name := range names {
 		name = path.Join(path.Dir(stem), name)
 		if err == nil && strings.HasPrefix(name, stem) && !keep[name] {
-			err = c.store.Remove(ctx, name)
+			err = c.place.Remove(ctx, name)
 		}
 	}
 	return err

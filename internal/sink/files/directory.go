@@ -21,23 +21,23 @@ const (
 	fileMode   = 0o644
 )
 
-// directory is a store below the operator's directory, from which not even a symbolic link leads out.
+// directory is a place below the operator's directory, from which not even a symbolic link leads out.
 type directory struct {
 	root *os.Root
 	base string
 }
 
 // parseDirectory takes file:NAME and file://NAME to be below the operator's directory. So must file:///PATH be.
-func parseDirectory(uri *url.URL) (func(destination.Environment) (store, error), error) {
+func parseDirectory(uri *url.URL) (func(destination.Environment) (place, error), error) {
 	opaque, err := url.PathUnescape(uri.Opaque)
 	name := cmp.Or(opaque, uri.Host+uri.Path)
 	if err != nil || name == "" {
 		return nil, errors.New("it names no directory; write file:NAME")
 	}
-	return func(env destination.Environment) (store, error) { return openDirectory(env.FileDir, name) }, nil
+	return func(env destination.Environment) (place, error) { return openDirectory(env.FileDir, name) }, nil
 }
 
-func openDirectory(allowed, name string) (store, error) {
+func openDirectory(allowed, name string) (place, error) {
 	if allowed == "" {
 		return nil, errors.New("file sinks are off, since the process was started without --sink-dir")
 	}

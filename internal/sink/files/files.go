@@ -19,8 +19,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
-// store is a directory or a bucket's prefix. Names are relative to it, with slashes. It is safe for concurrent use.
-type store interface {
+// place is a directory or a bucket's prefix. Names are relative to it, with slashes. It is safe for concurrent use.
+type place interface {
 	// Begin starts a file that nobody sees until it is finished.
 	Begin(name string) (upload, error)
 	// Create makes a small file durable, whole or not at all. It fails with fs.ErrExist if the name is taken.
@@ -42,7 +42,7 @@ type upload interface {
 }
 
 type files struct {
-	connect       func(destination.Environment) (store, error)
+	connect       func(destination.Environment) (place, error)
 	format        string
 	encoding      encoding.Options
 	fileBytes     int
@@ -72,26 +72,26 @@ func (f *files) FlushInterval() time.Duration { return f.flushInterval }
 
 // Check tries each thing that a writer does, and leaves no file behind.
 func (f *files) Check(ctx context.Context, env destination.Environment, source destination.Source) error {
-	store, err := f.connect(env)
+	place, err := f.connect(env)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
-	if _, err := (chain{store: store}).last(ctx, source); err != nil {
+	defer place.Close()
+	if _, err := (chain{place: place}).last(ctx, source); err != nil {
 		return err
 	}
 	probe := ".fairfeed-check-" + rand.Text()
-	if err := store.Create(ctx, probe, []byte("first")); err != nil {
+	if err := place.Create(ctx, probe, []byte("first")); err != nil {
 		return err
 	}
-	second := store.Create(ctx, probe, []byte("second"))
-	_, err = store.Read(ctx, probe)
-	if err := errors.Join(err, store.Remove(ctx, probe)); err != nil {
+	second := place.Create(ctx, probe, []byte("second"))
+	_, err = place.Read(ctx, probe)
+	if err := errors.Join(err, place.Remove(ctx, probe)); err != nil {
 		return err
 	}
 	switch {
 	case second == nil:
-		return errors.New("the store ignores If-None-Match, without which two writers could both add a marker")
+		return errors.New("the bucket ignores If-None-Match, without which two writers could both add a marker")
 	case !errors.Is(second, fs.ErrExist):
 		return fmt.Errorf("a conditional write: %w", second)
 	}

@@ -92,16 +92,16 @@ func TestAFileThatCannotBeMadeIsAnError(t *testing.T) {
 }
 
 // unsure creates files, and then reports that it could not.
-type unsure struct{ store }
+type unsure struct{ place }
 
 func (u unsure) Create(ctx context.Context, name string, data []byte) error {
-	return errors.Join(u.store.Create(ctx, name, data), errors.New("the reply was lost"))
+	return errors.Join(u.place.Create(ctx, name, data), errors.New("the reply was lost"))
 }
 
 func TestAMarkerThatMayHaveLandedKeepsItsFiles(t *testing.T) {
 	f := newFixture(t, "")
 	w := f.open(1)
-	w.chain.store = unsure{w.chain.store}
+	w.chain.place = unsure{w.chain.place}
 	must(t, w.Write(sinktest.Changes("k=1")))
 	sinktest.Fails(t, w.Flush(at("1")), "the reply was lost")
 	w.Close()
@@ -132,11 +132,11 @@ func TestOnlyItsOwnMarkersAreContinued(t *testing.T) {
 	}
 }
 
-// careless is a store that lets a file be created twice.
-type careless struct{ store }
+// careless is a place that lets a file be created twice.
+type careless struct{ place }
 
 func (c careless) Create(ctx context.Context, name string, data []byte) error {
-	if err := c.store.Create(ctx, name, data); !errors.Is(err, fs.ErrExist) {
+	if err := c.place.Create(ctx, name, data); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
@@ -145,7 +145,7 @@ func (c careless) Create(ctx context.Context, name string, data []byte) error {
 func TestCheckRefusesAStoreThatCannotFence(t *testing.T) {
 	f := newFixture(t, "")
 	connect := f.sink.connect
-	f.sink.connect = func(env destination.Environment) (store, error) {
+	f.sink.connect = func(env destination.Environment) (place, error) {
 		s, err := connect(env)
 		return careless{s}, err
 	}

@@ -38,16 +38,16 @@ type writer struct {
 	// next is the marker being built. Its last file is current, unless that is nil.
 	next    marker
 	current upload
-	// offered says that next may be in the store, so that its files must stay.
+	// offered says that next may have been stored, so that its files must stay.
 	offered bool
 }
 
 func (f *files) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
-	store, err := f.connect(env)
+	place, err := f.connect(env)
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{files: f, chain: chain{store: store, part: part.Number}, part: part, rows: newRowWriter(f.format, encoding.New(f.encoding, part.Source))}
+	w := &writer{files: f, chain: chain{place: place, part: part.Number}, part: part, rows: newRowWriter(f.format, encoding.New(f.encoding, part.Source))}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.finishing.SetLimit(concurrentFinishes)
 	w.found, err = w.chain.last(ctx, part.Source)
@@ -84,7 +84,7 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 func (w *writer) write(c *change.Change) (err error) {
 	if w.current == nil {
 		name := fmt.Sprintf("%s-%d-%05d.%s", w.chain.stem(w.next.Sequence), w.part.Session, len(w.next.Files), w.format)
-		if w.current, err = w.chain.store.Begin(name); err != nil {
+		if w.current, err = w.chain.place.Begin(name); err != nil {
 			return err
 		}
 		w.next.Files = append(w.next.Files, listed{Path: name})
@@ -160,9 +160,9 @@ func (w *writer) Close() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), tidyTimeout)
 	defer cancel()
 	for _, file := range w.next.Files {
-		if w.offered || w.chain.store.Remove(ctx, file.Path) != nil {
+		if w.offered || w.chain.place.Remove(ctx, file.Path) != nil {
 			break
 		}
 	}
-	w.chain.store.Close()
+	w.chain.place.Close()
 }

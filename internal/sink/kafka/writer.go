@@ -61,7 +61,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 			w.fail(err)
 		}
 	}
-	if err := w.patiently(func() error { return w.start(append(connection, kgo.WithHooks(w)), transactionalID) }); err != nil {
+	if err := w.withTimeout(func() error { return w.start(append(connection, kgo.WithHooks(w)), transactionalID) }); err != nil {
 		w.Close()
 		return nil, err
 	}
@@ -110,8 +110,8 @@ func (w *writer) OnBrokerConnect(_ kgo.BrokerMetadata, _ time.Duration, _ net.Co
 	w.dialError.Store(&err)
 }
 
-// patiently runs work, which must end with w.ctx, and fails the writer if that takes too long.
-func (w *writer) patiently(work func() error) error {
+// withTimeout runs work, which must end with w.ctx, and fails the writer if that takes too long.
+func (w *writer) withTimeout(work func() error) error {
 	timer := time.AfterFunc(w.timeout, func() {
 		if err := w.dialError.Load(); err != nil && *err != nil {
 			w.fail(*err)
@@ -129,7 +129,7 @@ func (w *writer) patiently(work func() error) error {
 }
 
 func (w *writer) Write(changes iter.Seq[change.Change]) error {
-	return w.patiently(func() error {
+	return w.withTimeout(func() error {
 		w.records.setTime(time.Now())
 		for c := range changes {
 			record, tombstone, err := w.records.ofChange(&c)
@@ -170,7 +170,7 @@ func (w *writer) broadcast(kind string, notice encoding.Notice) error {
 }
 
 func (w *writer) Clear(cleared keys.Share) error {
-	return w.patiently(func() error {
+	return w.withTimeout(func() error {
 		// Even the longest keys then fit a record of the default size.
 		const rangesPerNotice = 16
 		for some := range slices.Chunk(encoding.Ranges(cleared), rangesPerNotice) {
@@ -185,7 +185,7 @@ func (w *writer) Clear(cleared keys.Share) error {
 }
 
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
-	return w.patiently(func() error {
+	return w.withTimeout(func() error {
 		if w.watermarks && checkpoint.Watermark > w.watermark {
 			notice := encoding.NewNotice(w.part)
 			notice.Watermark, w.watermark = checkpoint.Watermark, checkpoint.Watermark

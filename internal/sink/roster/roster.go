@@ -117,7 +117,7 @@ func (r *Roster) Read(ctx context.Context) ([]Runner, error) {
 // Run keeps the view fresh and this process listed, until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
 	for {
-		err := r.session(ctx)
+		err := r.follow(ctx)
 		r.publish(nil)
 		if !wait.Sleep(ctx, pace) {
 			return
@@ -126,8 +126,8 @@ func (r *Roster) Run(ctx context.Context) {
 	}
 }
 
-// session lasts as long as one lease and one watch.
-func (r *Roster) session(ctx context.Context) error {
+// follow lists this process and watches the others, until the lease or the watch fails.
+func (r *Roster) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	var listing sync.WaitGroup
 	defer listing.Wait()
@@ -167,7 +167,8 @@ func (r *Roster) stayListed(ctx context.Context) error {
 	}
 	defer r.revoke(ctx, granted.ID)
 	renewals, err := r.etcd.KeepAlive(ctx, granted.ID)
-	for r.dirty.Raise(); err == nil; {
+	r.dirty.Raise()
+	for err == nil {
 		select {
 		case _, alive := <-renewals:
 			if !alive {

@@ -68,7 +68,8 @@ func TestKeysStayInOrderWithSeveralRequestsInFlight(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, row := range body.Payload {
-			if last[row.Key]++; row.Value != strconv.Itoa(last[row.Key]) || marks != nil {
+			last[row.Key]++
+			if row.Value != strconv.Itoa(last[row.Key]) || marks != nil {
 				t.Errorf("%s=%s came as version %d, after the watermarks %v", row.Key, row.Value, last[row.Key], marks)
 			}
 		}
@@ -100,7 +101,8 @@ func TestARetryWaitsAsAskedAndKeepsItsID(t *testing.T) {
 	part := sinktest.Part(1)
 	part.Report = func(err error) { reported.Store(&err) }
 	must(t, deliver(t, serve(t, "", func(w http.ResponseWriter, r *http.Request) {
-		if ids = append(ids, r.Header.Get("Webhook-Id")); len(ids) == 1 {
+		ids = append(ids, r.Header.Get("Webhook-Id"))
+		if len(ids) == 1 {
 			refused = time.Now()
 			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusTooManyRequests)

@@ -111,9 +111,8 @@ func (w *writer) sendBatch(b *batch) error {
 
 // send tries until the receiver takes the body, under one id so that it can drop repeats.
 func (w *writer) send(body []byte) error {
-	var backoff destination.Backoff
 	id := newMessageID()
-	for delay := time.Duration(0); wait.Sleep(w.ctx, max(delay, time.Until(*w.quietUntil.Load()))); delay = backoff.Next() {
+	for failures := 0; wait.Sleep(w.ctx, max(destination.Backoff.Delay(failures), time.Until(*w.quietUntil.Load()))); failures++ {
 		retryAfter, err := w.endpoint.post(w.ctx, id, body)
 		if err == nil || destination.IsPermanent(err) || errors.Is(err, errTooLarge) {
 			return err

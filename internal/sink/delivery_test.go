@@ -30,12 +30,12 @@ func TestAnErrorIsRetriedAndAPanicStopsOnlyItsPart(t *testing.T) {
 			func() error { return errors.New("etcd is away") },
 			func() error { panic("bug") },
 		}}})
-		r := newRunner(t.Context(), host, task{Sink: Sink{URI: "file:orders"}})
-		go r.run()
+		d := newDelivery(t.Context(), host, task{Sink: Sink{URI: "file:orders"}})
+		go d.run()
 		expect := func(state fairfeedv1.SinkStatus_State, text string) {
 			t.Helper()
 			synctest.Wait()
-			if got := r.status(); got.State != int32(state) || !strings.Contains(got.Error, text) {
+			if got := d.status(); got.State != int32(state) || !strings.Contains(got.Error, text) {
 				t.Errorf("got %+v, want %s with %q", got, state, text)
 			}
 		}

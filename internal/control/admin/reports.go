@@ -10,11 +10,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 )
 
-// hearsayLasts is how long the pullers' last answers stand for the present.
-const hearsayLasts = time.Second
+// maxReportAge is how long the pullers' last answers stand for the present.
+const maxReportAge = time.Second
 
-// hearsay is what the pullers last said of themselves.
-type hearsay struct {
+// lastReports is what the pullers last said of themselves.
+type lastReports struct {
 	mu sync.Mutex
 	at time.Time
 	// members and costs are replaced, never modified.
@@ -23,24 +23,24 @@ type hearsay struct {
 	costs admission.Costs
 }
 
-// lately returns the members that answered, without their subscriptions, or nil if that was too long ago.
-func (h *hearsay) lately() []member {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if time.Since(h.at) > hearsayLasts {
+// recent returns the members that answered, without their subscriptions, or nil if that was too long ago.
+func (r *lastReports) recent() []member {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.at) > maxReportAge {
 		return nil
 	}
-	return h.members
+	return r.members
 }
 
-func (h *hearsay) scanCosts() admission.Costs {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.costs
+func (r *lastReports) scanCosts() admission.Costs {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.costs
 }
 
 // learn averages the members' costs, weighted by the shards behind them.
-func (h *hearsay) learn(members []member) {
+func (r *lastReports) learn(members []member) {
 	answered := []member{}
 	seconds, shards := map[uint64]float64{}, map[uint64]float64{}
 	for _, m := range members {
@@ -56,12 +56,12 @@ func (h *hearsay) learn(members []member) {
 			}
 		}
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	costs := admission.Costs{}
-	maps.Copy(costs, h.costs)
+	maps.Copy(costs, r.costs)
 	for node := range shards {
 		costs[node] = seconds[node] / shards[node]
 	}
-	h.at, h.members, h.costs = time.Now(), answered, costs
+	r.at, r.members, r.costs = time.Now(), answered, costs
 }
