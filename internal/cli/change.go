@@ -2,13 +2,10 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/cli/notation"
 )
 
 func newChangeCommand() *cobra.Command {
@@ -18,70 +15,40 @@ func newChangeCommand() *cobra.Command {
 		Long: `Add, remove or scan again some keys, or change the number of parts.
 
 The position is kept. Consumers are told to clear the keys that are removed or scanned again.
-A change of parts ends their streams. Each flag for keys may be repeated.`,
+A change of parts ends their streams.`,
 		Example: `  fairfeed subscription change orders --add-prefix refund/
   fairfeed subscription change orders --rescan-range order/2024..order/2025
   fairfeed subscription change orders --parts 8`,
 	}
 	flags := cmd.Flags()
 	request := &fairfeedv1.ChangeSubscriptionRequest{
-		Add: keyFlags(flags, "add", "follow"), Remove: keyFlags(flags, "remove", "stop following"), Rescan: keyFlags(flags, "rescan", "scan again"),
+		Add: keyFlags(flags, "add-", "follow"), Remove: keyFlags(flags, "remove-", "stop following"), Rescan: keyFlags(flags, "rescan-", "scan again"),
 	}
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
 	addForceFlag(cmd)
-	return remote(cmd, func(s *session, args []string) error {
+	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name = args[0]
 		clears := hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || request.GetParts() > 0 && !request.GetChangesOnly()
-		force, _ := flags.GetBool("force")
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")
 		case !clears && !hasKeys(request.GetAdd()) && request.GetParts() == 0:
 			return usagef("nothing to change: give keys to add, remove or rescan, or --parts")
-		case clears && !force:
+		case clears && !forced(cmd):
 			if err := confirm(cmd, fmt.Sprintf("Have the consumers of subscription %s clear some of their keys?", args[0])); err != nil {
 				return err
 			}
 		}
-		sub, err := call(s, s.api.ChangeSubscription, request)
+		sub, err := call(in, in.api.ChangeSubscription, request)
 		if err != nil {
 			return err
 		}
-		return s.show(sub, func(p page) {
+		return in.show(sub, func(p page) {
 			p.linef("Subscription %s is %s, and keeps its position.", args[0], state(sub))
 			p.keys(sub.GetSpec().GetRanges())
 			p.row("Parts:", len(sub.GetParts()))
 			p.forecast(sub)
 		})
 	})
-}
-
-// keyFlags adds the flags VERB-prefix and VERB-range, and returns the keys that they gather.
-func keyFlags(flags *pflag.FlagSet, verb, help string) *fairfeedv1.Keys {
-	gathered := new(fairfeedv1.Keys)
-	flags.Func(verb+"-prefix", help+" the keys that begin with `KEY`", func(text string) error {
-		prefix, err := notation.ParsePrefix(text)
-		gathered.Prefixes = append(gathered.Prefixes, prefix)
-		return err
-	})
-	flags.Func(verb+"-range", help+" the keys in `START..END`", func(text string) error {
-		r, err := notation.ParseRange(text)
-		gathered.Ranges = append(gathered.Ranges, r)
-		return err
-	})
-	return gathered
-}
-
-func hasKeys(keys *fairfeedv1.Keys) bool { return len(keys.GetRanges())+len(keys.GetPrefixes()) > 0 }
-
-func partKeys(part *fairfeedv1.Part) string {
-	var clauses []string
-	if len(part.GetRanges()) > 0 {
-		clauses = append(clauses, listed(part.GetRanges(), notation.Range))
-	}
-	if len(part.GetHashedRanges()) > 0 {
-		clauses = append(clauses, "by hash in "+listed(part.GetHashedRanges(), notation.Range))
-	}
-	return strings.Join(clauses, ", and ")
 }

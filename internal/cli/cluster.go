@@ -25,12 +25,12 @@ func newClusterStatusCommand() *cobra.Command {
 		Args:    takes(0),
 	}
 	allNodes := cmd.Flags().Bool("nodes", false, "list every storage node, not only those out of reach")
-	return remote(cmd, func(s *session, _ []string) error {
-		cluster, err := call(s, s.api.GetClusterStatus, &fairfeedv1.GetClusterStatusRequest{})
+	return remote(cmd, func(in *invocation, _ []string) error {
+		cluster, err := call(in, in.api.GetClusterStatus, &fairfeedv1.GetClusterStatusRequest{})
 		if err != nil {
 			return err
 		}
-		return s.show(cluster, func(p page) {
+		return in.show(cluster, func(p page) {
 			p.row("Cluster id:", cluster.GetClusterId())
 			p.row("Store time:", notation.Timestamp(cluster.GetNowTs()))
 			p.row("GC safepoint:", notation.Timestamp(cluster.GetGcSafepoint()))
@@ -55,15 +55,15 @@ func newClusterSetCommand() *cobra.Command {
 		Args:    takes(0),
 	}
 	scanCap := cmd.Flags().Uint32("scan-cap", 0, "allow `N` scans at once on each storage node; 0 returns to the pullers' own --scan-cap")
-	return remote(cmd, func(s *session, _ []string) error {
+	return remote(cmd, func(in *invocation, _ []string) error {
 		if !cmd.Flags().Changed("scan-cap") {
 			return usagef("nothing to change: give --scan-cap")
 		}
-		cluster, err := call(s, s.api.UpdateCluster, &fairfeedv1.UpdateClusterRequest{ScanCap: scanCap})
+		cluster, err := call(in, in.api.UpdateCluster, &fairfeedv1.UpdateClusterRequest{ScanCap: scanCap})
 		if err != nil {
 			return err
 		}
-		return s.show(cluster, func(p page) { p.linef("The scan cap is %d per storage node.", cluster.GetScanCap()) })
+		return in.show(cluster, func(p page) { p.linef("The scan cap is %d per storage node.", cluster.GetScanCap()) })
 	})
 }
 

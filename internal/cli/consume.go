@@ -32,8 +32,8 @@ type consumer struct {
 	printer  *printer.Printer
 	opened   bool
 	openedTS uint64
-	// batch is set if only some rows are wanted and they are to be acknowledged.
-	batch *batch
+	// oldest is set if only some rows are wanted and they are to be acknowledged.
+	oldest *oldestRows
 	// reached is whether the watermark has reached --until.
 	reached bool
 }
@@ -63,24 +63,24 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 		c.encoding = &encoding
 		return err
 	})
-	return remote(cmd, func(s *session, args []string) error {
-		if err := c.open(s, args[0]); err != nil {
+	return remote(cmd, func(in *invocation, args []string) error {
+		if err := c.open(in, args[0]); err != nil {
 			if cmd.Context().Err() != nil {
 				return c.shortfall()
 			}
 			return err
 		}
 		defer c.stream.Close()
-		return c.run(s.timeout)
+		return c.run(in.timeout)
 	})
 }
 
-func (c *consumer) open(s *session, name string) error {
+func (c *consumer) open(in *invocation, name string) error {
 	if c.takeOver && !c.ack {
 		return usagef("--take-over goes with --ack; without them, consume only peeks")
 	}
 	// Subscribe retries for ever, so it is this call that reports a wrong --server.
-	sub, err := s.describe(name)
+	sub, err := in.describe(name)
 	if err != nil {
 		return err
 	}
@@ -90,27 +90,28 @@ func (c *consumer) open(s *session, name string) error {
 	if !c.cmd.Flags().Changed("num") {
 		c.rowsLeft = math.MaxUint64
 	} else if c.ack {
-		c.batch = new(batch)
+		c.oldest = new(oldestRows)
 	}
 	if c.until.set && c.until.ts == 0 {
 		c.until.ts = sub.GetNowTs()
 	}
-	format := printer.Format{JSON: s.json, Encoding: printer.Text, PreviousValues: sub.GetSpec().GetPreviousValues()}
+	format := printer.Format{JSON: in.json, Encoding: printer.Text, PreviousValues: sub.GetSpec().GetPreviousValues()}
 	if c.encoding != nil {
 		format.Encoding = *c.encoding
-	} else if s.json {
+	} else if in.json {
 		format.Encoding = printer.Base64
 	}
 	c.printer = printer.New(c.cmd.OutOrStdout(), format)
 	c.options.Peek, c.options.UnlessConnected = !c.ack, c.ack && !c.takeOver
-	c.stream, err = s.api.Subscribe(c.cmd.Context(), name, c.options)
+	c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options)
 	return err
 }
 
 func (c *consumer) run(timeout time.Duration) error {
 	ctx := c.cmd.Context()
 	err := c.print(ctx)
-	switch err = cmp.Or(c.printer.Flush(), err); {
+	err = cmp.Or(c.printer.Flush(), err)
+	switch {
 	case errors.Is(err, syscall.EPIPE):
 		// The reader has gone, perhaps without reading the last rows: leave them unacknowledged.
 		return c.shortfall()
@@ -138,45 +139,53 @@ func (c *consumer) shortfall() error {
 func (c *consumer) print(ctx context.Context) error {
 	for c.rowsLeft > 0 && !c.reached {
 		event, err := c.stream.Next(ctx)
-		if err == nil && c.batch != nil {
-			event, err = c.printBatched(event)
+		if err == nil && c.oldest != nil {
+			event, err = c.printOldest(event)
 		}
 		if err != nil {
 			return err
 		}
 		c.handle(event)
-		write := c.printer.Flush
-		if event.Kind == client.Rows {
-			write = c.printer.Send
-		}
-		if err := write(); err != nil {
+		if err := c.write(event); err != nil {
 			return err
-		}
-		if c.ack && event.Kind == client.Checkpoint {
-			c.stream.Ack(event.Position)
 		}
 		c.reached = c.until.set && event.Watermark >= c.until.ts
 	}
 	return nil
 }
 
-// printBatched passes rows through the batch, and returns what is left to handle of event.
-func (c *consumer) printBatched(event client.Event) (client.Event, error) {
+// write passes on what has been printed for event, and acknowledges a checkpoint.
+func (c *consumer) write(event client.Event) error {
+	switch {
+	case event.Kind == client.Rows:
+		return c.printer.Send()
+	case event.Kind != client.Checkpoint || !c.ack:
+		return c.printer.Flush()
+	}
+	if err := c.printer.Sync(); err != nil {
+		return err
+	}
+	c.stream.Ack(event.Position)
+	return nil
+}
+
+// printOldest passes rows through c.oldest, and returns what is left to handle of event.
+func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 	switch event.Kind {
 	case client.Rows:
-		c.batch.hold(event.Changes(), c.rowsLeft)
+		c.oldest.hold(event.Changes(), c.rowsLeft)
 		return client.Event{}, nil
 	case client.SnapshotFinished:
-		c.batch.finished = event
+		c.oldest.finished = event
 		return client.Event{}, nil
 	case client.Checkpoint:
-		rows := c.batch.release(event.TS, c.rowsLeft)
+		rows := c.oldest.release(event.TS, c.rowsLeft)
 		for i := range rows {
 			c.printer.Change(&rows[i])
 		}
 		c.rowsLeft -= min(uint64(len(rows)), c.rowsLeft)
-		c.handle(c.batch.takeFinished())
-		return c.batch.narrow(event)
+		c.handle(c.oldest.takeFinished())
+		return c.oldest.narrow(event)
 	default:
 		return event, nil
 	}

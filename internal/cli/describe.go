@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -17,23 +18,23 @@ const maxListed = 10
 
 func newListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the subscriptions and their lags", Args: takes(0)}
-	return remote(cmd, func(s *session, _ []string) error {
-		list, err := call(s, s.api.ListSubscriptions, &fairfeedv1.ListSubscriptionsRequest{})
+	return remote(cmd, func(in *invocation, _ []string) error {
+		list, err := call(in, in.api.ListSubscriptions, &fairfeedv1.ListSubscriptionsRequest{})
 		if err != nil {
 			return err
 		}
-		return s.show(list, func(p page) { p.subscriptions(list.GetSubscriptions()) })
+		return in.show(list, func(p page) { p.subscriptions(list.GetSubscriptions()) })
 	})
 }
 
 func newDescribeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe NAME", Aliases: []string{"info", "query"}, Short: "Show a subscription, and why its watermark is where it is"}
-	return remote(cmd, func(s *session, args []string) error {
-		sub, err := call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0]})
+	return remote(cmd, func(in *invocation, args []string) error {
+		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0]})
 		if err != nil {
 			return err
 		}
-		return s.show(sub, func(p page) {
+		return in.show(sub, func(p page) {
 			p.settings(sub)
 			p.progress(sub)
 			if len(sub.GetParts()) > 1 {
@@ -53,12 +54,12 @@ func newDescribeCommand() *cobra.Command {
 func newShardsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shards NAME", Short: "Show the shards that hold the watermark back"}
 	slowest := cmd.Flags().Uint32("slowest", 10, "list `N` shards")
-	return remote(cmd, func(s *session, args []string) error {
-		sub, err := call(s, s.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest})
+	return remote(cmd, func(in *invocation, args []string) error {
+		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest})
 		if err != nil {
 			return err
 		}
-		return s.show(sub, func(p page) { p.shards(sub) })
+		return in.show(sub, func(p page) { p.shards(sub) })
 	})
 }
 
@@ -130,14 +131,14 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 		return
 	}
 	p.row("Scan:", progressBar(scan))
-	p.row("Snapshot:", fmt.Sprintf("%s, in %s shards: %s done, %s being read, %s queued", map[bool]string{true: "rolling", false: "exact"}[scan.GetRolling()],
-		count(scan.GetShardsTotal()), count(scan.GetShardsDone()), count(scan.GetShardsScanning()), count(scan.GetShardsQueued())))
+	p.row("Snapshot:", fmt.Sprintf("%s, in %s: %s done, %s being read, %s queued", map[bool]string{true: "rolling", false: "exact"}[scan.GetRolling()],
+		shardCount(scan.GetShardsTotal()), count(scan.GetShardsDone()), count(scan.GetShardsScanning()), count(scan.GetShardsQueued())))
 	p.row("Scan time:", fmt.Sprintf("%s since acceptance, %s of it waiting for the consumer",
 		notation.Seconds(scan.GetSecondsSinceAccepted()), notation.Seconds(scan.GetSecondsWaitingForConsumer())))
 	p.row("Scan rate:", scanRate(sub.GetSpec()))
 	if pacing := scan.GetPacing(); pacing != nil {
 		p.row("Paced:", pacing.GetReason())
-		p.row("Held back:", count(pacing.GetShardsHeldBack())+" shards  "+listed(pacing.GetHeldBack(), notation.Range))
+		p.row("Held back:", shardCount(pacing.GetShardsHeldBack())+"  "+listed(pacing.GetHeldBack(), notation.Range))
 	}
 }
 
@@ -148,6 +149,17 @@ func (p page) parts(sub *fairfeedv1.Subscription) {
 	}
 }
 
+func partKeys(part *fairfeedv1.Part) string {
+	var clauses []string
+	if len(part.GetRanges()) > 0 {
+		clauses = append(clauses, listed(part.GetRanges(), notation.Range))
+	}
+	if len(part.GetHashedRanges()) > 0 {
+		clauses = append(clauses, "by hash in "+listed(part.GetHashedRanges(), notation.Range))
+	}
+	return strings.Join(clauses, ", and ")
+}
+
 func (p page) shards(sub *fairfeedv1.Subscription) {
 	p.row("SHARD", "LAG", "NODE", "PULLER", "KEYS", "WAITING FOR")
 	for _, shard := range sub.GetSlowestShards() {
@@ -156,7 +168,9 @@ func (p page) shards(sub *fairfeedv1.Subscription) {
 	}
 }
 
-func state(sub *fairfeedv1.Subscription) string { return strings.ToLower(sub.GetState().String()) }
+func state(sub *fairfeedv1.Subscription) string {
+	return monitor.Subscription{Subscription: sub}.StateName()
+}
 
 func scanRate(spec *fairfeedv1.SubscriptionSpec) string {
 	if spec.GetScanRowsPerSecond() == 0 {
@@ -166,13 +180,7 @@ func scanRate(spec *fairfeedv1.SubscriptionSpec) string {
 }
 
 func consumers(sub *fairfeedv1.Subscription) string {
-	connected := 0
-	for _, part := range sub.GetParts() {
-		if part.GetConnected() {
-			connected++
-		}
-	}
-	return fmt.Sprintf("%d/%d", connected, len(sub.GetParts()))
+	return fmt.Sprintf("%d/%d", monitor.Subscription{Subscription: sub}.Consumers(), len(sub.GetParts()))
 }
 
 func listed[T any](items []T, write func(T) string) string {

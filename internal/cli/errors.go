@@ -57,6 +57,8 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 			"name another puller with --server, and give --ca if it uses TLS", strings.Join(servers, ", "))
 	case codes.Unauthenticated, codes.PermissionDenied:
 		return "a token that allows this, with --token-file or FAIRFEED_TOKEN"
+	case codes.Unimplemented:
+		return "the address of a puller in --server, which is not that of the placement server or of a process with --sinks=only; or else upgrade the pullers"
 	case codes.NotFound:
 		return "fairfeed subscription list"
 	case codes.AlreadyExists:

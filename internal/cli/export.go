@@ -8,9 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
+
+// maxImportBytes leaves a request under the pullers' limit of 64 MiB.
+const maxImportBytes = 60 << 20
 
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -20,14 +24,14 @@ func newExportCommand() *cobra.Command {
 		Example: "  fairfeed subscription export backup.json",
 		Args:    takes(1),
 	}
-	return remote(cmd, func(s *session, args []string) error {
-		export, err := call(s, s.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{})
+	return remote(cmd, func(in *invocation, args []string) error {
+		export, err := call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{})
 		if err != nil {
 			return err
 		}
 		if len(args) == 0 || args[0] == "-" {
-			s.json = true
-			return s.show(export, nil)
+			in.json = true
+			return in.show(export, nil)
 		}
 		text, err := marshalJSON(export)
 		if err == nil {
@@ -63,7 +67,7 @@ func newImportCommand() *cobra.Command {
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}
-	return remote(cmd, func(s *session, args []string) error {
+	return remote(cmd, func(in *invocation, args []string) error {
 		text, err := readText(cmd, args[0])
 		if err != nil {
 			return err
@@ -72,10 +76,33 @@ func newImportCommand() *cobra.Command {
 		if err := protojson.Unmarshal(text, export); err != nil {
 			return fmt.Errorf("%s is not an export that this version can read: %w", args[0], err)
 		}
-		list, err := call(s, s.api.ImportSubscriptions, export)
-		if err != nil {
-			return err
+		list := &fairfeedv1.ListSubscriptionsResponse{}
+		for _, request := range splitExport(export, maxImportBytes) {
+			restored, err := call(in, in.api.ImportSubscriptions, request)
+			if err != nil && len(list.GetSubscriptions()) > 0 {
+				return fmt.Errorf("only the first %d subscriptions are restored; an import may be repeated: %w", len(list.GetSubscriptions()), err)
+			} else if err != nil {
+				return err
+			}
+			list.Subscriptions = append(list.Subscriptions, restored.GetSubscriptions()...)
 		}
-		return s.show(list, func(p page) { p.subscriptions(list.GetSubscriptions()) })
+		return in.show(list, func(p page) { p.subscriptions(list.GetSubscriptions()) })
 	})
+}
+
+// splitExport returns exports of at most maxBytes, but for a subscription that is larger by itself.
+func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
+	empty := func() *fairfeedv1.Export {
+		return &fairfeedv1.Export{FormatVersion: export.GetFormatVersion(), ClusterId: export.GetClusterId()}
+	}
+	exports, used := []*fairfeedv1.Export{empty()}, 0
+	for _, sub := range export.GetSubscriptions() {
+		size := proto.Size(sub)
+		if used > 0 && used+size > maxBytes {
+			exports, used = append(exports, empty()), 0
+		}
+		last := exports[len(exports)-1]
+		last.Subscriptions, used = append(last.Subscriptions, sub), used+size
+	}
+	return exports
 }

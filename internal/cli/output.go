@@ -28,11 +28,11 @@ func (p page) row(cells ...any) {
 func (p page) linef(format string, args ...any) { p.row(fmt.Sprintf(format, args...)) }
 
 // show prints an answer: reply itself with --json, and otherwise what write makes of it.
-func (s *session) show(reply proto.Message, write func(page)) error {
-	if s.json {
+func (in *invocation) show(reply proto.Message, write func(page)) error {
+	if in.json {
 		text, err := marshalJSON(reply)
 		if err == nil {
-			_, err = s.cmd.OutOrStdout().Write(text)
+			_, err = in.cmd.OutOrStdout().Write(text)
 		}
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *session) show(reply proto.Message, write func(page)) error {
 	if err := p.out.Flush(); err != nil {
 		return err
 	}
-	_, err := text.WriteTo(s.cmd.OutOrStdout())
+	_, err := text.WriteTo(in.cmd.OutOrStdout())
 	return err
 }
 

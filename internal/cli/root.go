@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ Common Flags:
 // Run executes one command line and returns its exit status.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
-	root.SetArgs(args)
+	root.SetArgs(attachOptionalValues(args))
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -43,27 +44,43 @@ func newRootCommand() *cobra.Command {
 	root.Version = version.String()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetUsageTemplate(strings.Replace(root.UsageTemplate(), "{{.LocalFlags.FlagUsages | trimTrailingWhitespaces}}", flagsTemplate, 1))
-	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
+	root.SetFlagErrorFunc(flagError)
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return applyEnvironment(cmd.Flags()) }
 	return root
 }
 
-// newGroup returns a command that only holds others, and fails on a word that is none of them.
+// flagError blames an unknown command, if there is one, for the flags that follow it.
+func flagError(cmd *cobra.Command, err error) error {
+	if cmd.HasSubCommands() {
+		return cmp.Or(checkCommand(cmd, cmd.Flags().Args()), error(usageError{err}))
+	}
+	return usageError{err}
+}
+
+// checkCommand fails on a word that is none of a group's commands, and looks for it in the groups below.
+func checkCommand(group *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return nil
+	}
+	for _, inner := range group.Commands() {
+		if found, _, _ := inner.Find(args[:1]); found != inner {
+			return usagef("unknown command %q; did you mean %s %s?", args[0], inner.Name(), found.Name())
+		}
+	}
+	if similar := group.SuggestionsFor(args[0]); len(similar) > 0 {
+		return usagef("unknown command %q; did you mean %s?", args[0], similar[0])
+	}
+	return usagef("unknown command %q", args[0])
+}
+
+// newGroup returns a command that only holds others.
 func newGroup(name, summary string, commands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use:                        name,
 		Short:                      summary,
 		SuggestionsMinimumDistance: 2,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 0 {
-				return nil
-			}
-			if similar := cmd.SuggestionsFor(args[0]); len(similar) > 0 {
-				return usagef("unknown command %q; did you mean %s?", args[0], similar[0])
-			}
-			return usagef("unknown command %q", args[0])
-		},
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		Args:                       checkCommand,
+		RunE:                       func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	group.AddCommand(commands...)
 	return group

@@ -11,13 +11,19 @@ import (
 
 func TestUsageErrorsSayWhatToTry(t *testing.T) {
 	for line, want := range map[string]string{
-		"subscription lst":                "did you mean list?",
-		"subscription describe":           "missing the subscription's NAME",
-		"subscription list extra":         `unexpected argument "extra"`,
-		"subscription create s --prefx a": "unknown flag: --prefx",
-		"consume s --server feed1":        `"feed1" is not HOST:PORT`,
-		"consume s --encoding rot13":      "choose text, hex or base64",
-		"consume s --cert c.pem":          "--cert and --key go together",
+		"subscription lst":     "did you mean list?",
+		"create s --prefix a":  "did you mean subscription create?",
+		"status":               "did you mean cluster status?",
+		"subscription --bogus": "unknown flag: --bogus",
+		"subscription create --prefix a --snapshot rolling": "missing the subscription's NAME",
+		"subscription create s --prefix a --parts 0":        "--parts must be at least 1",
+		"subscription list --timeout 0":                     "--timeout must be more than 0",
+		"subscription describe":                             "missing the subscription's NAME",
+		"subscription list extra":                           `unexpected argument "extra"`,
+		"subscription create s --prefx a":                   "unknown flag: --prefx",
+		"consume s --server feed1":                          `"feed1" is not HOST:PORT`,
+		"consume s --encoding rot13":                        "choose text, hex or base64",
+		"consume s --cert c.pem":                            "--cert and --key go together",
 	} {
 		var stdout, stderr strings.Builder
 		exit := Run(t.Context(), strings.Fields(line), nil, &stdout, &stderr)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -23,8 +22,8 @@ func newSubscriptionCommand() *cobra.Command {
 }
 
 func newPauseCommand(paused bool, verb, summary string) *cobra.Command {
-	return remote(&cobra.Command{Use: verb + " NAME", Short: summary}, func(s *session, args []string) error {
-		return s.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], Paused: &paused})
+	return remote(&cobra.Command{Use: verb + " NAME", Short: summary}, func(in *invocation, args []string) error {
+		return in.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], Paused: &paused})
 	})
 }
 
@@ -36,7 +35,7 @@ func newUpdateCommand() *cobra.Command {
 	}
 	rate := cmd.Flags().Uint64("scan-rate", 0, scanRateHelp)
 	sink := cmd.Flags().String("sink", "", sinkHelp+"; '' removes the sink. The position is kept")
-	return remote(cmd, func(s *session, args []string) error {
+	return remote(cmd, func(in *invocation, args []string) error {
 		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0]}
 		if cmd.Flags().Changed("scan-rate") {
 			request.ScanRowsPerSecond = rate
@@ -47,17 +46,20 @@ func newUpdateCommand() *cobra.Command {
 		if request.ScanRowsPerSecond == nil && request.Sink == nil {
 			return usagef("nothing to change: give --scan-rate or --sink")
 		}
-		return s.update(request)
+		return in.update(request)
 	})
 }
 
-func (s *session) update(request *fairfeedv1.UpdateSubscriptionRequest) error {
-	sub, err := call(s, s.api.UpdateSubscription, request)
+func (in *invocation) update(request *fairfeedv1.UpdateSubscriptionRequest) error {
+	sub, err := call(in, in.api.UpdateSubscription, request)
 	if err != nil {
 		return err
 	}
-	return s.show(sub, func(p page) {
-		p.linef("Subscription %s is %s. Scan rate: %s.", request.GetName(), state(sub), scanRate(sub.GetSpec()))
+	return in.show(sub, func(p page) {
+		p.linef("Subscription %s is %s.", request.GetName(), state(sub))
+		if request.ScanRowsPerSecond != nil {
+			p.row("Scan rate:", scanRate(sub.GetSpec()))
+		}
 		if request.Sink != nil {
 			p.row("Sink:", cmp.Or(request.GetSink(), "none"))
 		}
@@ -77,20 +79,20 @@ func newSeekCommand() *cobra.Command {
 	var snapshot snapshotKind
 	cmd.Flags().BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default no)", snapshot.parse)
 	addForceFlag(cmd)
-	return remote(cmd, func(s *session, args []string) error {
+	return remote(cmd, func(in *invocation, args []string) error {
 		if !to.set {
 			return usagef("missing --to TIME")
 		}
-		if err := s.confirmFor(args[0], "Discard the position of"); err != nil {
+		if err := in.confirmFor(args[0], "Discard the position of"); err != nil {
 			return err
 		}
-		sub, err := call(s, s.api.SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{
+		sub, err := call(in, in.api.SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{
 			Name: args[0], Ts: to.ts, Snapshot: snapshot == exactSnapshot, Rolling: snapshot == rollingSnapshot,
 		})
 		if err != nil {
 			return err
 		}
-		return s.show(sub, func(p page) {
+		return in.show(sub, func(p page) {
 			p.linef("Subscription %s starts generation %d at %s.", args[0], sub.GetGeneration(), notation.Timestamp(sub.GetStartTs()))
 			p.forecast(sub)
 		})
@@ -100,26 +102,14 @@ func newSeekCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete NAME", Aliases: []string{"rm", "remove"}, Short: "Delete a subscription and its position"}
 	addForceFlag(cmd)
-	return remote(cmd, func(s *session, args []string) error {
-		if err := s.confirmFor(args[0], "Delete"); err != nil {
+	return remote(cmd, func(in *invocation, args []string) error {
+		if err := in.confirmFor(args[0], "Delete"); err != nil {
 			return err
 		}
-		reply, err := call(s, s.api.DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: args[0]})
+		reply, err := call(in, in.api.DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: args[0]})
 		if err != nil {
 			return err
 		}
-		return s.show(reply, func(p page) { p.linef("Deleted subscription %s.", args[0]) })
+		return in.show(reply, func(p page) { p.linef("Deleted subscription %s.", args[0]) })
 	})
-}
-
-// confirmFor shows the position that would be lost, and asks unless --force is set.
-func (s *session) confirmFor(name, action string) error {
-	if force, _ := s.cmd.Flags().GetBool("force"); force {
-		return nil
-	}
-	sub, err := s.describe(name)
-	if err != nil {
-		return err
-	}
-	return confirm(s.cmd, fmt.Sprintf("%s subscription %s, acknowledged up to %s?", action, name, notation.Timestamp(sub.GetCheckpointTs())))
 }

@@ -37,7 +37,8 @@ func ParseKey(text string) ([]byte, error) {
 		if !escaped {
 			return key, nil
 		}
-		if text, escaped = strings.CutPrefix(rest, `\`); escaped {
+		text, escaped = strings.CutPrefix(rest, `\`)
+		if escaped {
 			key = append(key, '\\')
 			continue
 		}

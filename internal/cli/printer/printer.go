@@ -5,6 +5,7 @@ package printer
 import (
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -27,7 +28,7 @@ type Printer struct {
 	out    io.Writer
 	format Format
 	buffer []byte
-	stamp  stamp
+	time   timeText
 
 	// These belong to the write in progress, if there is one.
 	writing sync.WaitGroup
@@ -114,18 +115,35 @@ func (p *Printer) Flush() error {
 	return p.err
 }
 
+// Sync is Flush, and if the output is a file, also waits until the disk has it.
+func (p *Printer) Sync() error {
+	file, ok := p.out.(syncer)
+	if err := p.Flush(); err != nil || !ok {
+		return err
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}
+
+type syncer interface {
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}
+
 func (p *Printer) begin(kind string, ts uint64) {
-	p.stamp.set(ts)
+	p.time.set(ts)
 	b := p.buffer
 	if p.format.JSON {
 		b = append(append(b, `{"type":"`...), kind...)
-		b = append(append(b, `","ts":"`...), p.stamp.raw...)
-		b = append(append(b, `","time":"`...), p.stamp.readable...)
+		b = append(append(b, `","ts":"`...), p.time.raw...)
+		b = append(append(b, `","time":"`...), p.time.readable...)
 		p.buffer = append(b, '"')
 		return
 	}
-	b = append(append(b, p.stamp.readable...), '\t')
-	b = append(append(b, p.stamp.raw...), '\t')
+	b = append(append(b, p.time.readable...), '\t')
+	b = append(append(b, p.time.raw...), '\t')
 	p.buffer = append(b, kind...)
 }
 

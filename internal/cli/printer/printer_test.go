@@ -3,8 +3,12 @@ package printer
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -46,10 +50,11 @@ func TestLines(t *testing.T) {
 
 func TestStampFollowsTimestampsInAnyOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var s stamp
+	var s timeText
 	for range 1000 {
 		at := ts + random.Uint64N(2000<<18)
-		if s.set(at); string(s.readable) != notation.Time(at) || string(s.raw) != strconv.FormatUint(at, 10) {
+		s.set(at)
+		if string(s.readable) != notation.Time(at) || string(s.raw) != strconv.FormatUint(at, 10) {
 			t.Fatalf("%d printed as %s and %s", at, s.raw, s.readable)
 		}
 	}
@@ -89,5 +94,35 @@ func BenchmarkChange(b *testing.B) {
 				p.Change(row)
 			}
 		})
+	}
+}
+
+// watchedFile records its size at each Sync.
+type watchedFile struct {
+	*os.File
+	synced []int64
+}
+
+func (f *watchedFile) Sync() error {
+	size, err := f.Seek(0, io.SeekCurrent)
+	f.synced = append(f.synced, size)
+	return err
+}
+
+func TestSyncReachesTheDiskOfAFileAndLeavesAPipeAlone(t *testing.T) {
+	regular, fileErr := os.Create(filepath.Join(t.TempDir(), "out"))
+	reader, pipe, pipeErr := os.Pipe()
+	if err := errors.Join(fileErr, pipeErr); err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	const line = "1970-01-01T00:00:00.000Z\t1\topened\n"
+	for file, want := range map[*os.File][]int64{regular: {int64(len(line))}, pipe: nil} {
+		out := &watchedFile{File: file}
+		p := New(out, Format{Encoding: Text})
+		p.Marker("opened", 1)
+		if err := errors.Join(p.Sync(), file.Close()); err != nil || !slices.Equal(out.synced, want) {
+			t.Errorf("%s: synced at %v with %v, want %v", file.Name(), out.synced, err, want)
+		}
 	}
 }

@@ -34,7 +34,7 @@ func TestRepeatedBatchesGetThroughEveryRow(t *testing.T) {
 			if runs == len(rows) {
 				t.Fatalf("still at %+v after %d runs", acked, runs)
 			}
-			var b batch
+			var b oldestRows
 			for _, row := range rapid.Permutation(rows).Draw(t, "arrival") {
 				if owed(row) {
 					b.hold(slices.Values([]client.Change{row}), wanted)
@@ -57,7 +57,7 @@ func TestRepeatedBatchesGetThroughEveryRow(t *testing.T) {
 	})
 }
 
-func narrowed(t *rapid.T, b *batch, ts uint64) position.Position {
+func narrowed(t *rapid.T, b *oldestRows, ts uint64) position.Position {
 	token, err := position.Encode(&pullerv1.Reader{Name: "s"}, position.Position{TS: ts})
 	if err != nil {
 		t.Fatal(err)

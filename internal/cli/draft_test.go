@@ -15,7 +15,7 @@ func draftSpec(flags, file string) (*fairfeedv1.SubscriptionSpec, error) {
 	cmd := &cobra.Command{}
 	cmd.SetIn(strings.NewReader(file))
 	d := newDraft(cmd.Flags())
-	if err := cmd.ParseFlags(strings.Fields(flags)); err != nil {
+	if err := cmd.ParseFlags(attachOptionalValues(strings.Fields(flags))); err != nil {
 		return nil, err
 	}
 	if file != "" {
@@ -33,6 +33,8 @@ func TestSettingsBecomeASpec(t *testing.T) {
 		{flags: "s --prefix a --start now", want: `prefixes: "a" start: NOW`},
 		{flags: "s --prefix a --snapshot=no", want: `prefixes: "a" start: NOW`},
 		{flags: "s --prefix a --snapshot=rolling", want: `prefixes: "a" start: ROLLING`},
+		{flags: "--snapshot rolling --diff s --prefix a", want: `prefixes: "a" start: ROLLING previous_values: true`},
+		{flags: "--snapshot no", file: "name: s\nprefixes: a", want: `prefixes: "a" start: NOW`},
 		{file: "name: s\nprefixes: a\nstart: now\nsnapshot: Exact", want: `prefixes: "a" start: SNAPSHOT`},
 		{flags: "s --prefix a --start " + ts, want: `prefixes: "a" start: TIMESTAMP start_ts: ` + ts},
 		{flags: "s --span .. --start-ts " + ts + " --initial-scan=yes --diff", want: `ranges {} previous_values: true start_ts: ` + ts},

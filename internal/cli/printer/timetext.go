@@ -7,15 +7,15 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// stamp is the text of the latest timestamp. Formatting a date costs as much as
+// timeText is the text of the latest timestamp. Formatting a date costs as much as
 // the rest of a row, so within a second only the milliseconds are rewritten.
-type stamp struct {
+type timeText struct {
 	ts            uint64
 	second        int64
 	raw, readable []byte
 }
 
-func (s *stamp) set(ts uint64) {
+func (s *timeText) set(ts uint64) {
 	if ts == s.ts && s.raw != nil {
 		return
 	}

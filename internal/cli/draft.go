@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"github.com/spf13/pflag"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// draft gathers a subscription's settings from flags and from a file.
+type draft struct {
+	spec     *fairfeedv1.SubscriptionSpec
+	keys     *fairfeedv1.Keys
+	start    moment
+	snapshot snapshotKind
+}
+
+func newDraft(flags *pflag.FlagSet) *draft {
+	d := &draft{spec: &fairfeedv1.SubscriptionSpec{}, keys: keyFlags(flags, "", "follow")}
+	flags.Func("start", "`TIME` above which changes are delivered: "+timeHelp, d.start.parse)
+	flags.BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default yes, but rolling with --sink, and no with --start)", d.snapshot.parse)
+	flags.BoolFunc("previous-values", "deliver the value that each change replaced", func(text string) (err error) {
+		d.spec.PreviousValues, err = parseYesNo(text)
+		return err
+	})
+	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
+	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)
+	flags.StringVar(&d.spec.Sink, "sink", "", sinkHelp)
+	acceptFamiliarNames(flags)
+	return d
+}
+
+func (d *draft) finish(args []string) (*fairfeedv1.SubscriptionSpec, error) {
+	spec := d.spec
+	if len(args) > 0 {
+		spec.Name = args[0]
+	}
+	if spec.GetName() == "" {
+		return nil, usagef("missing the subscription's NAME")
+	}
+	if !hasKeys(d.keys) {
+		return nil, usagef("no keys to follow: give --prefix KEY or --range START..END (--range .. is every key)")
+	}
+	if spec.GetParts() == 0 {
+		return nil, usagef("--parts must be at least 1")
+	}
+	spec.Prefixes, spec.Ranges, spec.StartTs = d.keys.GetPrefixes(), d.keys.GetRanges(), d.start.ts
+	switch {
+	case d.snapshot == rollingSnapshot && d.start.ts != 0:
+		return nil, usagef("a rolling snapshot starts now: leave out the start, or ask for an exact snapshot")
+	case d.snapshot == rollingSnapshot, d.snapshot == unsaid && !d.start.set && spec.Sink != "":
+		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
+	case d.snapshot == exactSnapshot, d.snapshot == unsaid && !d.start.set:
+		spec.Start = fairfeedv1.SubscriptionSpec_SNAPSHOT
+	case spec.GetStartTs() == 0:
+		spec.Start = fairfeedv1.SubscriptionSpec_NOW
+	default:
+		spec.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP
+	}
+	return spec, nil
+}

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
+)
+
+const (
+	timeHelp     = "now, a duration ago (10m, 1d), a time with its zone or a raw timestamp"
+	snapshotHelp = "yes (or exact) for those as of the start, first; rolling for recent ones, beside the changes; or no"
+)
+
+// keyFlags adds the flags STEMprefix and STEMrange, and returns the keys that they gather.
+func keyFlags(flags *pflag.FlagSet, stem, verb string) *fairfeedv1.Keys {
+	gathered := new(fairfeedv1.Keys)
+	flags.Func(stem+"prefix", verb+" the keys that begin with `KEY`; may be repeated", func(text string) error {
+		prefix, err := notation.ParsePrefix(text)
+		gathered.Prefixes = append(gathered.Prefixes, prefix)
+		return err
+	})
+	flags.Func(stem+"range", verb+" the keys in `START..END`, END excluded, either one optional; may be repeated", func(text string) error {
+		r, err := notation.ParseRange(text)
+		gathered.Ranges = append(gathered.Ranges, r)
+		return err
+	})
+	return gathered
+}
+
+func hasKeys(keys *fairfeedv1.Keys) bool { return len(keys.GetRanges())+len(keys.GetPrefixes()) > 0 }
+
+var (
+	flagsWithOptionalValue = []string{"--snapshot", "--initial-scan", "--previous-values", "--diff"}
+	optionalValues         = []string{"yes", "no", "true", "false", "exact", "rolling"}
+)
+
+// attachOptionalValues turns "--snapshot rolling" into "--snapshot=rolling".
+// The flag parser would take the second word for the subscription's name.
+func attachOptionalValues(args []string) (attached []string) {
+	for _, arg := range args {
+		last := len(attached) - 1
+		if last >= 0 && slices.Contains(flagsWithOptionalValue, attached[last]) && slices.Contains(optionalValues, strings.ToLower(arg)) {
+			attached[last] += "=" + arg
+		} else {
+			attached = append(attached, arg)
+		}
+	}
+	return attached
+}
+
+// moment is a flag's timestamp. "now" stays 0, so that the store's clock decides.
+type moment struct {
+	ts  uint64
+	set bool
+}
+
+func (m *moment) parse(text string) (err error) {
+	*m = moment{set: true}
+	text = strings.TrimSpace(text)
+	if !strings.EqualFold(text, "now") {
+		m.ts, err = notation.ParseTime(text, time.Now())
+	}
+	return err
+}
+
+// snapshotKind is the value of --snapshot.
+type snapshotKind int
+
+const (
+	unsaid snapshotKind = iota
+	noSnapshot
+	exactSnapshot
+	rollingSnapshot
+)
+
+func (k *snapshotKind) parse(text string) error {
+	yes, err := parseYesNo(text)
+	switch {
+	case strings.EqualFold(text, "rolling"):
+		*k = rollingSnapshot
+	case yes || strings.EqualFold(text, "exact"):
+		*k = exactSnapshot
+	case err == nil:
+		*k = noSnapshot
+	default:
+		return errors.New("choose yes, no, exact or rolling")
+	}
+	return nil
+}
+
+func parseYesNo(text string) (bool, error) {
+	switch strings.ToLower(text) {
+	case "yes", "true", "on", "1", "t":
+		return true, nil
+	case "no", "false", "off", "0", "f":
+		return false, nil
+	}
+	return false, errors.New("choose yes or no")
+}
+
+// acceptFamiliarNames lets flags go by the names that they have in TiCDC and CockroachDB.
+func acceptFamiliarNames(flags *pflag.FlagSet) {
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if own, ok := familiarNames[name]; ok {
+			name = own
+		}
+		return pflag.NormalizedName(name)
+	})
+}
+
+var familiarNames = map[string]string{"span": "range", "start-ts": "start", "initial-scan": "snapshot", "diff": "previous-values", "sink-uri": "sink"}
