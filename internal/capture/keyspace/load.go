@@ -30,18 +30,24 @@ func (t *Table[E]) ChangesPerSecond() (total float64) {
 
 // Loads describes the followed parts of set, in key order.
 func (t *Table[E]) Loads(set keys.Set) (loads []Load) {
+	add := func(c *leaf[E], start string, from, to int) {
+		load := Load{Start: start, ChangesPerSecond: c.changesPerSecond * float64(to-from) / float64(len(c.entries))}
+		for _, resolved := range c.resolved[from:to] {
+			if resolved != Never {
+				load.Followed++
+			}
+		}
+		if load.Followed > 0 {
+			loads = append(loads, load)
+		}
+	}
 	for c, ranges := range t.overlapping(set) {
+		if ranges == nil {
+			add(c, c.span.Start, 0, len(c.entries))
+		}
 		for _, r := range ranges {
 			from, to := slots(c, r)
-			load := Load{Start: max(r.Start, c.span.Start), ChangesPerSecond: c.changesPerSecond * float64(to-from) / float64(len(c.entries))}
-			for _, resolved := range c.resolved[from:to] {
-				if resolved != Never {
-					load.Followed++
-				}
-			}
-			if load.Followed > 0 {
-				loads = append(loads, load)
-			}
+			add(c, max(r.Start, c.span.Start), from, to)
 		}
 	}
 	return loads

@@ -72,7 +72,7 @@ func (m *Minimum[E]) locate(t *Table[E], set keys.Set) {
 	m.shape, m.parts = t.shape, m.parts[:0]
 	for c, ranges := range t.overlapping(set) {
 		part := leafPart[E]{leaf: c}
-		if !c.inside(ranges[0]) {
+		if ranges != nil {
 			part.partial = &partialLeaf[E]{ranges: ranges}
 		}
 		m.parts = append(m.parts, part)

@@ -16,7 +16,7 @@ func (t *Table[E]) LowestResolved(set keys.Set) uint64 {
 // CountStates counts the entries that overlap set.
 func (t *Table[E]) CountStates(set keys.Set) (states [Removed]int) {
 	for c, ranges := range t.overlapping(set) {
-		if c.inside(ranges[0]) {
+		if ranges == nil {
 			for state, n := range summarize(c).States {
 				states[state] += n
 			}
@@ -34,7 +34,7 @@ func (t *Table[E]) HighestSince(set keys.Set) (since uint64) {
 	for c, ranges := range t.overlapping(set) {
 		switch highest := summarize(c).Since; {
 		case highest <= since:
-		case c.inside(ranges[0]):
+		case ranges == nil:
 			since = highest
 		default:
 			for s := range within(c, ranges) {
@@ -74,6 +74,9 @@ func (t *Table[E]) LeastResolved(set keys.Set, n int) (least []E) {
 func (t *Table[E]) LowestCheckpoint(set keys.Set) uint64 {
 	lowest := uint64(Never)
 	for c, ranges := range t.overlapping(set) {
+		if c.lowestResolved() >= lowest {
+			continue
+		}
 		for from, to := range runs(c, ranges) {
 			var start uint64 // neighbours start together
 			for slot := from; slot < to; slot++ {

@@ -1,4 +1,4 @@
-// Package keyspace divides the whole key space among entries, one for each entry or range without a route, and
+// Package keyspace divides the whole key space among entries, one for each shard or range without a route, and
 // answers for any set of keys how far it is resolved. No key can be left out of a minimum, and no entry can outlive its range.
 //
 // Nothing here is safe for concurrent use, queries included.
@@ -92,33 +92,36 @@ func (t *Table[E]) leafAt(key string) int {
 	return sort.Search(len(t.leaves), func(i int) bool { return t.leaves[i].span.End > key })
 }
 
-// overlapping yields each leaf that overlaps set, with the ranges of set that it does.
+// overlapping yields each leaf that overlaps set, with the ranges of set that it does, or nil if it lies inside one.
+// It compares keys only at the ends of ranges: they are seldom in cache, and callers hold up the feed meanwhile.
 func (t *Table[E]) overlapping(set keys.Set) iter.Seq2[*leaf[E], keys.Set] {
 	return func(yield func(*leaf[E], keys.Set) bool) {
-		for i, rest := 0, set; len(rest) > 0 && i < len(t.leaves); i++ {
+		for i, rest := 0, set; len(rest) > 0; rest = rest.From(t.leaves[i-1].span.End) {
 			if t.leaves[i].span.End <= rest[0].Start {
 				i = t.leafAt(rest[0].Start)
 			}
-			c := t.leaves[i]
-			n := 1
-			if rest[0].End < c.span.End {
-				n = sort.Search(len(rest), func(j int) bool { return rest[j].Start >= c.span.End })
+			end, ranges := i+1, keys.Set(nil)
+			if t.leaves[i].inside(rest[0]) {
+				end = t.leafAt(rest[0].End)
+			} else {
+				ranges = rest[:1+len(rest[1:].Meeting(t.leaves[i].span))]
 			}
-			if !yield(c, rest[:n]) {
-				return
+			for ; i < end; i++ {
+				if !yield(t.leaves[i], ranges) {
+					return
+				}
 			}
-			if rest[n-1].End > c.span.End {
-				n--
-			}
-			rest = rest[n:]
 		}
 	}
 }
 
-// runs yields the slots of the entries that overlap set, whose ranges must all overlap c. It
+// runs yields the slots of the entries that overlap set, which is as overlapping gave it. It
 // leaps through entries and ranges in turn, so the cost follows whichever are fewer.
 func runs[E Entry[E]](c *leaf[E], set keys.Set) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
+		if set == nil {
+			yield(0, len(c.entries))
+		}
 		for next, rest := 0, set; len(rest) > 0 && next < len(c.entries); {
 			from, to := slots(c, rest[0])
 			if !yield(max(from, next), to) {
@@ -151,8 +154,10 @@ func (t *Table[E]) Outside(set keys.Set, span keys.Range) []E {
 			continue
 		}
 		next := 0
-		for from, to := range runs(c, set.Meeting(c.span)) {
-			found, next = append(found, c.entries[next:from]...), to
+		if ranges := set.Meeting(c.span); len(ranges) > 0 {
+			for from, to := range runs(c, ranges) {
+				found, next = append(found, c.entries[next:from]...), to
+			}
 		}
 		found = append(found, c.entries[next:]...)
 	}

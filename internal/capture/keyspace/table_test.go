@@ -115,6 +115,9 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 	if got := table.LowestResolved(set); got != lowest {
 		t.Fatalf("the minimum of %v is %d, want %d", set, got, lowest)
 	}
+	if got := table.LowestCheckpoint(set); lowest != 0 && got != lowest {
+		t.Fatalf("the lowest checkpoint of %v is %d, want %d", set, got, lowest)
+	}
 	slices.SortStableFunc(found, func(a, b *entry) int { return cmp.Compare(a.Published(), b.Published()) })
 	if got, want := table.LeastResolved(set, 3), found[:min(len(found), 3)]; !slices.Equal(got, want) {
 		t.Fatalf("the least resolved of %v are %v, want %v", set, got, want)
