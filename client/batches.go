@@ -22,11 +22,15 @@ const (
 type BatchOptions struct {
 	// MemoryBytes is how much waits in memory. The default is 64 MiB.
 	MemoryBytes int64
-	// DiskBytes is how much more may wait in Dir, before Next fails. The default is 10 GiB.
-	DiskBytes int64
-	// Dir is by default in the system's temporary directory. Nothing in it is needed after a restart.
-	Dir string
+	// Disk takes the rest, and Next fails once it is full. The default is 10 GiB in the system's temporary directory.
+	Disk *Disk
 }
+
+// Disk is a directory with a limit on its size, which several Batches may share.
+type Disk = scratch.Disk
+
+// NewDisk returns a Disk of limitBytes in dir. Nothing in it is needed after a restart.
+func NewDisk(dir string, limitBytes int64) *Disk { return scratch.Open(dir, limitBytes) }
 
 // Batches regroups a stream by commit time. It belongs to one goroutine.
 type Batches struct {
@@ -60,11 +64,10 @@ type Batch struct {
 func (s *Stream) Batches(options BatchOptions) *Batches { return newBatches(s.Next, options) }
 
 func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
-	dir := cmp.Or(options.Dir, filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())))
-	return &Batches{next: next, held: held{
-		memoryLeft: cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes),
-		disk:       scratch.Open(dir, cmp.Or(options.DiskBytes, defaultBatchDiskBytes)),
-	}}
+	if options.Disk == nil {
+		options.Disk = NewDisk(filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())), defaultBatchDiskBytes)
+	}
+	return &Batches{next: next, held: held{memoryLeft: cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes), disk: options.Disk}}
 }
 
 // Next blocks until the stream's next checkpoint. An error other than ctx's is final.

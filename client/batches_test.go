@@ -86,7 +86,7 @@ func TestEachBatchHoldsExactlyWhatItsPositionAdds(t *testing.T) {
 			}
 		}
 		memory := rapid.SampledFrom([]int64{1, 300, 1 << 20}).Draw(t, "memory")
-		batches := newBatches(playEvents(events...), BatchOptions{MemoryBytes: memory, Dir: dir})
+		batches := newBatches(playEvents(events...), BatchOptions{MemoryBytes: memory, Disk: NewDisk(dir, 1<<30)})
 		var covered uint64
 		for _, event := range events {
 			if event.Kind != Checkpoint {
@@ -115,7 +115,7 @@ func TestARollingSnapshotsRowWaitsForItsKeysChanges(t *testing.T) {
 	row := Change{Key: []byte("row"), Value: []byte("value"), CommitTS: 9, Op: Snapshot}
 	batches := newBatches(playEvents(
 		rowsEvent(putAt("early", 4), putAt("row", 7), row), Event{Kind: Checkpoint, TS: 5}, Event{Kind: Checkpoint, TS: 9, Watermark: 9},
-	), BatchOptions{Dir: t.TempDir()})
+	), BatchOptions{Disk: NewDisk(t.TempDir(), 1<<30)})
 	defer batches.Close()
 	first, got := nextBatch(t, batches)
 	if want := []string{"early@004"}; !slices.Equal(got, want) {
@@ -136,7 +136,7 @@ func TestARollingSnapshotsRowWaitsForItsKeysChanges(t *testing.T) {
 func TestBatchesFailForGoodWhenTheDiskIsFull(t *testing.T) {
 	large := putAt("large", 1)
 	large.Value = make([]byte, 1000)
-	batches := newBatches(playEvents(rowsEvent(large), Event{Kind: Checkpoint, TS: 1}), BatchOptions{MemoryBytes: 100, DiskBytes: 500, Dir: t.TempDir()})
+	batches := newBatches(playEvents(rowsEvent(large), Event{Kind: Checkpoint, TS: 1}), BatchOptions{MemoryBytes: 100, Disk: NewDisk(t.TempDir(), 500)})
 	defer batches.Close()
 	for range 2 {
 		if batch, err := batches.Next(t.Context()); !errors.Is(err, scratch.ErrFull) {

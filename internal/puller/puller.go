@@ -50,7 +50,7 @@ const (
 	backfillShare = 2
 	gatewayShare  = 1
 	heapShare     = 13
-	// History from the store may take so many sixteenths of the disk from the log. Refills leave some of that to very hot keys.
+	// History from the store and file sinks may take so many sixteenths of the disk from the log. Refills leave some of that to very hot keys.
 	historyDiskShare, refillDiskShare = 14, 10
 	// A longer memory tail would only save reading the disk.
 	maxLogMemoryBytes = 512 << 20
@@ -225,7 +225,7 @@ func (p *Puller) assemble(now uint64) {
 		Room: p.headroom.Room, Shed: p.shed, PlacementSilence: p.placementSilence,
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
-	p.sinks = p.newSinkHost(sinkShare)
+	p.sinks = p.newSinkHost(sinkShare, p.backfill.Disk)
 	p.consumers = consumers{p.legs, p.catalog, lease.New(lease.Config{Catalog: p.catalog, Peers: p.otherMembers, Dial: p.peers.Conn})}
 	p.gateway = newGateway(p, admin.New(admin.Config{
 		Sinks:   adminSinks{p.sinks},

@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/sink"
@@ -30,7 +31,7 @@ type SinkConfig struct {
 	FileDir, SecretDir string
 }
 
-func (p *Puller) newSinkHost(sixteenths int64) *sink.Host {
+func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 	config := &p.config
 	if config.Sinks.Off {
 		sixteenths = 0
@@ -40,7 +41,7 @@ func (p *Puller) newSinkHost(sixteenths int64) *sink.Host {
 		Environment: destination.Environment{
 			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"),
 		},
-		MemoryBytes: p.memoryShare(sixteenths), DiskBytes: config.DiskLimit, Logger: config.Logger, Metrics: config.Metrics,
+		MemoryBytes: p.memoryShare(sixteenths), Disk: disk, Logger: config.Logger, Metrics: config.Metrics,
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
 
@@ -22,7 +23,7 @@ func StartSinks(ctx context.Context, config Config) (SinkProcess, error) {
 		return SinkProcess{}, err
 	}
 	debug.SetMemoryLimit(p.memoryShare(heapShare))
-	p.sinks = p.newSinkHost(sinkOnlyShare)
+	p.sinks = p.newSinkHost(sinkOnlyShare, scratch.Open(config.DataDir, config.DiskLimit))
 	return SinkProcess{p}, nil
 }
 

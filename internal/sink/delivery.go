@@ -124,7 +124,7 @@ func (d *delivery) subscribe(ctx context.Context, api *client.Client, turn Turn,
 	if !exact {
 		return p.run(ctx, p.events(stream))
 	}
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, DiskBytes: d.host.DiskBytes, Dir: d.host.TempDir})
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk})
 	defer batches.Close()
 	return p.run(ctx, p.batches(batches))
 }

@@ -59,10 +59,10 @@ type Config struct {
 	destination.Environment
 	// MemoryBytes decides how many parts this process may run. With 0 it runs none.
 	MemoryBytes int64
-	// DiskBytes bounds what one part of a file sink holds back for its watermark.
-	DiskBytes int64
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// Disk takes what the parts of file sinks hold back for their watermarks.
+	Disk    *client.Disk
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Host runs this process's share of the sinks' parts, and knows how all of them fare.
