@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,7 @@ func (d *draft) load(cmd *cobra.Command, path string) error {
 	}
 	fields, err := parseFields(text)
 	for i := 0; err == nil && i < len(fields); i += 2 {
-		err = d.setField(cmd.Flags(), fields[i], fields[i+1])
+		err = cmp.Or(checkEscapes(fields[i+1], text), d.setField(cmd.Flags(), fields[i], fields[i+1]))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -72,6 +73,21 @@ func parseFields(text []byte) (fields []*yaml.Node, _ error) {
 			fields = top.Content
 		}
 	}
+}
+
+// checkEscapes refuses "\x80" and above in double quotes, where YAML makes it a character of two bytes.
+func checkEscapes(value *yaml.Node, source []byte) error {
+	for _, item := range append([]*yaml.Node{value}, value.Content...) {
+		for _, r := range item.Value {
+			if item.Style != yaml.DoubleQuotedStyle || r < 0x80 || r > 0xff {
+				continue
+			}
+			if escape := fmt.Appendf(nil, `\x%x`, r); bytes.Contains(bytes.ToLower(source), escape) {
+				return fmt.Errorf("line %d: in double quotes, YAML reads %s as a character and not as a byte; use single quotes", item.Line, escape)
+			}
+		}
+	}
+	return nil
 }
 
 func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {

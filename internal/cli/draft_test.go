@@ -39,6 +39,7 @@ func TestSettingsBecomeASpec(t *testing.T) {
 		{flags: "s --prefix a --start " + ts, want: `prefixes: "a" start: TIMESTAMP start_ts: ` + ts},
 		{flags: "s --span .. --start-ts " + ts + " --initial-scan=yes --diff", want: `ranges {} previous_values: true start_ts: ` + ts},
 		{file: "\ufeff---\r\nname: s\r\n\r\nprefixes: [007, no]\r\nprevious_values: Yes\r\n---\r\n", want: `prefixes: ["007", "no"] previous_values: true`},
+		{file: `{name: s, prefixes: ['t\xff', "é"]}`, want: `prefixes: ["t\xff", "é"]`},
 		{file: "name: s\nranges: a..b\nstart: 2026-03-01T10:30:00Z\nscan_rate: 5", want: `ranges {start: "a" end: "b"} start: TIMESTAMP scan_rows_per_second: 5 start_ts: ` + ts},
 		{flags: "s --prefix flag", file: "name: other\nprefixes: [file]\nsnapshot: no", want: `prefixes: "flag" start: NOW`},
 	} {
@@ -61,6 +62,7 @@ func TestMistakesInAFileNameTheirLine(t *testing.T) {
 		"name: s\nranges:\n  - {start: a}":   "line 3: ranges: expected one value",
 		"name: s\n\nranges: [a-b]":           `line 3: ranges: "a-b": write a range as START..END`,
 		"name: s\nprefixes: a/, b/":          "line 2: prefixes: \"a/, b/\": a comma does not separate prefixes",
+		"name: s\nprefixes: [\"t\\xFF\"]":    "line 2: in double quotes",
 		"name: s\nparts: -1":                 "line 2: parts",
 		"name: s\nstart: 1772361000":         "line 2: start",
 		"name: s\nprefixes: a\n---\nname: t": "line 4: a second document",
