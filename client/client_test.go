@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -27,7 +28,7 @@ type fixture struct {
 // newFixture starts two pullers, and tells the client of the first seeds.
 func newFixture(t *testing.T, seeds int) *fixture {
 	t.Parallel()
-	f := &fixture{fakeCluster: startCluster(2), t: t}
+	f := &fixture{fakeCluster: startCluster(testtool.Listen(t), testtool.Listen(t)), t: t}
 	t.Cleanup(f.stop)
 	var err error
 	if f.client, err = client.New(client.Config{Addrs: f.addrs[:seeds], Token: "secret"}); err != nil {

@@ -10,7 +10,7 @@ import (
 
 // A consumer handles each change, and acknowledges each checkpoint.
 func Example() {
-	cluster := startCluster(2) // stands in for `fairfeed serve`
+	cluster := startPuller() // stands in for `fairfeed serve`
 	defer cluster.stop()
 
 	ctx := context.Background()

@@ -54,13 +54,18 @@ type fakeCluster struct {
 	rowsPerMessage uint64
 }
 
-func startCluster(pullers int) *fakeCluster {
+// startPuller is for examples, which have no test to hold their ports.
+func startPuller() *fakeCluster {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	return startCluster(listener)
+}
+
+func startCluster(listeners ...net.Listener) *fakeCluster {
 	c := new(fakeCluster)
-	for range pullers {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			panic(err)
-		}
+	for _, listener := range listeners {
 		server := grpc.NewServer()
 		pullerv1.RegisterPullerServer(server, c)
 		pullerv1.RegisterLeasesServer(server, c)

@@ -3,6 +3,8 @@ package test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 func TestProgressNeverFallsBackThroughRestarts(t *testing.T) {
@@ -13,7 +15,7 @@ func TestProgressNeverFallsBackThroughRestarts(t *testing.T) {
 		puller.await("msg=serving")
 		return puller, servingLine.FindStringSubmatch(puller.stderr.String())[1]
 	}
-	puller, address := serve("127.0.0.1:0")
+	puller, address := serve(proc.NewAddress())
 	type scan struct {
 		Share float64 `json:"share_done"`
 		Rows  uint64  `json:"rows,string"`

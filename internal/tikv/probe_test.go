@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func TestProbeOutlastsADisconnectFromASilentNode(t *testing.T) {
@@ -38,10 +40,7 @@ func TestProbeOutlastsADisconnectFromASilentNode(t *testing.T) {
 
 func TestProbeTellsARefusalFromALostConnection(t *testing.T) {
 	store := connect(t, &fakeStore{})
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := testtool.Listen(t)
 	store.mu.nodes[2] = &nodeClient{address: listener.Addr().String()}
 	ctx, cancel := context.WithCancel(t.Context())
 	var probing sync.WaitGroup

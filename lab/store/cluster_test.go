@@ -12,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/grpc"
 
+	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store"
 	"github.com/fairfeed/fairfeed/lab/store/control"
@@ -71,7 +72,7 @@ func must[T any](v T, err error) T {
 }
 
 func freePorts() []store.Endpoint {
-	return []store.Endpoint{{Listen: "127.0.0.1:0"}, {Listen: "127.0.0.1:0"}}
+	return []store.Endpoint{{Listen: proc.NewAddress()}, {Listen: proc.NewAddress()}}
 }
 
 // newCluster starts the base scenario with some values overridden.

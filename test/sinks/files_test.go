@@ -15,6 +15,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 // directory is the one that the rig's processes may write to. DuckDB reads it back.
@@ -146,7 +148,7 @@ type bucket struct {
 }
 
 func startMinIO(r *rig, route func(string) string) *bucket {
-	listen := newAddress()
+	listen := proc.NewAddress()
 	env := []string{"MINIO_ROOT_USER=" + minioUser, "MINIO_ROOT_PASSWORD=" + minioPassword, "MINIO_UPDATE=off", "MINIO_BROWSER=off", "HOME=" + r.dir}
 	b := &bucket{child: r.spawn("minio", env, "minio", "server", "--address", listen, r.TempDir()), rig: r}
 	b.address = route(listen)

@@ -19,6 +19,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 // brokersVariable makes the test's own program a Kafka cluster. It lists LISTEN=ADVERTISE for each broker.
@@ -61,7 +63,7 @@ type brokers struct {
 func startKafka(r *rig, route func(string) string) *brokers {
 	var pairs, advertised []string
 	for range 3 {
-		listen := newAddress()
+		listen := proc.NewAddress()
 		advertised = append(advertised, route(listen))
 		pairs = append(pairs, listen+"="+advertised[len(advertised)-1])
 	}

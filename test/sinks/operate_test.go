@@ -14,6 +14,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
 
@@ -80,7 +81,7 @@ func (r *rig) expect(to destination, name string, want ...string) {
 func createSaysWhatIsWrong(t *testing.T, r *rig) {
 	down := startReceiver(r, direct)
 	down.fail()
-	closed := must(net.Listen("tcp", newAddress()))
+	closed := must(net.Listen("tcp", proc.NewAddress()))
 	check(closed.Close())
 	wrong := map[string]string{
 		down.uri("refused", ""):                             "answered",

@@ -171,7 +171,7 @@ func cleanEnvironment() []string {
 
 // addHost starts a process that runs sinks, and reaches etcd through the rig's network.
 func (r *rig) addHost(flags ...string) *child {
-	name, address := fmt.Sprint("host-", len(r.hosts)), newAddress()
+	name, address := fmt.Sprint("host-", len(r.hosts)), proc.NewAddress()
 	host := r.spawn(name, append(r.sinkEnvironment(), "GOMAXPROCS=2"), filepath.Join(bin, "fairfeed"), append([]string{
 		"serve", "--pd", r.pd, "--etcd", r.expose(r.pd), "--listen", address, "--data-dir", filepath.Join(r.dir, name),
 	}, flags...)...)
@@ -185,7 +185,7 @@ func (r *rig) addHost(flags ...string) *child {
 
 // expose returns an address that leads to target, except for a host that is cut off.
 func (r *rig) expose(target string) string {
-	listener := must(net.Listen("tcp", newAddress()))
+	listener := must(net.Listen("tcp", proc.NewAddress()))
 	r.network.Forward(listener, target, proxy.Endpoint{Kind: proxy.Placement}, func(conn net.Conn) proxy.Endpoint {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -202,14 +202,6 @@ func (r *rig) expose(target string) string {
 func (r *rig) cutOff(host *child) (heal func()) {
 	endpoint := proxy.Endpoint{Kind: proxy.Puller, Index: slices.Index(r.hosts, host)}
 	return r.network.Stall(func(from, to proxy.Endpoint) bool { return from == endpoint || to == endpoint })
-}
-
-var lastPort atomic.Int32
-
-// newAddress returns one that stays free while its server is down: the loopback host is this process's own.
-func newAddress() string {
-	pid := os.Getpid()
-	return fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, pid>>8&255, pid&255, 14000+lastPort.Add(1))
 }
 
 // try runs the command line against the lab's puller, and returns all that it printed.

@@ -1,4 +1,4 @@
-// Package testtool runs the outside programs that some tests need.
+// Package testtool gives tests the outside programs and the ports that they need.
 package testtool
 
 import (

@@ -3,7 +3,6 @@ package lease
 import (
 	"context"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
@@ -54,7 +54,7 @@ func newWorld(t *testing.T, term time.Duration) *world {
 
 func (w *world) start(etcd *clientv3.Client, store catalog.Store, term time.Duration, others func() []string) *puller {
 	c := catalogtest.Must(catalog.Open(w.t.Context(), catalog.Config{Etcd: etcd, Store: store, Logger: slog.New(slog.DiscardHandler)}))
-	listener := catalogtest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testtool.Listen(w.t)
 	p := &puller{New(Config{Catalog: c, Peers: others, Dial: w.pool.Conn, term: term}), c, grpc.NewServer(), listener.Addr().String()}
 	pullerv1.RegisterLeasesServer(p.server, p)
 	go func() { _ = p.server.Serve(listener) }()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 )
@@ -62,10 +63,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 
 func startPuller(t testing.TB, slotsPerNode int) *puller {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := testtool.Listen(t)
 	p := &puller{addr: listener.Addr().String(), registry: prometheus.NewRegistry()}
 	pool := peers.New(grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)

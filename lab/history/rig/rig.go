@@ -125,15 +125,6 @@ type member struct {
 	faulty sync.Mutex
 }
 
-var lastPort atomic.Int32
-
-// newAddress returns an address that nothing else takes while its server is
-// down: the loopback host is this process's own, and the port is not ephemeral.
-func newAddress() string {
-	pid := os.Getpid()
-	return fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, pid>>8&255, pid&255, 12000+lastPort.Add(1))
-}
-
 // Start returns once the store and every puller are ready.
 func Start(ctx context.Context, config Config) (*Rig, error) {
 	r := &Rig{config: config, network: proxy.NewNetwork()}
@@ -176,7 +167,7 @@ func (r *Rig) startStore(ctx context.Context) error {
 }
 
 func (r *Rig) storeEndpoints(server proxy.Endpoint) ([]store.Endpoint, error) {
-	endpoints := []store.Endpoint{{Listen: newAddress()}}
+	endpoints := []store.Endpoint{{Listen: proc.NewAddress()}}
 	for i := range pullers {
 		endpoint, err := r.proxied(server, func(net.Conn) proxy.Endpoint { return proxy.Endpoint{Kind: proxy.Puller, Index: i} })
 		if err != nil {
@@ -188,7 +179,7 @@ func (r *Rig) storeEndpoints(server proxy.Endpoint) ([]store.Endpoint, error) {
 }
 
 func (r *Rig) proxied(server proxy.Endpoint, caller func(net.Conn) proxy.Endpoint) (store.Endpoint, error) {
-	endpoint := store.Endpoint{Listen: newAddress(), Advertise: newAddress()}
+	endpoint := store.Endpoint{Listen: proc.NewAddress(), Advertise: proc.NewAddress()}
 	listener, err := net.Listen("tcp", endpoint.Advertise)
 	if err == nil {
 		r.network.Forward(listener, endpoint.Listen, server, caller)
