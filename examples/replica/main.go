@@ -8,7 +8,9 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"slices"
 	"time"
@@ -28,11 +30,14 @@ func main() {
 	server := flag.String("server", "127.0.0.1:7480", "any puller")
 	name := flag.String("subscription", "", "a subscription of one part, which only this replica reads")
 	file := flag.String("file", "replica.db", "where to keep the rows")
+	once := flag.Bool("print", false, "catch up with the present, print the rows and exit")
 	flag.Parse()
-	log.Fatal(replicate(context.Background(), *server, *name, *file))
+	if err := replicate(context.Background(), *server, *name, *file, *once); err != nil {
+		log.Fatal(err)
+	}
 }
 
-func replicate(ctx context.Context, server, name, file string) error {
+func replicate(ctx context.Context, server, name, file string, once bool) error {
 	db, err := bbolt.Open(file, 0o600, &bbolt.Options{Timeout: time.Second})
 	if err != nil {
 		return err
@@ -49,6 +54,10 @@ func replicate(ctx context.Context, server, name, file string) error {
 		// An empty replica needs every row, whatever was acknowledged before.
 		_, err = api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: name, Snapshot: true})
 	}
+	if err != nil {
+		return err
+	}
+	sub, err := api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, WithoutKeys: true})
 	if err != nil {
 		return err
 	}
@@ -70,7 +79,17 @@ func replicate(ctx context.Context, server, name, file string) error {
 		}
 		// Only now, with the rows on disk, may the store forget them.
 		stream.Ack(batch.Position)
+		if once && batch.Watermark >= sub.GetNowTs() {
+			return errors.Join(db.View(printRows), stream.Flush(ctx))
+		}
 	}
+}
+
+func printRows(tx *bbolt.Tx) error {
+	return tx.Bucket(rowsBucket).ForEach(func(key, value []byte) error {
+		_, err := fmt.Printf("%q %q\n", key, value)
+		return err
+	})
 }
 
 // load returns where the file left off.
