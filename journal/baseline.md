@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `fe57433`, tagged `baseline`, is the first that runs Larkspur's job on one puller. Later versions are
-measured against it; the current comparison is in [docs/performance.md](../docs/performance.md).
+measured against it; one comparison is in [measurements.md](measurements.md#against-the-baseline).
 
 ```sh
 bin/fairfeed-lab run scenarios/larkspur.yaml --set pullers.count=1 --set pullers.cores=8 \
