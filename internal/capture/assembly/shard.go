@@ -59,6 +59,9 @@ func (s *Shard) needRare() *rarities {
 // Bytes returns its memory as of the last Recount.
 func (s *Shard) Bytes() int64 { return s.counted }
 
+// Empty reports whether, as of the last Recount, it holds nothing that a resolved timestamp would end.
+func (s *Shard) Empty() bool { return s.counted == 0 && s.rare == nil }
+
 // Recount returns by how much its memory has grown since the last call.
 func (s *Shard) Recount() (grown int64) {
 	grown = s.rowBytes + int64(s.seen.Len())*seen.EntryBytes - s.counted

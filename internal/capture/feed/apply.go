@@ -31,8 +31,14 @@ func (n *node) eventsLocked(events []tikv.Event) error {
 	for i := range events {
 		ids[i] = events[i].Shard
 	}
-	shards := n.warmLocked(ids[:len(events)])
-	n.warmRowsLocked(shards[:len(events)])
+	members := n.findLocked(ids[:len(events)])
+	n.warmLocked(members[:len(events)])
+	var shards [shardsPerPass]*shard // an error moves members, but not these
+	for i, m := range members[:len(events)] {
+		if m != nil {
+			shards[i] = m.wake()
+		}
+	}
 	n.warmth += n.locks.Warm(events)
 	for i := range events {
 		if err := n.eventLocked(shards[i], &events[i]); err != nil {
@@ -43,7 +49,7 @@ func (n *node) eventsLocked(events []tikv.Event) error {
 }
 
 func (n *node) eventLocked(s *shard, event *tikv.Event) error {
-	if s == nil || s.group != event.Group || len(n.effects.rejections) > 0 && n.shards.get(event.Shard) != s {
+	if s == nil || s.group != event.Group || len(n.effects.rejections) > 0 && !n.shards.has(s) {
 		if event.Err != nil {
 			delete(n.retired, registration{event.Group, event.Shard})
 		}
@@ -94,7 +100,8 @@ func (n *node) endCatchUpLocked(s *shard) {
 
 // initializeLocked logs the catch-up in order, less what is in the log already.
 func (n *node) initializeLocked(s *shard) {
-	s.initialized, s.round = true, n.pulse.round-1 // its first listing may still be in this round
+	s.initialized = true
+	n.shards.find(s.route.Name()).round = n.pulse.round - 1 // its first listing may still be in this round
 	n.effects.initialized = append(n.effects.initialized, s)
 
 	n.finishCatchUpLocked(s, s.rows.TakeHeld())
@@ -145,20 +152,35 @@ func (n *node) logLocked(s *shard, row *tikv.Row) {
 func (n *node) resolvedLocked(resolved *tikv.Resolved) {
 	highest := n.pulse.heard(resolved.TS)
 	for ids := range slices.Chunk(resolved.Shards, shardsPerPass) {
-		shards := n.warmLocked(ids)
+		members := n.findLocked(ids)
 		if highest {
-			n.timeLocked(resolved.TS, shards[:len(ids)])
+			n.timeLocked(resolved.TS, members[:len(ids)])
 			highest = false
 		}
-		n.advanceLocked(shards[:len(ids)], resolved)
+		n.advanceLocked(members[:len(ids)], resolved)
 	}
 	n.effects.listed = append(n.effects.listed, resolved.Shards...)
 }
 
-func (n *node) advanceLocked(listed []*shard, resolved *tikv.Resolved) {
-	now := n.feed.Now()
-	for _, s := range listed {
-		if s == nil || s.group != resolved.Group {
+// advanceLocked visits only the listed shards that have had rows lately, or are otherwise not at rest.
+func (n *node) advanceLocked(listed []*member, resolved *tikv.Resolved) {
+	var restless pass
+	count, now := 0, n.feed.Now()
+	for _, m := range listed {
+		switch {
+		case m == nil:
+		case m.resting && resolved.Group == sharedGroup:
+			n.pulse.list(m, resolved.TS, now)
+			m.resolved = max(m.resolved, resolved.TS)
+		default:
+			restless[count] = m
+			count++
+		}
+	}
+	n.warmLocked(restless[:count])
+	for _, m := range restless[:count] {
+		s := m.wake()
+		if s.group != resolved.Group {
 			continue
 		}
 		if !s.initialized {
@@ -167,8 +189,9 @@ func (n *node) advanceLocked(listed []*shard, resolved *tikv.Resolved) {
 			}
 			n.initializeLocked(s)
 		}
-		n.pulse.list(s, resolved.TS, now)
+		n.pulse.list(m, resolved.TS, now)
 		n.raiseLocked(s, resolved.TS)
+		m.resolved, m.resting = s.resolved, s.group == sharedGroup && s.unverified == nil && s.rows.Empty()
 	}
 }
 

@@ -42,8 +42,8 @@ func (t *transit) arrived(ts uint64, now time.Time) {
 func (t *transit) delay() time.Duration { return max(t.latest-t.usual, 0) }
 
 // timeLocked notes the arrival of a node's highest timestamp so far, unless a lock held that back.
-func (n *node) timeLocked(ts uint64, listed []*shard) {
-	if !slices.ContainsFunc(listed, func(s *shard) bool { return s != nil && s.rows.OldestLock() <= ts }) {
+func (n *node) timeLocked(ts uint64, listed []*member) {
+	if !slices.ContainsFunc(listed, func(m *member) bool { return m != nil && !m.resting && m.shard.rows.OldestLock() <= ts }) {
 		n.transit.arrived(ts, time.Now())
 		n.pulse.timed, n.pulse.timedRound = true, n.pulse.round
 	}
@@ -55,7 +55,7 @@ func (f *Feed) measureDelay() {
 	for _, n := range f.allNodes() {
 		n.mu.Lock()
 		p := &n.pulse
-		p.timed = p.timed && n.shards.count > 0 && p.round-p.timedRound <= 2 && p.quietTicks <= p.patience()
+		p.timed = p.timed && n.shards.count() > 0 && p.round-p.timedRound <= 2 && p.quietTicks <= p.patience()
 		if p.timed {
 			delays = append(delays, n.transit.delay())
 		}

@@ -72,10 +72,10 @@ func (n *node) publishLocked() {
 		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded
 	}
 	for ids := range slices.Chunk(e.listed, shardsPerPass) {
-		shards := n.warmLocked(ids)
-		for _, s := range shards[:len(ids)] {
-			if s != nil {
-				f.showResolvedLocked(s)
+		members := n.findLocked(ids)
+		for _, m := range members[:len(ids)] {
+			if m != nil && m.cell.Raise(m.shard, m.resolved) {
+				o.advanced = true
 			}
 		}
 	}

@@ -184,8 +184,8 @@ func (n *node) markDown(cause error) {
 		return
 	}
 	f := n.feed
-	f.logger.Warn("lost a storage node", "node", n.id, "shards", n.shards.count, "error", cause)
-	f.metrics.retries.WithLabelValues("node_down").Add(float64(n.shards.count))
+	f.logger.Warn("lost a storage node", "node", n.id, "shards", n.shards.count(), "error", cause)
+	f.metrics.retries.WithLabelValues("node_down").Add(float64(n.shards.count()))
 	f.store.Disconnect(n.id)
 	n.down, n.doubted = true, false
 	why := fmt.Sprintf("node %d went down", n.id)

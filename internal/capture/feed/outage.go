@@ -58,7 +58,7 @@ func (n *node) judgeSilenceLocked() {
 // doubtLocked registers one shard again. If the node is well and only its
 // registrations are lost, that one's rounds will show the rest to be silent.
 func (n *node) doubtLocked() {
-	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", n.shards.count)
+	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", n.shards.count())
 	n.doubted = true
 	s := n.anyInitializedLocked()
 	n.feed.interruptLocked(s)

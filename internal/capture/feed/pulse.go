@@ -43,13 +43,13 @@ func (p *pulse) heard(ts uint64) bool {
 // stopped tells a stream whose every group is held back from one that is merely behind.
 func (p *pulse) stopped() bool { return p.round-p.highRound > 2 }
 
-func (p *pulse) list(s *shard, ts, now uint64) {
-	if s.round == p.round {
+func (p *pulse) list(m *member, ts, now uint64) {
+	if m.round == p.round {
 		p.round++
 		p.roundTicks, p.ticksInRound = max(min(p.ticksInRound, 2*p.roundTicks+1), p.roundTicks-1, 1), 0
 		p.last, p.current = p.current, roundSummary{lowTS: ts, began: now}
 	}
-	s.round = p.round
+	m.round = p.round
 	p.current.listed++
 	p.current.lowTS = min(p.current.lowTS, ts)
 }

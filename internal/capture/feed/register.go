@@ -72,7 +72,7 @@ func (n *node) registerLocked(g grant) {
 		return
 	}
 	polls := s.State() == polled || s.polls()
-	if n.refuses(g.attempt) || !polls && n.shards.get(s.route.Name()) != nil {
+	if n.refuses(g.attempt) || !polls && n.shards.find(s.route.Name()) != nil {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
 		g.ticket.Release()
@@ -111,7 +111,7 @@ func (n *node) isRetiredLocked(s *shard) bool {
 
 // deregisterLocked tells the store, unless it was the store that ended the registration.
 func (n *node) deregisterLocked(s *shard) {
-	if n.shards.get(s.route.Name()) == s {
+	if n.shards.has(s) {
 		n.shards.remove(s.route.Name())
 		n.retired[registration{s.group, s.route.Name()}] = struct{}{}
 		n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Deregister: true})

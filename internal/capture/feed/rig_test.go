@@ -332,11 +332,19 @@ func (r *rig) audit() {
 			r.t.Fatalf("the entry %v does not follow %q", s.Span(), end)
 		}
 		end = s.Span().End
-		if s.resolved != s.Published() {
-			r.t.Fatalf("%v is resolved to %d, and published as %d", s.Span(), s.resolved, s.Published())
-		}
 		if !r.accountedFor(s) {
 			r.t.Fatalf("nothing will move %v on from state %d", s.Span(), s.State())
+		}
+		resolved := s.resolved
+		if s.registered() {
+			m := r.nodes[s.route.Node].shards.find(s.route.Name())
+			resolved = max(resolved, m.resolved)
+			if m.resting && !s.rows.Empty() {
+				r.t.Fatalf("%v rests with rows in flight", s.Span())
+			}
+		}
+		if resolved != s.Published() {
+			r.t.Fatalf("%v is resolved to %d, and published as %d", s.Span(), resolved, s.Published())
 		}
 		if count[s.State()]++; s.State() == catchingUp && s.attempt.inDoubt {
 			inDoubt++
@@ -357,8 +365,8 @@ func (r *rig) audit() {
 	}
 	for _, n := range r.nodeList {
 		locks -= n.locks.Len()
-		if n.registrations != n.shards.count {
-			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, n.shards.count)
+		if n.registrations != n.shards.count() {
+			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, n.shards.count())
 		}
 	}
 	if bytes != r.memoryBytes || locks < 0 || locks > shedding {
@@ -385,7 +393,7 @@ func (r *rig) accountedFor(s *shard) bool {
 	case queued:
 		return s.attempt.ticket != nil
 	case catchingUp, live:
-		return r.nodes[s.route.Node].shards.get(s.route.Name()) == s
+		return r.nodes[s.route.Node].shards.has(s)
 	default:
 		return false // only during a look-up
 	}

@@ -17,7 +17,11 @@ func TestRosterMatchesAMap(t *testing.T) {
 		r, want := newRoster(), make(map[uint64]*shard)
 		for step := range 20_000 {
 			id := names[random.Uint64N(ids)]
-			switch s := r.get(id); {
+			var s *shard
+			if m := r.find(id); m != nil {
+				s = m.shard
+			}
+			switch {
 			case s != want[id]:
 				t.Fatalf("step %d: id %d has %p, want %p", step, id, s, want[id])
 			case s == nil:
@@ -29,8 +33,8 @@ func TestRosterMatchesAMap(t *testing.T) {
 			}
 		}
 		all := slices.Collect(r.all())
-		if len(all) != len(want) || r.count != len(want) || slices.ContainsFunc(all, func(s *shard) bool { return want[s.group] != s }) {
-			t.Fatalf("it yields %d shards and counts %d, which are not the %d added", len(all), r.count, len(want))
+		if len(all) != len(want) || r.count() != len(want) || slices.ContainsFunc(all, func(s *shard) bool { return want[s.group] != s }) {
+			t.Fatalf("it yields %d shards and counts %d, which are not the %d added", len(all), r.count(), len(want))
 		}
 	}
 }

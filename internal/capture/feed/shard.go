@@ -26,30 +26,28 @@ const (
 // never does not leave the package: its methods return 0 for keys that are not followed.
 const never = keyspace.Never
 
-// shard is one entry of the table: a shard of the store, or a range for which
-// no route is known. There are millions, so what a healthy one does not need
-// hangs off pointers, and what each resolved round touches fits a cache line.
+// shard is one entry of the table: a shard of the store, or a range for which no route is known. There are
+// millions, so what a healthy one does not need hangs off pointers, and what its rows touch comes first.
 type shard struct {
-	keyspace.Place[*shard]
-	// While it is queued, registered or polled, its node's mutex guards resolved, start, unverified, round,
+	// While it is queued, registered or polled, its node's mutex guards resolved, start, unverified,
 	// initialized, behindLock and rows, and other fields change under both mutexes.
 
 	// resolved is the store's word that no more commits will come at or below it, or 0 before the store
-	// has spoken for all of the range. Readers see it once it is published.
+	// has spoken for all of the range. While the shard rests in its node's roster, that has a later one.
 	resolved uint64
-	group    uint64
+	// start is where this feed chose to begin. A transaction may still commit below it.
+	start uint64
+	group uint64
 	// unverified is the history check that its catch-up awaits, if any.
-	unverified *awaitedCheck
-	// round is the stream's round in which it was last listed.
-	round       uint16
+	unverified  *awaitedCheck
 	initialized bool
 	// recovered says that the shard last went live, at liveAt, after an error.
 	recovered bool
 	// behindLock says that a transaction may have held it when it was last registered.
 	behindLock bool
-	// start is where this feed chose to begin. A transaction may still commit below it.
-	start   uint64
-	rows    assembly.Shard
+	rows       assembly.Shard
+
+	keyspace.Place[*shard]
 	attempt *attempt // nil while live or unfollowed
 	liveAt  uint64
 	// route has a Shard of 0 if only the range is known, and perhaps a Version below which routes are stale.

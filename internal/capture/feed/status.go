@@ -81,7 +81,7 @@ func (f *Feed) describe(s *shard, n *node) *fairfeedv1.ShardStatus {
 		return nil
 	}
 	return &fairfeedv1.ShardStatus{
-		ShardId: s.route.Shard, Range: s.Span().Proto(), ResolvedTs: s.checkpoint(), WaitingFor: f.waitingForLocked(s),
+		ShardId: s.route.Shard, Range: s.Span().Proto(), ResolvedTs: max(s.checkpoint(), s.Published()), WaitingFor: f.waitingForLocked(s),
 		NodeId: s.route.Node, NodeAddress: f.store.Address(s.route.Node),
 	}
 }

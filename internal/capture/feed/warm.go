@@ -7,34 +7,32 @@ package feed
 const shardsPerPass = 128
 
 // pass is passed by value: during a garbage collection, each pointer that is
-// stored through another costs a visit to its shard's mark.
-type pass [shardsPerPass]*shard
+// stored through another costs a visit to its target's mark.
+type pass [shardsPerPass]*member
 
-// warmLocked returns the shards of ids, nil where none is registered, and reads what a resolved round uses.
-func (n *node) warmLocked(ids []uint64) (shards pass) {
+// findLocked returns the members of ids, nil where none is registered.
+func (n *node) findLocked(ids []uint64) (members pass) {
 	var sum uint64
+	r := &n.shards
 	for _, id := range ids {
-		sum += n.shards.places[n.shards.home(id)].id
-	}
-	for i, id := range ids {
-		shards[i] = n.shards.get(id)
-	}
-	for _, s := range shards[:len(ids)] {
-		if s != nil {
-			sum += s.resolved
+		if number := r.places[r.home(id)]; number != 0 {
+			sum += r.members[number-1].id
 		}
 	}
 	n.warmth += sum
-	return shards
+	for i, id := range ids {
+		members[i] = r.find(id)
+	}
+	return members
 }
 
-// warmRowsLocked reads what else rows use.
-func (n *node) warmRowsLocked(shards []*shard) {
-	var sum int64
-	for _, s := range shards {
-		if s != nil {
-			sum += s.rows.Bytes()
+// warmLocked reads the shards of members that are not nil.
+func (n *node) warmLocked(members []*member) {
+	var sum uint64
+	for _, m := range members {
+		if m != nil {
+			sum += m.shard.resolved + uint64(m.shard.rows.Bytes())
 		}
 	}
-	n.warmth += uint64(sum)
+	n.warmth += sum
 }

@@ -63,14 +63,14 @@ func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
 func (n *node) check(placementUp, sweep bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.pulse.tick(placementUp && n.shards.count > 0, placementUp && n.anyInitializedLocked() != nil)
+	n.pulse.tick(placementUp && n.shards.count() > 0, placementUp && n.anyInitializedLocked() != nil)
 	if n.down || n.doubted || n.pulse.silent() || n.probing {
 		n.lockFeed()
 		n.judgeSilenceLocked()
 		n.probing = n.departuresNeeded > 0
 		n.feed.mu.Unlock()
 	}
-	if sweep && !n.doubted && n.pulse.suspect(n.shards.count, n.feed.Now()) {
+	if sweep && !n.doubted && n.pulse.suspect(n.shards.count(), n.feed.Now()) {
 		n.sweepLocked()
 	}
 }
@@ -88,19 +88,23 @@ func (n *node) anyInitializedLocked() *shard {
 func (n *node) sweepLocked() {
 	var stalled, silent, held []*shard
 	behind := tso.Add(n.feed.Now(), -regroupAfter)
-	for s := range n.shards.all() {
-		switch {
+	for i := range n.shards.members {
+		m := &n.shards.members[i]
+		if m.resolved >= behind {
+			continue
+		}
+		switch s := m.wake(); {
 		case !s.initialized:
 			s.attempt.quietTicks += ticksPerSweep
 			if time.Duration(s.attempt.quietTicks)*tickInterval > catchUpPatience(s.attempt.stalls) {
 				stalled = append(stalled, s)
 			}
 		case s.checkpoint() >= behind:
-		case n.pulse.round-s.round <= silentRounds:
+		case n.pulse.round-m.round <= silentRounds:
 			held = append(held, s)
 		case n.pulse.highTS <= s.liveAt:
 			// The stream is behind, and its rounds so far were made before this shard went live.
-			s.round = n.pulse.round - 1
+			m.round = n.pulse.round - 1
 		default:
 			silent = append(silent, s)
 		}

@@ -42,11 +42,28 @@ func (p *Place[E]) Since() uint64 { return p.since }
 func (p *Place[E]) State() State { return p.state }
 
 func (p *Place[E]) Publish(resolved uint64) {
-	c := p.leaf
-	c.resolved[p.slot] = resolved
-	if c.lowestKnown { // a needless write would take the leaf from the other cores' caches
-		c.lowestKnown = false
+	p.leaf.resolved[p.slot], p.leaf.lowestKnown = resolved, false
+}
+
+// Cell remembers where one entry's resolved timestamp is, so that raising it need not visit the entry.
+// The zero value is ready.
+type Cell[E Entry[E]] struct {
+	leaf  *leaf[E]
+	shape uint32
+	slot  uint16
+}
+
+// Raise publishes resolved for entry, and reports whether that was an advance.
+func (c *Cell[E]) Raise(entry E, resolved uint64) bool {
+	if c.leaf == nil || c.leaf.shape != c.shape {
+		p := entry.place()
+		*c = Cell[E]{p.leaf, p.leaf.shape, p.slot}
 	}
+	if resolved <= c.leaf.resolved[c.slot] {
+		return false
+	}
+	c.leaf.resolved[c.slot], c.leaf.lowestKnown = resolved, false
+	return true
 }
 
 func (p *Place[E]) SetSince(ts uint64) {

@@ -13,6 +13,7 @@ import (
 type entry struct {
 	Place[*entry]
 	keys keys.Range
+	cell Cell[*entry]
 }
 
 func (e *entry) Span() keys.Range { return e.keys }
@@ -77,6 +78,11 @@ func TestTableAgreesWithAList(t *testing.T) {
 			s.SetSince(random.Uint64N(1e6))
 			s.Publish(random.Uint64N(1e6))
 			s.SetState(State(random.IntN(int(Removed))))
+			other, ts := list[random.IntN(len(list))], random.Uint64N(1e6)
+			before := other.Published()
+			if other.cell.Raise(other, ts) != (ts > before) || other.Published() != max(ts, before) {
+				t.Fatalf("seed %d, step %d: raising %v from %d to %d gave %d", seed, step, other.Span(), before, ts, other.Published())
+			}
 			mostLeaves = max(mostLeaves, len(table.leaves))
 
 			var ranges []keys.Range
