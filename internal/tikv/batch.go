@@ -1,8 +1,6 @@
 package tikv
 
 import (
-	"encoding/binary"
-	"errors"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -26,10 +24,10 @@ const (
 
 // Row is one step of one key's write.
 type Row struct {
-	Kind                          RowKind
-	Delete                        bool
-	StartTS, CommitTS, Generation uint64
-	Key, Value, OldValue          []byte
+	Kind                 RowKind
+	Delete               bool
+	StartTS, CommitTS    uint64
+	Key, Value, OldValue []byte
 }
 
 // Clone returns a copy that outlives the row's batch.
@@ -75,8 +73,6 @@ type Batch struct {
 	buffer mem.Buffer
 }
 
-var errMalformed = errors.New("malformed change feed message")
-
 // feedCodec sends generated requests and receives Batches.
 type feedCodec struct{}
 
@@ -97,105 +93,97 @@ func (feedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 }
 
 // decode reads a cdcpb.ChangeDataEvent.
-func (b *Batch) decode(data []byte) error {
+func (b *Batch) decode(data []byte) (err error) {
 	clear(b.rows) // or they would pin the buffers of earlier, larger messages
 	b.Events, b.rows = b.Events[:0], b.rows[:0]
 	b.Resolved = Resolved{Shards: b.Resolved.Shards[:0]}
-	f := fields{message: data}
-	for f.next() {
-		switch f.number {
-		case 1:
-			f.check(b.decodeEvent(f.bytes()))
-		case 2:
-			f.check(b.Resolved.decode(f.bytes()))
+	for at := 0; at < len(data) && err == nil; {
+		var field []byte
+		field, at = takeBytes(data, at, 1, nil)
+		if field != nil {
+			err = b.decodeEvent(field)
+			continue
+		}
+		field, at = takeBytes(data, at, 2, nil)
+		if field != nil {
+			err = b.Resolved.decode(field)
+		} else {
+			at, err = skipField(data, at)
 		}
 	}
-	return f.err
+	return err
 }
 
 // decodeEvent reads a cdcpb.Event.
-func (b *Batch) decodeEvent(data []byte) error {
-	var event Event
-	first := len(b.rows)
-	f := fields{message: data}
-	for f.next() {
-		switch f.number {
-		case 1:
-			event.Shard = f.varint
-		case 7:
-			event.Group = f.varint
-		case 3:
-			f.check(b.decodeRows(f.bytes()))
-		case 5:
-			var failure cdcpb.Error
-			f.check(failure.Unmarshal(f.bytes()))
-			event.Err = feedError(&failure)
+func (b *Batch) decodeEvent(data []byte) (err error) {
+	b.Events = append(b.Events, Event{})
+	event, first := &b.Events[len(b.Events)-1], len(b.rows)
+	var rows, failure []byte
+	for at, began := 0, 0; at < len(data) && err == nil; began = at {
+		event.Shard, at = takeNumber(data, at, 1, event.Shard)
+		event.Group, at = takeNumber(data, at, 7, event.Group)
+		rows, at = takeBytes(data, at, 3, rows)
+		if at == began {
+			failure, at = takeBytes(data, at, 5, failure)
+		}
+		if at == began {
+			at, err = skipField(data, at)
+		}
+	}
+	for at := 0; at < len(rows) && err == nil; {
+		var row []byte
+		row, at = takeBytes(rows, at, 1, nil)
+		if row != nil {
+			b.rows = append(b.rows, Row{})
+			err = b.rows[len(b.rows)-1].decode(row)
+		} else {
+			at, err = skipField(rows, at)
 		}
 	}
 	event.Rows = b.rows[first:]
-	b.Events = append(b.Events, event)
-	return f.err
-}
-
-// decodeRows reads a cdcpb.Event_Entries.
-func (b *Batch) decodeRows(data []byte) error {
-	f := fields{message: data}
-	for f.next() {
-		if f.number == 1 {
-			b.rows = append(b.rows, Row{})
-			f.check(b.rows[len(b.rows)-1].decode(f.bytes()))
-		}
+	if failure != nil && err == nil {
+		var decoded cdcpb.Error
+		err = decoded.Unmarshal(failure)
+		event.Err = feedError(&decoded)
 	}
-	return f.err
+	return err
 }
 
 // decode reads a cdcpb.Event_Row.
-func (r *Row) decode(data []byte) error {
-	f := fields{message: data}
-	for f.next() {
-		switch f.number {
-		case 1:
-			r.StartTS = f.varint
-		case 2:
-			r.CommitTS = f.varint
-		case 3:
-			r.Kind = RowKind(f.varint)
-		case 4:
-			r.Delete = f.varint == uint64(cdcpb.Event_Row_DELETE)
-		case 5:
-			r.Key = f.bytes()
-		case 6:
-			r.Value = f.bytes()
-		case 7:
-			r.OldValue = f.bytes()
-		case 10:
-			r.Generation = f.varint
+func (r *Row) decode(data []byte) (err error) {
+	var kind, operation uint64
+	for at, began := 0, 0; at < len(data) && err == nil; began = at {
+		r.StartTS, at = takeNumber(data, at, 1, r.StartTS)
+		r.CommitTS, at = takeNumber(data, at, 2, r.CommitTS)
+		kind, at = takeNumber(data, at, 3, kind)
+		operation, at = takeNumber(data, at, 4, operation)
+		r.Key, at = takeBytes(data, at, 5, r.Key)
+		r.Value, at = takeBytes(data, at, 6, r.Value)
+		r.OldValue, at = takeBytes(data, at, 7, r.OldValue)
+		if at == began {
+			at, err = skipField(data, at)
 		}
 	}
-	return f.err
+	r.Kind, r.Delete = RowKind(kind), operation == uint64(cdcpb.Event_Row_DELETE)
+	return err
 }
 
 // decode reads a cdcpb.ResolvedTs.
-func (r *Resolved) decode(data []byte) error {
-	f := fields{message: data}
-	for f.next() {
-		switch f.number {
-		case 1:
-			if f.bytes() == nil {
-				r.Shards = append(r.Shards, f.varint)
-			}
-			for packed := f.bytes(); len(packed) > 0; {
-				shard, n := binary.Uvarint(packed)
-				if n <= 0 {
-					return errMalformed
-				}
-				r.Shards, packed = append(r.Shards, shard), packed[n:]
-			}
-		case 2:
-			r.TS = f.varint
-		case 3:
-			r.Group = f.varint
+func (r *Resolved) decode(data []byte) (err error) {
+	for at, began := 0, 0; at < len(data) && err == nil; began = at {
+		var shard uint64
+		shard, at = takeNumber(data, at, 1, 0)
+		if at > began {
+			r.Shards = append(r.Shards, shard)
+		}
+		var packed []byte
+		packed, at = takeBytes(data, at, 1, nil)
+		r.Shards, err = appendPacked(r.Shards, packed)
+		r.TS, at = takeNumber(data, at, 2, r.TS)
+		r.Group, at = takeNumber(data, at, 3, r.Group)
+		if at == began {
+			at, err = skipField(data, at)
 		}
 	}
-	return f.err
+	return err
 }

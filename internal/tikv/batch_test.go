@@ -82,7 +82,7 @@ func wantDecoded(t *testing.T, b *Batch, message *cdcpb.ChangeDataEvent) {
 		for _, r := range e.GetEntries().GetEntries() {
 			event.Rows = append(event.Rows, Row{
 				Kind: r.Type, Delete: r.OpType == cdcpb.Event_Row_DELETE, StartTS: r.StartTs, CommitTS: r.CommitTs,
-				Generation: r.Generation, Key: r.Key, Value: r.Value, OldValue: r.OldValue,
+				Key: r.Key, Value: r.Value, OldValue: r.OldValue,
 			})
 		}
 		want.Events = append(want.Events, event)
@@ -135,4 +135,26 @@ func FuzzBatch(f *testing.F) {
 			wantDecoded(t, &b, message)
 		}
 	})
+}
+
+// BenchmarkBatch decodes a full message of one-row events, half prewrites and half commits.
+func BenchmarkBatch(b *testing.B) {
+	const events, ts = 64, 1 << 58
+	message := new(cdcpb.ChangeDataEvent)
+	for i := range uint64(events) {
+		row := &cdcpb.Event_Row{
+			Type: Prewrite + RowKind(i%2), OpType: cdcpb.Event_Row_PUT, StartTs: ts + i, CommitTs: i % 2 * ts,
+			Key: make([]byte, 12), Value: make([]byte, 100), OldValue: make([]byte, 100),
+		}
+		event := rowsMessage(row).Events[0]
+		event.RegionId = 100_000 + i
+		message.Events = append(message.Events, event)
+	}
+	data, batch := encode(b, message), new(Batch)
+	for b.Loop() {
+		if err := batch.decode(data); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*events), "ns/row")
 }

@@ -1,76 +1,60 @@
 package tikv
 
 import (
-	"fmt"
+	"encoding/binary"
+	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// fields walks the fields of a protobuf message. It keeps offsets rather than
-// slices, since storing a pointer is slow during a garbage collection.
-type fields struct {
-	message []byte
-	number  protowire.Number
-	varint  uint64
-	// The field's bytes are message[from:end]. from is 0 unless it is length-delimited.
-	from, end int
-	err       error
+// A hand-written decoder goes round a message's fields in the order in which encoders write them, taking each
+// if it is next. One round then reads a whole message, which is much quicker than dispatching on each tag.
+
+var errMalformed = errors.New("malformed message from a storage node")
+
+// takeNumber reads the field of that number, below 16, if it begins at data[at] and is whole. Otherwise it returns absent and at.
+func takeNumber(data []byte, at int, number byte, absent uint64) (value uint64, end int) {
+	return takeVarint(data, at, number<<3, absent)
 }
 
-// bytes is nil unless the field is length-delimited.
-func (f *fields) bytes() []byte {
-	if f.from == 0 {
-		return nil
+// takeBytes is takeNumber for a field of bytes, or a message.
+func takeBytes(data []byte, at int, number byte, absent []byte) (value []byte, end int) {
+	size, from := takeVarint(data, at, number<<3|byte(protowire.BytesType), 0)
+	if from == at || size > uint64(len(data)-from) {
+		return absent, at
 	}
-	return f.message[f.from:f.end]
+	return data[from : from+int(size)], from + int(size)
 }
 
-func (f *fields) next() bool {
-	if f.end == len(f.message) || f.err != nil {
-		return false
-	}
-	// Most fields have a tag and a value, or a length, of one byte each.
-	rest := f.message[f.end:]
-	if len(rest) < 2 || rest[0]|rest[1] >= 0x80 || rest[0] < 1<<3 {
-		return f.nextLong(rest)
-	}
-	switch value, kind := int(rest[1]), protowire.Type(rest[0]&7); {
-	case kind == protowire.VarintType:
-		f.varint, f.from, f.end = uint64(value), 0, f.end+2
-	case kind == protowire.BytesType && 2+value <= len(rest):
-		f.varint, f.from, f.end = 0, f.end+2, f.end+2+value
-	default:
-		return f.nextLong(rest)
-	}
-	f.number = protowire.Number(rest[0] >> 3)
-	return true
-}
-
-func (f *fields) nextLong(rest []byte) bool {
-	number, kind, n := protowire.ConsumeTag(rest)
-	if n > 0 {
-		rest, f.number, f.varint, f.from, f.end = rest[n:], number, 0, 0, f.end+n
-		switch kind {
-		case protowire.VarintType:
-			f.varint, n = protowire.ConsumeVarint(rest)
-		case protowire.BytesType:
-			var value []byte
-			value, n = protowire.ConsumeBytes(rest)
-			f.from = f.end + n - len(value)
-		default:
-			n = protowire.ConsumeFieldValue(number, kind, rest)
+func takeVarint(data []byte, at int, tag byte, absent uint64) (value uint64, end int) {
+	if at < len(data) && data[at] == tag {
+		for i, b := range data[at+1:] {
+			value |= uint64(b&0x7f) << (7 * i & 63)
+			if b < 0x80 {
+				return value, at + i + 2
+			}
 		}
 	}
-	if n < 0 {
-		f.err = fmt.Errorf("%w: %w", errMalformed, protowire.ParseError(n))
-		return false
-	}
-	f.end += n
-	return true
+	return absent, at
 }
 
-func (f *fields) check(err error) {
-	if err != nil {
-		f.err = err
+// skipField ends a round that took nothing.
+func skipField(data []byte, at int) (end int, _ error) {
+	_, _, size := protowire.ConsumeField(data[at:])
+	if size < 0 {
+		return 0, errMalformed
 	}
+	return at + size, nil
+}
+
+// appendPacked appends the numbers of a packed field.
+func appendPacked(numbers []uint64, packed []byte) ([]uint64, error) {
+	for len(packed) > 0 {
+		number, size := binary.Uvarint(packed)
+		if size <= 0 {
+			return numbers, errMalformed
+		}
+		numbers, packed = append(numbers, number), packed[size:]
+	}
+	return numbers, nil
 }

@@ -151,38 +151,23 @@ func (c *pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	response, space := v.(*kvrpcpb.ScanResponse), sparePages.Get().(*pageSpace)
 	c.space, space.encoded = space, bufpool.Get(data.Len())[:data.Len()]
 	data.CopyTo(space.encoded)
-	const pairsField = 2
-	count := 0
-	for f := (fields{message: space.encoded}); f.next(); count++ {
-		if f.number != pairsField {
-			return response.Unmarshal(space.encoded) // it has an error
+	space.pairs, space.rows = space.pairs[:0], space.rows[:0]
+	for at := 0; at < len(space.encoded); {
+		var pair kvrpcpb.KvPair
+		encoded, end := takeBytes(space.encoded, at, 2, nil)
+		read := 0
+		pair.Key, read = takeBytes(encoded, read, 2, nil)
+		pair.Value, read = takeBytes(encoded, read, 3, nil)
+		if end == at || read < len(encoded) {
+			return response.Unmarshal(space.encoded) // it has an error, or something new
 		}
+		space.pairs, at = append(space.pairs, pair), end
 	}
-	space.pairs, space.rows = slices.Grow(space.pairs[:0], count)[:count], slices.Grow(space.rows[:0], count)
-	f := fields{message: space.encoded}
-	for f.next() {
-		pair := &space.pairs[len(space.rows)]
-		space.rows = append(space.rows, pair)
-		f.check(decodePair(pair, f.bytes()))
+	for i := range space.pairs {
+		space.rows = append(space.rows, &space.pairs[i])
 	}
 	response.Pairs = space.rows
-	return f.err
-}
-
-func decodePair(pair *kvrpcpb.KvPair, encoded []byte) error {
-	f := fields{message: encoded}
-	for f.next() {
-		switch f.number {
-		case 1:
-			*pair = kvrpcpb.KvPair{}
-			return pair.Unmarshal(encoded) // it has an error
-		case 2:
-			pair.Key = f.bytes()
-		case 3:
-			pair.Value = f.bytes()
-		}
-	}
-	return f.err
+	return nil
 }
 
 // Pair is a key and its value, as a scan returns them.
