@@ -2,7 +2,6 @@ package assembly
 
 import (
 	"bytes"
-	"maps"
 
 	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -11,12 +10,11 @@ import (
 // Up to maxReusedLocks finished locks, of up to maxReusedLockBytes each, are reused.
 const maxReusedLocks, maxReusedLockBytes = 512, 4096
 
-type lockID struct{ keyHash, startTS uint64 }
-
-// lock is a prewrite that awaits its commit. It is in its node's map and on its shard's list.
+// lock is a prewrite that awaits its commit. It is in its node's index and on its shard's list.
 type lock struct {
 	id             lockID
 	previous, next *lock
+	sameBucket     *lock
 	// seenTS is the store's time when it came. An interactive transaction prewrites long after its start.
 	seenTS uint64
 	// data is the key, the value and the old value.
@@ -43,19 +41,17 @@ func (l *lock) complete(commit *tikv.Row) bool {
 	return !l.delete && !l.ambiguous
 }
 
-// Locks holds the prewrites of all of a node's shards in one map, since few shards have any at one moment.
+// Locks holds the prewrites of all of a node's shards in one index, since few shards have any at one moment.
 // The zero value is empty.
 type Locks struct {
-	open     map[lockID]*lock
+	open     lockIndex
 	finished []*lock
-	// peak is the most that open has held: a map never shrinks.
-	peak int
 	// Transactions that began at or below shedTS may have locks that were shed and are still open.
 	shedTS uint64
 }
 
 // Len returns how many locks are open.
-func (t *Locks) Len() int { return len(t.open) }
+func (t *Locks) Len() int { return t.open.count }
 
 // Prewrite records a lock that came when the store's time was now.
 //
@@ -67,7 +63,7 @@ func (t *Locks) Prewrite(s *Shard, row *tikv.Row, now uint64, caughtUp bool) {
 		return
 	}
 	id, blank := lockID{seen.Hash(row.Key), row.StartTS}, !row.Delete && len(row.Value) == 0
-	l := t.open[id]
+	l := t.open.find(id)
 	if l == nil {
 		l = t.link(s, id)
 		l.seenTS, l.ambiguous = row.StartTS, blank && row.StartTS <= t.shedTS
@@ -106,17 +102,14 @@ func (t *Locks) link(s *Shard, id lockID) *lock {
 	if s.locks != nil {
 		s.locks.previous = l
 	}
-	if t.open == nil {
-		t.open = make(map[lockID]*lock)
-	}
-	s.locks, t.open[id] = l, l
-	t.peak = max(t.peak, len(t.open))
+	s.locks = l
+	t.open.add(l)
 	return l
 }
 
 // take removes the lock that row commits or rolls back. It returns that, valid until the next prewrite, or nil.
 func (t *Locks) take(s *Shard, keyHash uint64, row *tikv.Row) *lock {
-	l := t.open[lockID{keyHash, row.StartTS}]
+	l := t.open.find(lockID{keyHash, row.StartTS})
 	if l == nil || !bytes.Equal(l.key(), row.Key) {
 		return nil
 	}
@@ -125,10 +118,7 @@ func (t *Locks) take(s *Shard, keyHash uint64, row *tikv.Row) *lock {
 }
 
 func (t *Locks) remove(s *Shard, l *lock) {
-	delete(t.open, l.id)
-	if t.peak > 16*max(len(t.open), maxReusedLocks) {
-		t.open, t.peak = maps.Collect(maps.All(t.open)), len(t.open)
-	}
+	t.open.remove(l)
 	if l.previous != nil {
 		l.previous.next = l.next
 	} else {
@@ -144,31 +134,34 @@ func (t *Locks) remove(s *Shard, l *lock) {
 	s.rowBytes -= l.bytes()
 }
 
-// Warm reads the prewrites that events are about to commit, in short loops whose cache misses overlap.
+// Warm reads the locks that events are about to meet, in short loops whose cache misses overlap.
 // The caller must keep the result, or the reads are optimized away.
 func (t *Locks) Warm(events []tikv.Event) (junk uint64) {
 	const cacheLineBytes = 64
-	var ids [64]lockID
-	var locks [len(ids)]*lock
+	var hashes [128]uint64
+	var locks [len(hashes)]*lock
 	count := 0
 	for i := range events {
 		for j := range events[i].Rows {
-			if row := &events[i].Rows[j]; row.Kind == tikv.Commit && count < len(ids) {
-				ids[count] = lockID{seen.Hash(row.Key), row.StartTS}
+			if row := &events[i].Rows[j]; row.Kind != tikv.Committed && count < len(hashes) {
+				hashes[count] = lockID{seen.Hash(row.Key), row.StartTS}.hash()
 				count++
 			}
 		}
 	}
-	for i, id := range ids[:count] {
-		locks[i] = t.open[id]
+	if t.open.count == 0 {
+		return 0
+	}
+	for i, hash := range hashes[:count] {
+		locks[i] = *t.open.bucket(hash)
 	}
 	for _, l := range locks[:count] {
 		if l != nil {
-			junk += uint64(len(l.data))
+			junk += l.id.keyHash + uint64(l.valueEnd)
 		}
 	}
-	for _, l := range locks[:count] {
-		for at := 0; l != nil && at < min(int(l.valueEnd), 3*cacheLineBytes); at += cacheLineBytes {
+	for i, l := range locks[:count] {
+		for at := 0; l != nil && l.id.hash() == hashes[i] && at < min(int(l.valueEnd), 3*cacheLineBytes); at += cacheLineBytes {
 			junk += uint64(l.data[at])
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// rowOverheadBytes is a lock and its map entry, or a tikv.Row with the slack of the slice that holds it.
+// rowOverheadBytes is a lock and its place in the index, or a tikv.Row with the slack of the slice that holds it.
 const rowOverheadBytes = 160
 
 // RowBytes returns the memory that a copy of row takes.
