@@ -74,8 +74,8 @@ type merger struct {
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
 	scanned    []scannedPages
 	snapshotTS uint64
-	// pulse fires HeartbeatAfter from the last event, changes aside. lastChanges is when those last went.
-	pulse       *time.Timer
+	// heartbeat fires HeartbeatAfter from the last event, changes aside. lastChanges is when those last went.
+	heartbeat   *time.Timer
 	lastChanges time.Time
 	// unpaidBytes is how much more must be delivered before a snapshot's next checkpoint is worth its size.
 	unpaidBytes int
@@ -89,7 +89,7 @@ type merger struct {
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
-		Config: config, reports: make(chan report), pulse: time.NewTimer(HeartbeatAfter),
+		Config: config, reports: make(chan report), heartbeat: time.NewTimer(HeartbeatAfter),
 		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
 	if config.Ranges != nil {
@@ -133,7 +133,7 @@ func (m *merger) loop(ctx context.Context) (err error) {
 			m.recut(ctx, layout)
 		case r := <-reports:
 			err = m.handle(r)
-		case <-m.pulse.C:
+		case <-m.heartbeat.C:
 			err = m.beat()
 		}
 	}
@@ -152,7 +152,7 @@ func (m *merger) handle(r report) error {
 		return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rewind{Rewind: r.rewind}})
 	}
 	message, merged := r.message, &r.piece.merged
-	merged.waitingFor = message.WaitingFor
+	merged.waitingFor, merged.resolved = message.WaitingFor, message.ResolvedTs != 0
 	if len(message.Changes) > 0 {
 		m.lastChanges, m.unpaidBytes = time.Now(), m.unpaidBytes-len(message.Changes)
 		if err := m.Changes(message.Changes); err != nil {
@@ -185,17 +185,22 @@ func (m *merger) beat() error {
 		return m.checkpoint()
 	}
 	if silent := time.Since(m.lastChanges); silent < HeartbeatAfter {
-		m.pulse.Reset(HeartbeatAfter - silent)
+		m.heartbeat.Reset(HeartbeatAfter - silent)
 		return nil
 	}
-	heartbeat := &fairfeedv1.Heartbeat{WaitingFor: m.slowest().merged.waitingFor}
-	if heartbeat.WaitingFor == "" {
+	slowest := &m.slowest().merged
+	heartbeat := &fairfeedv1.Heartbeat{WaitingFor: slowest.waitingFor}
+	switch {
+	case heartbeat.WaitingFor != "":
+	case slowest.resolved: // its leg says more only if the next one is late
+		heartbeat.WaitingFor, slowest.resolved = "the store's next resolved timestamp", false
+	default:
 		heartbeat.WaitingFor = "a puller to answer"
 	}
 	return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: heartbeat}})
 }
 
 func (m *merger) emit(event *fairfeedv1.SubscribeResponse) error {
-	m.pulse.Reset(HeartbeatAfter)
+	m.heartbeat.Reset(HeartbeatAfter)
 	return m.Event(event)
 }

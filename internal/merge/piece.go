@@ -35,9 +35,11 @@ type piece struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	merged struct {
-		ts         uint64
-		scanning   bool
+		ts       uint64
+		scanning bool
+		// waitingFor is what its last message said, and resolved whether that brought a resolved timestamp.
 		waitingFor string
+		resolved   bool
 	}
 
 	// The piece's goroutine owns these while it runs.

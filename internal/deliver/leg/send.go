@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	heartbeatInterval = 500 * time.Millisecond
+	// A leg that is silent for heartbeatInterval says what it waits for. After a resolved timestamp
+	// it first gives the next one time to come, which at TiKV's default interval halves its messages.
+	heartbeatInterval, heartbeatAfterResolved = 750 * time.Millisecond, 1250 * time.Millisecond
 	// A message is at most these, unless one row is more. A stalled reader then holds little.
 	maxMessageBytes, maxMessagePages = 256 << 10, 256
 )
@@ -36,9 +38,7 @@ func awaitUntil[T any](ctx context.Context, l *leg, ready <-chan T, latest <-cha
 		case <-l.sub.Load().Outdated():
 			err = l.refresh(ctx)
 		case <-l.heartbeat.C:
-			if l.status.quietFor(heartbeatInterval) {
-				err = l.transmit(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()})
-			}
+			err = l.transmit(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()})
 		}
 	}
 	return value, false, err
@@ -57,17 +57,19 @@ func (l *leg) messageBytes() int { return min(maxMessageBytes, l.service.config.
 // send waits while the subscription is paused, and fails once its consumer may no longer read.
 func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
 	for {
+		sub := l.sub.Load()
 		select {
-		case <-l.sub.Load().Outdated():
+		case <-sub.Outdated():
 			if err := l.refresh(ctx); err != nil {
 				return err
 			}
+			continue
 		default:
 		}
-		if !l.sub.Load().Paused {
+		if !sub.Paused {
 			return l.transmit(message)
 		}
-		if err := l.sleep(ctx, heartbeatInterval, "the subscription to be resumed"); err != nil {
+		if _, _, err := await(ctx, l, sub.Outdated()); err != nil {
 			return err
 		}
 	}
@@ -102,9 +104,13 @@ func (l *leg) transmit(message *pullerv1.ReadResponse) error {
 	}
 	message.LayoutVersion, message.Established = l.service.config.Layout().Version, l.established.Load()
 	l.service.sentBytes.Add(float64(len(message.Changes)))
-	resolved := message.ResolvedTs
+	resolved, silence := message.ResolvedTs, heartbeatInterval
+	if resolved != 0 {
+		silence = heartbeatAfterResolved
+	}
 	l.status.beginSend()
 	err := l.out.send(message)
 	l.status.endSend(resolved)
+	l.heartbeat.Reset(silence)
 	return err
 }

@@ -10,7 +10,6 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	blockedAfter = 100 * time.Millisecond
 	// A consumer keeps up if no send has taken slowSend for keptUpAfter.
 	slowSend, keptUpAfter = 5 * time.Millisecond, time.Second
-	// explainAfter is the lag from which a heartbeat names the slowest shard.
-	explainAfter = 1500 * time.Millisecond
 )
 
 // legStatus is the part of a leg that status requests read.
@@ -35,7 +32,7 @@ type legStatus struct {
 	hindrance func() string
 	hindered  time.Duration
 	// sendingSince is zero between sends.
-	sendingSince, lastSent, lastSlowSend time.Time
+	sendingSince, lastSlowSend time.Time
 	// consumerWait is how long the snapshot has waited for sends that are over.
 	consumerWait time.Duration
 }
@@ -57,10 +54,9 @@ func (s *legStatus) beginSend() { s.update(func() { s.sendingSince = time.Now() 
 
 func (s *legStatus) endSend(resolved uint64) {
 	s.update(func() {
-		s.lastSent = time.Now()
 		s.consumerWait = s.consumerWaitLocked()
 		if s.blockedForLocked() > slowSend {
-			s.lastSlowSend = s.lastSent
+			s.lastSlowSend = time.Now()
 		}
 		s.sendingSince, s.sentTS = time.Time{}, max(s.sentTS, resolved)
 	})
@@ -77,12 +73,6 @@ func (s *legStatus) excused() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.consumerWaitLocked() + s.hindered
-}
-
-func (s *legStatus) quietFor(d time.Duration) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.sendingSince.IsZero() && time.Since(s.lastSent) >= d
 }
 
 func (s *legStatus) blockedForLocked() time.Duration {
@@ -124,12 +114,6 @@ func (l *leg) obstacle() string {
 func (l *leg) waitingFor() string {
 	if obstacle := l.obstacle(); obstacle != "" {
 		return obstacle
-	}
-	var sentTS uint64
-	l.status.update(func() { sentTS = l.status.sentTS })
-	// Every quiet leg asks each second, and the feed's mutex is too dear to tell it that all is well.
-	if tso.Sub(l.service.config.Feed.Now(), sentTS) < explainAfter {
-		return "the store's next resolved timestamp"
 	}
 	for _, shard := range l.service.config.Feed.Slowest(l.ranges, 1) {
 		return fmt.Sprintf("%s, in shard %d on node %d", shard.WaitingFor, shard.ShardId, shard.NodeId)
