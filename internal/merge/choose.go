@@ -11,13 +11,13 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
 	monitorInterval = 150 * time.Millisecond
 	// A leg's pullers are compared when it has made no progress for stallAfter or more, less often as that goes on, and every compareInterval anyway.
+	// A puller with thousands of legs asks for longer rests.
 	stallAfter      = 500 * time.Millisecond
 	compareInterval = 2 * time.Second
 	probeTimeout    = 400 * time.Millisecond
@@ -36,27 +36,27 @@ type betterPuller struct{ address string }
 func (b *betterPuller) Error() string { return "moving to " + b.address }
 
 // monitor returns why the leg should end.
-func (p *piece) monitor(ctx context.Context, pulse *pulse) error {
-	compared := time.Now()
-	for pause := monitorInterval; wait.Sleep(ctx, pause); {
-		at := pulse.read()
-		pause = max(monitorInterval, at.patience-at.stalled) // it cannot stall sooner
-		switch {
-		case at.blocked:
-		case at.silent > deadAfter+at.replay:
+func (p *piece) monitor(ctx context.Context, health *legHealth) error {
+	defer health.alarm.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-health.alarm.C:
+		}
+		switch lost, compare := health.check(); {
+		case lost:
 			return errSilent
-		case at.stalled > at.patience && time.Since(compared) > at.stalled/8 || time.Since(compared) > compareInterval:
-			compared = time.Now()
-			if best := p.choose(ctx, p.puller, pulse); best != p.puller {
+		case compare:
+			if best := p.choose(ctx, p.puller, health.read); best != p.puller {
 				return &betterPuller{best}
 			}
 		}
 	}
-	return ctx.Err()
 }
 
 // choose asks the pullers that could serve the piece, and returns the one to read from. Current is "" between legs.
-func (p *piece) choose(ctx context.Context, current string, pulse *pulse) string {
+func (p *piece) choose(ctx context.Context, current string, at func() place) string {
 	candidates := slices.Clip(*p.pullers.Load())
 	preferred := max(slices.Index(candidates, p.merger.Near), 0)
 	if p.puller != "" && !slices.Contains(candidates, p.puller) { // the slice's new pullers may not be ready
@@ -69,8 +69,8 @@ func (p *piece) choose(ctx context.Context, current string, pulse *pulse) string
 	if len(candidates) == 1 {
 		return candidates[0]
 	}
-	answers := p.probe(ctx, candidates, pulse.read())
-	best := pick(answers, slices.Index(candidates, current), preferred, pulse.read())
+	answers := p.probe(ctx, candidates, at())
+	best := pick(answers, slices.Index(candidates, current), preferred, at())
 	if !slices.ContainsFunc(answers, func(a *pullerv1.ProbeResponse) bool { return a != nil }) {
 		p.unansweredSince = cmp.Or(p.unansweredSince, time.Now())
 		p.merger.layouts.refresh()

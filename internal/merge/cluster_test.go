@@ -65,6 +65,7 @@ type fakeCluster struct {
 	open map[string]int
 	// reads and probes count all calls. The first so many legs are lost: they say nothing more, though their pullers are well.
 	reads, probes, lost int
+	probeRest           time.Duration
 }
 
 func newFakeCluster(seed uint64) *fakeCluster {
@@ -210,6 +211,7 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 		if l.number < l.lost {
 			pause = 2 * forever
 		}
+		message.ProbeRestMs = uint32(l.probeRest.Milliseconds())
 	})
 	wait.Sleep(l.ctx, pause)
 	if l.view, l.err = l.look(l.ctx, l.puller, l.span); l.err == nil && l.oneIn(l.breakEvery) {

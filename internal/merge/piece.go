@@ -98,7 +98,7 @@ func Final(err error) bool {
 }
 
 func (p *piece) run(ctx context.Context) error {
-	p.puller = p.choose(ctx, "", newPulse(p.place()))
+	p.puller = p.choose(ctx, "", p.place)
 	for failures := 0; ctx.Err() == nil; {
 		from := p.progress.ts
 		err := p.read(ctx)
@@ -118,7 +118,7 @@ func (p *piece) run(ctx context.Context) error {
 		p.merger.layouts.refresh()
 		p.merger.front.await(ctx, p.progress.reopenAt, 0)
 		reopenBackoff.Sleep(ctx, failures)
-		p.puller = p.choose(ctx, "", newPulse(p.place()))
+		p.puller = p.choose(ctx, "", p.place)
 	}
 	return ctx.Err()
 }
@@ -135,17 +135,17 @@ func (p *piece) read(ctx context.Context) error {
 	}
 
 	legCtx, cancel := context.WithCancelCause(ctx)
-	pulse := newPulse(p.place())
+	health := newLegHealth(p.place())
 	monitored := make(chan struct{})
 	go func() {
 		defer close(monitored)
-		cancel(p.monitor(legCtx, pulse))
+		cancel(p.monitor(legCtx, health))
 	}()
 	err := p.merger.Cluster.Read(legCtx, p.puller, p.request(), func(message *pullerv1.ReadResponse) error {
-		pulse.received()
+		health.received(time.Duration(message.ProbeRestMs) * time.Millisecond)
 		progressed := message.ResolvedTs > p.progress.ts || len(message.Pages) > 0
 		err := p.deliver(ctx, message)
-		pulse.delivered(progressed, p.place())
+		health.delivered(progressed, p.place())
 		return err
 	})
 	cancel(err)

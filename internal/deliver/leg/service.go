@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,6 +81,7 @@ type Service struct {
 	config                  Config
 	sentBytes, snapshotRows prometheus.Counter
 	recheckTimeout          time.Duration
+	legCount                atomic.Int64
 
 	mu   sync.Mutex
 	legs map[string]*openLegs // by subscription
@@ -147,7 +149,9 @@ func (s *Service) enrol(name string, l *leg) (leave func()) {
 		s.legs[name] = open
 	}
 	open.all[l], l.scanPace = struct{}{}, &open.scanPace
+	s.legCount.Add(1)
 	return func() {
+		s.legCount.Add(-1)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(open.all, l)

@@ -638,7 +638,9 @@ type ReadResponse struct {
 	// Set on a leg's last message if the next is not to be opened until the whole stream has come this far.
 	ReopenAtTs uint64 `protobuf:"varint,11,opt,name=reopen_at_ts,json=reopenAtTs,proto3" json:"reopen_at_ts,omitempty"`
 	// The changes are old, and should wait for the stream's other legs. Those sent ahead would fill the consumer's buffers, and move no watermark.
-	InStep        bool `protobuf:"varint,12,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
+	InStep bool `protobuf:"varint,12,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
+	// The least time between two comparisons of this leg's pullers. It grows with the puller's legs, so that their probes do not.
+	ProbeRestMs   uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,13 @@ func (x *ReadResponse) GetInStep() bool {
 		return x.InStep
 	}
 	return false
+}
+
+func (x *ReadResponse) GetProbeRestMs() uint32 {
+	if x != nil {
+		return x.ProbeRestMs
+	}
+	return 0
 }
 
 type ProbeResponse struct {
@@ -871,7 +880,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12 \n" +
 	"\vestablished\x18\v \x01(\bR\vestablished\x12\x1c\n" +
-	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x05\x10\t\"\xde\x02\n" +
+	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x05\x10\t\"\x82\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -886,7 +895,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	" \x01(\bR\vestablished\x12 \n" +
 	"\freopen_at_ts\x18\v \x01(\x04R\n" +
 	"reopenAtTs\x12\x17\n" +
-	"\ain_step\x18\f \x01(\bR\x06inStepJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
+	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
+	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMsJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\rProbeResponse\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x04R\n" +
 	"resolvedTs\x12%\n" +

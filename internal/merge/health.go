@@ -1,0 +1,108 @@
+package merge
+
+import (
+	"sync"
+	"time"
+)
+
+// A move replays every change delivered above the piece's progress. A failure that holds
+// watermarks back holds them all, so a puller may have to replay for every stream at once.
+const (
+	replayTimePerChange = 5 * time.Microsecond
+	maxReplay           = 10 * time.Second
+)
+
+// maxUsualGap is TiKV's default resolved interval.
+const maxUsualGap = time.Second
+
+// place is where a piece stands.
+type place struct {
+	ts       uint64
+	scanning bool
+	// replay is how long a new leg would take to send again what the piece has.
+	replay time.Duration
+	// silent is how long its leg has had nothing to deliver.
+	silent time.Duration
+}
+
+// legHealth is what a leg's reader tells its monitor.
+type legHealth struct {
+	// alarm wakes the monitor. Progress puts it off, so a healthy leg's monitor sleeps until the next comparison.
+	alarm *time.Timer
+
+	mu                                sync.Mutex
+	place                             place
+	delivering                        bool
+	lastHeard, lastProgress, compared time.Time
+	// gaps is the last two times from one progress to the next.
+	gaps [2]time.Duration
+	// rest is the least time between comparisons that its puller asks for.
+	rest time.Duration
+}
+
+func (p *piece) place() place {
+	replay := min(time.Duration(p.delivered.count())*replayTimePerChange, maxReplay)
+	if p.delivered.lostTS > p.progress.ts {
+		replay = maxReplay
+	}
+	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, replay: replay}
+}
+
+func newLegHealth(at place) *legHealth {
+	now := time.Now()
+	return &legHealth{alarm: time.NewTimer(stallAfter), place: at, lastHeard: now, lastProgress: now, compared: now}
+}
+
+func (h *legHealth) received(rest time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.delivering, h.rest = true, rest
+}
+
+func (h *legHealth) delivered(progressed bool, at place) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	h.delivering, h.place, h.lastHeard = false, at, now
+	if !progressed {
+		return
+	}
+	h.gaps, h.lastProgress = [2]time.Duration{h.gaps[1], now.Sub(h.lastProgress)}, now
+	if patience := h.patienceLocked(); now.Add(patience).Before(h.compared.Add(max(compareInterval, h.rest))) {
+		h.alarm.Reset(patience)
+	}
+}
+
+// patienceLocked returns when a stall begins. A leg of a few shards advances once in
+// a resolved interval, and would otherwise probe its pullers for half of each.
+func (h *legHealth) patienceLocked() time.Duration {
+	return max(stallAfter, min(h.gaps[0], h.gaps[1], maxUsualGap)*9/8)
+}
+
+func (h *legHealth) read() place {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at := h.place
+	if !h.delivering {
+		at.silent = time.Since(h.lastHeard)
+	}
+	return at
+}
+
+// check says what the monitor is to do, and sets the alarm for its next look.
+func (h *legHealth) check() (lost, compare bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	silent, stalled, sinceCompared, patience := time.Since(h.lastHeard), time.Since(h.lastProgress), time.Since(h.compared), h.patienceLocked()
+	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.rest-sinceCompared, deadAfter-silent)))
+	switch {
+	case h.delivering && silent > monitorInterval: // a wait for the consumer is not held against the leg
+	case silent > deadAfter+h.place.replay:
+		return true, false
+	case sinceCompared < h.rest:
+	case stalled >= patience && sinceCompared > stalled/8 || sinceCompared > compareInterval:
+		h.compared = time.Now()
+		return false, true
+	}
+	return false, false
+}
