@@ -14,42 +14,69 @@ import (
 const (
 	// ackInterval bounds a stream's writes to etcd.
 	ackInterval = time.Second
-	// Slow acknowledgements put off the next, so that a crowd of streams asks for no more than etcd
-	// can do. The pause only doubles each time: pullers restart from these positions, so after one
-	// hiccup they must not be left stale.
-	restMultiple   = 5
+	// acksAtOnce bounds a client's calls. The cluster stores only so many positions a second, and
+	// a stream that waits for its turn here costs nothing, and then sends its latest.
+	acksAtOnce     = 32
 	maxAckPatience = 5 * time.Minute
 )
 
-// acker sends the latest position, skipping those before it.
+// ackQueue is shared by a client's streams.
+type ackQueue struct {
+	api   fairfeedv1.FairfeedClient
+	turns chan struct{}
+	// patience is a time.Duration. It grows while acknowledgements wait for the cluster's write budget.
+	patience atomic.Int64
+}
+
+func newAckQueue(api fairfeedv1.FairfeedClient) *ackQueue {
+	return &ackQueue{api: api, turns: make(chan struct{}, acksAtOnce)}
+}
+
+func (q *ackQueue) call(ctx context.Context, request *fairfeedv1.AckRequest) error {
+	began := time.Now()
+	limited, cancel := context.WithTimeout(ctx, max(time.Duration(q.patience.Load()), callTimeout))
+	defer cancel()
+	_, err := q.api.Ack(limited, request)
+	if ctx.Err() == nil {
+		q.patience.Store(int64(min(2*time.Since(began), maxAckPatience)))
+	}
+	return err
+}
+
+// acker sends one stream's latest position, skipping those before it.
 type acker struct {
-	client *Client
+	queue  *ackQueue
 	name   string
 	latest atomic.Pointer[[]byte]
 
 	mu      sync.Mutex
 	durable *[]byte
-	// patience grows while acknowledgements queue for the cluster's write budget.
-	patience time.Duration
 }
 
 func (a *acker) set(position []byte) { a.latest.Store(&position) }
 
 // run returns nil when ctx ends, or a refusal.
 func (a *acker) run(ctx context.Context) error {
-	for pause := ackInterval; wait.Sleep(ctx, pause); {
-		began := time.Now()
-		if err := a.send(ctx); merge.Final(err) {
+	for wait.Sleep(ctx, ackInterval) {
+		select {
+		case a.queue.turns <- struct{}{}:
+		case <-ctx.Done():
+			return nil
+		}
+		err := a.send(ctx)
+		<-a.queue.turns
+		if merge.Final(err) {
 			return err
 		}
-		pause = max(ackInterval, min(restMultiple*time.Since(began), 2*pause))
 	}
 	return nil
 }
 
+// flush does not wait for a turn, since its caller is waiting.
 func (a *acker) flush(ctx context.Context) error {
-	for {
-		if err := a.send(ctx); err == nil || merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
+	for failures := 1; ; failures++ {
+		err := a.send(ctx)
+		if err == nil || merge.Final(err) || !retries.Sleep(ctx, failures) {
 			return err
 		}
 	}
@@ -62,11 +89,7 @@ func (a *acker) send(ctx context.Context) error {
 	if position == a.durable {
 		return nil
 	}
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, max(a.patience, callTimeout))
-	defer cancel()
-	_, err := a.client.Ack(ctx, &fairfeedv1.AckRequest{Name: a.name, Position: *position})
-	a.patience = min(2*time.Since(began), maxAckPatience)
+	err := a.queue.call(ctx, &fairfeedv1.AckRequest{Name: a.name, Position: *position})
 	if err == nil {
 		a.durable = position
 	}

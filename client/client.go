@@ -44,6 +44,7 @@ type Client struct {
 	puller pullerv1.PullerClient
 	conn   *anyPuller
 	leases *leaseHolder
+	acks   *ackQueue
 }
 
 // New returns a client without waiting for a connection.
@@ -59,9 +60,10 @@ func New(config Config) (*Client, error) {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
 	conn := &anyPuller{pool: peers.New(options...), seeds: slices.Clone(config.Addrs)}
+	api := fairfeedv1.NewFairfeedClient(conn)
 	return &Client{
-		FairfeedClient: fairfeedv1.NewFairfeedClient(conn), puller: pullerv1.NewPullerClient(conn), conn: conn,
-		leases: newLeaseHolder(conn, peers.New(options...)),
+		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn,
+		leases: newLeaseHolder(conn, peers.New(options...)), acks: newAckQueue(api),
 	}, nil
 }
 

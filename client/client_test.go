@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -176,6 +177,30 @@ func TestOnlyTheLatestAckIsSentAndItIsRetried(t *testing.T) {
 	}
 	stream.Ack([]byte("unflushed"))
 	f.eventually(func() bool { return slices.Contains(f.acked, "unflushed") })
+}
+
+func TestStreamsThatWaitForATurnAcknowledgeTheirLatestPosition(t *testing.T) {
+	f := newFixture(t, 1)
+	f.stored = make(chan struct{})
+	streams := make([]*client.Stream, 50)
+	for i := range streams {
+		streams[i] = f.subscribe(client.Options{})
+		streams[i].Ack([]byte("early"))
+	}
+	f.eventually(func() bool { return f.ackCalls >= client.AcksAtOnce })
+	for i, stream := range streams {
+		stream.Ack(fmt.Append(nil, "late ", i))
+	}
+	close(f.stored)
+	early := func() int {
+		return len(slices.DeleteFunc(slices.Clone(f.acked), func(p string) bool { return p != "early" }))
+	}
+	f.eventually(func() bool { return len(f.acked)-early() >= len(streams) })
+	f.locked(func() {
+		if early() > client.AcksAtOnce {
+			t.Errorf("%d early positions were on their way at once", early())
+		}
+	})
 }
 
 func TestRefusedAckEndsTheStream(t *testing.T) {

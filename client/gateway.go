@@ -1,11 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
@@ -14,10 +14,14 @@ const gatewaySilence = 4 * time.Second
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
 func (c *Client) readGateway(ctx context.Context, s *Stream) error {
-	for {
+	for failures := 1; ; failures++ {
 		address, _ := c.conn.pick()
+		from := s.request.Position
 		err := c.readThrough(ctx, address, s)
-		if merge.Final(err) || !wait.Sleep(ctx, retryDelay) {
+		if !bytes.Equal(from, s.request.Position) {
+			failures = 1
+		}
+		if merge.Final(err) || !retries.Sleep(ctx, failures) {
 			return err
 		}
 		c.conn.failed(address)

@@ -43,6 +43,10 @@ type fakeCluster struct {
 	tokens     []string
 	reading    int
 
+	// stored, if set, holds up Ack until it is closed.
+	stored   chan struct{}
+	ackCalls int
+
 	// protocol is what Open answers with, if set.
 	protocol uint32
 	// Leases are granted unless withheld, and reported as displaced if that is set.
@@ -201,7 +205,16 @@ func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fai
 	})
 }
 
-func (c *fakeCluster) Ack(_ context.Context, request *fairfeedv1.AckRequest) (_ *fairfeedv1.AckResponse, err error) {
+func (c *fakeCluster) Ack(ctx context.Context, request *fairfeedv1.AckRequest) (_ *fairfeedv1.AckResponse, err error) {
+	var stored chan struct{}
+	c.locked(func() { stored, c.ackCalls = c.stored, c.ackCalls+1 })
+	if stored != nil {
+		select {
+		case <-stored:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	c.locked(func() {
 		if len(c.ackErrors) > 0 {
 			err, c.ackErrors = c.ackErrors[0], c.ackErrors[1:]

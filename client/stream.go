@@ -26,6 +26,9 @@ const (
 	defaultMemoryBytes = 1 << 30
 )
 
+// retries spaces the calls that follow a failure. Its jitter keeps a crowd of streams from returning in step.
+var retries = wait.Backoff{First: retryDelay, Max: time.Second}
+
 var errClosed = status.Error(codes.Canceled, "the stream is closed")
 
 // Options says where a stream starts and how it reads.
@@ -85,7 +88,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 	}
 	merge.ResumeAtStart(request, plan)
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{client: c, name: name}, request: request, life: life, cancel: cancel}
+	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{queue: c.acks, name: name}, request: request, life: life, cancel: cancel}
 	if !options.Peek {
 		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, cancel), make(chan struct{})
 		s.workers.Go(func() {
@@ -119,7 +122,8 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 
 func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	// Naming the session to replace keeps a try that timed out from fencing the next.
-	for request.ReplacesSession = new(uint64); ; {
+	request.ReplacesSession = new(uint64)
+	for tries := 1; ; tries++ {
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		plan, err := c.puller.Open(limited, request)
 		cancel()
@@ -129,7 +133,7 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 				"this client speaks protocol %d and the puller speaks %d: upgrade the pullers first", version.Protocol, max(plan.Protocol, 1))
 		case err == nil && plan.CurrentSession != nil:
 			request.ReplacesSession = plan.CurrentSession
-		case err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !wait.Sleep(ctx, retryDelay):
+		case err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !retries.Sleep(ctx, tries):
 			return plan, err
 		}
 	}
@@ -144,7 +148,7 @@ func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryByte
 			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
 			Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
 		}, s.request, c.open)
-		if status.Code(err) != codes.Unavailable || !wait.Sleep(ctx, retryDelay) {
+		if status.Code(err) != codes.Unavailable || !retries.Sleep(ctx, 1) {
 			return err
 		}
 		address, _ := c.conn.pick()
