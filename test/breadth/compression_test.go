@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/encoding"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	_ "github.com/fairfeed/fairfeed/internal/base/compression"
+	_ "github.com/fairfeed/fairfeed/internal/front/server" // for its compressor
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
@@ -25,9 +25,7 @@ func BenchmarkCompression(b *testing.B) {
 		for i := range messages {
 			messages[i] = orders(random, rows)
 		}
-		for _, name := range []string{"gzip", "gzip-1", "gzip-klauspost", "zstd", "s2"} {
-			b.Run(fmt.Sprintf("rows=%d/%s", rows, name), func(b *testing.B) { roundTrip(b, encoding.GetCompressor(name), messages) })
-		}
+		b.Run(fmt.Sprint("rows=", rows), func(b *testing.B) { roundTrip(b, encoding.GetCompressor("gzip"), messages) })
 	}
 }
 
