@@ -74,8 +74,12 @@ func order(random *rand.Rand) []byte {
 		}
 		return name
 	}
-	number := func(bits int) []byte { return binary.LittleEndian.AppendUint64(nil, random.Uint64N(1<<bits))[:(bits+7)/8] }
-	moment := func() []byte { return binary.LittleEndian.AppendUint64(nil, 0x19bc_4c00_0000_0000+random.Uint64N(1<<41)) }
+	number := func(bits int) []byte {
+		return binary.LittleEndian.AppendUint64(nil, random.Uint64N(1<<bits))[:(bits+7)/8]
+	}
+	moment := func() []byte {
+		return binary.LittleEndian.AppendUint64(nil, 0x19bc_4c00_0000_0000+random.Uint64N(1<<41))
+	}
 	columns := [][]byte{
 		number(32), number(16), number(20), moment(), moment(),
 		[]byte(oneOf("pending", "paid", "paid", "shipped", "delivered", "refunded")), []byte(oneOf("USD", "USD", "EUR", "GBP")),

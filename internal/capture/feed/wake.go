@@ -2,6 +2,7 @@ package feed
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -12,17 +13,20 @@ import (
 // It may list some that are closed. A copy is not affected by later changes.
 type watchIndex struct {
 	tree *watchTree
-	// newer were opened after the tree was made. changes counts those, and the closed.
-	newer   []*Watch
-	changes int
+	// newer were opened after the tree was made. stale counts those, and the closed.
+	newer []*Watch
+	stale int
+	// wasted sums stale over the ticks since then.
+	wasted int
 }
 
-func (x *watchIndex) opened(w *Watch) { x.newer, x.changes = append(x.newer, w), x.changes+1 }
-func (x *watchIndex) closed()         { x.changes++ }
+func (x *watchIndex) opened(w *Watch) { x.newer, x.stale = append(x.newer, w), x.stale+1 }
+func (x *watchIndex) closed()         { x.stale++ }
 
-// renew starts a new tree once a sixteenth of the watches have come or gone.
+// renew starts a new tree once the looks at stale watches have cost about as much as sorting them all.
 func (x *watchIndex) renew(all map[*Watch]struct{}) {
-	if x.tree == nil || x.changes > len(all)/16 {
+	x.wasted += x.stale
+	if x.tree == nil || x.wasted > len(all)*bits.Len(uint(len(all))) {
 		*x = watchIndex{tree: &watchTree{watches: slices.Collect(maps.Keys(all))}}
 	}
 }
