@@ -137,7 +137,9 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 func keepConnecting(ctx context.Context, config Config, connect func(*Puller) error) (*Puller, error) {
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
 		p := &Puller{config: config}
-		p.peers = peers.New(slices.Concat(p.sensed(), config.PeerOptions, []grpc.DialOption{grpc.WithInitialWindowSize(relayWindow(config.MemoryLimit))})...)
+		p.peers = peers.New(slices.Concat(config.PeerOptions, []grpc.DialOption{
+			grpc.WithContextDialer(p.sockets.Dial), grpc.WithInitialWindowSize(relayWindow(config.MemoryLimit)),
+		})...)
 		err := connect(p)
 		if err == nil {
 			return p, nil
@@ -164,7 +166,7 @@ func (p *Puller) memoryShare(sixteenths int64) int64 {
 
 func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
-	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, NodeOptions: p.sensed()}); err != nil {
+	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial}); err != nil {
 		return err
 	}
 	etcd := clientv3.Config{
@@ -213,7 +215,7 @@ func (p *Puller) assemble(now uint64) {
 	})
 	p.headroom = headroom.New(headroom.Config{
 		Self: config.Advertise, Memory: p.memoryShare(backfillShare), Echo: p.store.Echo, Logger: config.Logger,
-		Sockets: &p.sockets, InboundDelay: p.feed.InboundDelay,
+		Sockets: &p.sockets, InboundDelay: func() time.Duration { return max(p.feed.InboundDelay()-p.store.FeedRest(), 0) },
 		Standbys: func() int { return int(p.standbySlices.Load()) },
 	})
 	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}
@@ -253,11 +255,6 @@ func (p *Puller) Register(server grpc.ServiceRegistrar) {
 
 // Sense returns a listener through which the puller learns when its link is full.
 func (p *Puller) Sense(listener net.Listener) net.Listener { return p.sockets.Listen(listener) }
-
-// sensed does the same for the connections that the puller makes.
-func (p *Puller) sensed() []grpc.DialOption {
-	return []grpc.DialOption{grpc.WithContextDialer(p.sockets.Dial)}
-}
 
 // API returns the public service.
 func (p *Puller) API() fairfeedv1.FairfeedServer { return p.gateway }

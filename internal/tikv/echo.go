@@ -20,7 +20,7 @@ func (s *Store) Echo(ctx context.Context) (call func(context.Context) error, _ e
 	if len(nodes) == 0 {
 		return nil, errors.New("the store has no storage nodes")
 	}
-	conn, err := s.dial(nodes[rand.N(len(nodes))].Address, readsInFlightBytes)
+	conn, err := s.dial(nodes[rand.N(len(nodes))].Address)
 	if err != nil {
 		return nil, err
 	}

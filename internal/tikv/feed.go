@@ -12,6 +12,8 @@ import (
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
 const protocolVersion = "8.5.0"
 
+var feedFeatures = map[string]string{"features": "stream-multiplexing"}
+
 // Request registers a shard on a stream, or ends that registration.
 type Request struct {
 	// Group is the protocol's request id. A registration is named by its group and
@@ -33,8 +35,14 @@ type Stream interface {
 	Recv() (*Batch, error)
 }
 
+// messages is the part of grpc.ClientStream that a feed uses.
+type messages interface {
+	SendMsg(request any) error
+	RecvMsg(batch any) error
+}
+
 type feedStream struct {
-	stream grpc.ClientStream
+	stream messages
 	header *cdcpb.Header
 	batch  Batch
 }
@@ -45,26 +53,17 @@ func (s *Store) OpenStream(ctx context.Context, node uint64) (Stream, error) {
 	return s.dialStream(ctx, node)
 }
 
-func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error) {
-	address, err := s.locate(ctx, node)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := s.dial(address, feedInFlightBytes)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return s.openStream(ctx, conn)
-}
-
 func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn) (*feedStream, error) {
-	ctx = metadata.AppendToOutgoingContext(ctx, "features", "stream-multiplexing")
+	ctx = metadata.NewOutgoingContext(ctx, metadata.New(feedFeatures))
 	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}))
 	if err != nil {
 		return nil, err
 	}
-	return &feedStream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}, nil
+	return s.newFeedStream(stream), nil
+}
+
+func (s *Store) newFeedStream(stream messages) *feedStream {
+	return &feedStream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}
 }
 
 func (s *feedStream) Send(r Request) error {

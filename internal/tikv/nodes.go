@@ -18,8 +18,8 @@ const (
 	maxMessageBytes = 256 << 20
 	// windowBytes bounds what one stream buffers unread.
 	windowBytes = 1 << 20
-	// These bound what one connection has on the wire. History comes at the node's own pace, and would otherwise fill the network's queues.
-	feedInFlightBytes, readsInFlightBytes = 16 << 20, 1 << 20
+	// readsInFlightBytes bounds what one connection has on the wire. History comes at the node's own pace, and would otherwise fill the network's queues.
+	readsInFlightBytes = 1 << 20
 	// readGrace allows for a feed that is silent only because its packets were lost.
 	// Reads that the node is still serving would give up their slots too early.
 	readGrace = time.Second
@@ -121,17 +121,17 @@ func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, er
 	n := s.mu.nodes[node]
 	var err error
 	if n.reads == nil {
-		n.reads, err = s.dial(n.address, readsInFlightBytes)
+		n.reads, err = s.dial(n.address)
 	}
 	return n.reads, err
 }
 
-func (s *Store) dial(address string, inFlightBytes int32) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
-		Reconnect,
+func (s *Store) dial(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		Reconnect, grpc.WithContextDialer(s.config.Dial),
 		grpc.WithTransportCredentials(s.credentials),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(inFlightBytes),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(readsInFlightBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
-	}, s.config.NodeOptions...)...)
+	)
 }

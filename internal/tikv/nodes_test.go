@@ -10,17 +10,15 @@ import (
 )
 
 // Hundreds of large pages on the wire would silence the live feeds behind them.
-func TestPagesGetASmallWindowAndFeedsALargeOne(t *testing.T) {
-	for name, test := range map[string]struct {
-		call func(context.Context, *Store)
-		want uint32
-	}{
-		"page":    {func(ctx context.Context, s *Store) { _, _ = s.ReadPage(ctx, PageRequest{Route: wholeRoute}) }, 1 << 20},
-		"history": {func(ctx context.Context, s *Store) { _ = s.History(ctx, someHistory, nil) }, 1 << 20},
-		"long history": {func(ctx context.Context, s *Store) {
+func TestEachConnectionHasASmallWindow(t *testing.T) {
+	const want = 1 << 20
+	for name, call := range map[string]func(context.Context, *Store){
+		"page":    func(ctx context.Context, s *Store) { _, _ = s.ReadPage(ctx, PageRequest{Route: wholeRoute}) },
+		"history": func(ctx context.Context, s *Store) { _ = s.History(ctx, someHistory, nil) },
+		"long history": func(ctx context.Context, s *Store) {
 			_ = s.History(ctx, HistoryRequest{Route: wholeRoute, Long: true}, nil)
-		}, 16 << 20},
-		"feed": {func(ctx context.Context, s *Store) { _, _ = s.OpenStream(ctx, wholeRoute.Node) }, 16 << 20},
+		},
+		"feed": func(ctx context.Context, s *Store) { _, _ = s.OpenStream(ctx, wholeRoute.Node) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, err := net.Listen("tcp", "127.0.0.1:0")
@@ -28,9 +26,9 @@ func TestPagesGetASmallWindowAndFeedsALargeOne(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer func() { _ = node.Close() }()
-			go test.call(t.Context(), connect(t, &fakeStore{nodeAddress: node.Addr().String()}))
-			if got := offeredWindow(t, node); got != test.want {
-				t.Errorf("the node may send %d bytes unanswered, want %d", got, test.want)
+			go call(t.Context(), connect(t, &fakeStore{nodeAddress: node.Addr().String()}))
+			if got := offeredWindow(t, node); got != want {
+				t.Errorf("the node may send %d bytes unanswered, want %d", got, want)
 			}
 		})
 	}

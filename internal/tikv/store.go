@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -24,10 +25,13 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/fairfeed/fairfeed/internal/tikv/duplex"
 )
 
 const (
 	placementTimeout = 2 * time.Second
+	connectTimeout   = 2 * time.Second
 	connectAttempts  = 2
 	// statisticsConnections bounds what a burst of creates asks of the placement server at once.
 	statisticsConnections = 16
@@ -36,7 +40,7 @@ const (
 // Reconnect replaces gRPC's default, which backs off for up to two minutes.
 var Reconnect = grpc.WithConnectParams(grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-	MinConnectTimeout: 2 * time.Second,
+	MinConnectTimeout: connectTimeout,
 })
 
 // TLSFiles names the PEM files for reaching the store and etcd. Without CA, connections are plain text.
@@ -58,8 +62,8 @@ type Config struct {
 	TLS TLSFiles
 	// ResourceGroup, if set, is the store's resource group that snapshot pages are charged to.
 	ResourceGroup string
-	// NodeOptions apply to the connections to storage nodes.
-	NodeOptions []grpc.DialOption
+	// Dial, if set, makes the connections to storage nodes.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Store is a client of one store. It is safe for concurrent use.
@@ -70,6 +74,7 @@ type Store struct {
 	clusterID   uint64
 	credentials credentials.TransportCredentials
 	safepoints  safepointReader
+	pacer       duplex.Pacer
 	stop        context.CancelFunc
 	// hasKeyspaces is nil until a node has said whether it runs API v2.
 	hasKeyspaces atomic.Pointer[bool]
@@ -87,6 +92,9 @@ type Store struct {
 // Connect fails if the placement server does not answer within a few seconds,
 // and with FAILED_PRECONDITION if it is too old.
 func Connect(ctx context.Context, cfg Config) (*Store, error) {
+	if cfg.Dial == nil {
+		cfg.Dial = dialTCP
+	}
 	s := &Store{config: cfg, credentials: insecure.NewCredentials()}
 	tlsConfig, err := cfg.TLS.Load()
 	if err != nil {

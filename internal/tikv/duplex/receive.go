@@ -1,0 +1,229 @@
+package duplex
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+)
+
+// A server that has been quiet for pingTicks is pinged, and given up at deadTicks.
+// The ticks are this stream's own, so a pause of the puller is not the server's silence.
+const (
+	keepaliveTick        = time.Second
+	pingTicks, deadTicks = 10, 15
+)
+
+var errUnanswered = errors.New("the server does not answer pings")
+
+// inbound belongs to the goroutine that receives.
+type inbound struct {
+	buffer *bufio.Reader
+	credit credit
+	// data is what is left of the last frame, and joined the last message, or prefix, that spanned several.
+	data, joined []byte
+	// between says that nothing of the next message has come.
+	between    bool
+	quietTicks int
+}
+
+// Recv returns the next message, which is valid until the next call. It returns io.EOF if the server ends the call without an error.
+func (s *Stream) Recv() ([]byte, error) {
+	s.in.between = len(s.in.data) == 0
+	prefix, err := s.take(prefixBytes)
+	if err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(prefix[1:]))
+	switch {
+	case prefix[0] != 0:
+		return nil, s.fail(status.Error(codes.Internal, "the server compressed a message without being asked to"))
+	case size > s.call.MaxMessageBytes:
+		return nil, s.fail(status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", size, s.call.MaxMessageBytes))
+	}
+	return s.take(size)
+}
+
+// take returns the stream's next bytes. It copies them only if they span frames.
+func (s *Stream) take(size int) (taken []byte, _ error) {
+	in := &s.in
+	bufpool.Put(in.joined)
+	in.joined = nil
+	for len(in.joined) < size {
+		switch {
+		case len(in.data) == 0:
+			err := s.readFrame()
+			if err != nil {
+				return nil, s.fail(err)
+			}
+		case in.joined == nil && len(in.data) >= size:
+			taken, in.data = in.data[:size], in.data[size:]
+			return taken, nil
+		case in.joined == nil:
+			in.joined = bufpool.Get(size)
+		default:
+			count := min(size-len(in.joined), len(in.data))
+			in.joined, in.data = append(in.joined, in.data[:count]...), in.data[count:]
+		}
+	}
+	return in.joined, nil
+}
+
+func (s *Stream) readFrame() error {
+	if s.in.between && s.in.buffer.Buffered() == 0 {
+		s.in.credit.drained()
+	}
+	err := s.replenish()
+	if err != nil {
+		return err
+	}
+	frame, err := s.framer.ReadFrame()
+	if errors.Is(err, io.EOF) {
+		return status.Error(codes.Unavailable, "the server closed the connection")
+	} else if err != nil {
+		return err
+	}
+	switch f := frame.(type) {
+	case *http2.DataFrame:
+		s.in.data, s.in.between = f.Data(), false
+		s.in.credit.spend(int(f.Length))
+		if f.StreamEnded() {
+			return status.Error(codes.Internal, "the server ended the call without a status")
+		}
+	case *http2.MetaHeadersFrame:
+		return outcome(f)
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			return s.write(func() error { return s.settleLocked(f) })
+		}
+	case *http2.WindowUpdateFrame:
+		s.widen(f)
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			return s.write(func() error { return s.framer.WritePing(true, f.Data) })
+		}
+	case *http2.RSTStreamFrame:
+		return status.Errorf(codes.Unavailable, "the server reset the stream: %v", f.ErrCode)
+	case *http2.GoAwayFrame:
+		if f.LastStreamID < streamID || f.ErrCode != http2.ErrCodeNo {
+			return status.Errorf(codes.Unavailable, "the server is going away: %v %q", f.ErrCode, f.DebugData())
+		}
+	}
+	return nil
+}
+
+// outcome returns nil for the headers that begin a reply, and how the call ended for any others.
+func outcome(f *http2.MetaHeadersFrame) error {
+	fields := make(map[string]string)
+	for _, field := range f.Fields {
+		fields[field.Name] = field.Value
+	}
+	code, err := strconv.ParseUint(fields["grpc-status"], 10, 32)
+	switch {
+	case !f.StreamEnded() && fields[":status"] == "200":
+		return nil
+	case err != nil:
+		return status.Errorf(codes.Unknown, "the server's answer, with HTTP status %q, is not gRPC", fields[":status"])
+	case codes.Code(code) == codes.OK:
+		return io.EOF
+	}
+	message, err := url.PathUnescape(fields["grpc-message"])
+	if err != nil {
+		message = fields["grpc-message"]
+	}
+	return status.Error(codes.Code(code), message)
+}
+
+func (s *Stream) settleLocked(f *http2.SettingsFrame) error {
+	window, changed := f.Value(http2.SettingInitialWindowSize)
+	if changed {
+		s.out.streamWindow, s.out.initialWindow = s.out.streamWindow+int(window)-s.out.initialWindow, int(window)
+		s.widened.Raise()
+	}
+	return s.framer.WriteSettingsAck()
+}
+
+func (s *Stream) widen(f *http2.WindowUpdateFrame) {
+	s.out.Lock()
+	defer s.out.Unlock()
+	if f.StreamID == streamID {
+		s.out.streamWindow += int(f.Increment)
+	} else {
+		s.out.connWindow += int(f.Increment)
+	}
+	s.widened.Raise()
+}
+
+// replenish lets the server send more, if it is time to.
+func (s *Stream) replenish() error {
+	bytes, rest := s.in.credit.renew(s.call.Pacer.Rest(), s.sinceSend)
+	if bytes == 0 {
+		return nil
+	}
+	if rest > 0 {
+		s.rest(rest)
+	}
+	return s.write(func() error {
+		return errors.Join(s.framer.WriteWindowUpdate(0, uint32(bytes)), s.framer.WriteWindowUpdate(streamID, uint32(bytes)))
+	})
+}
+
+// rest ends early at a Send, whose answer is awaited.
+func (s *Stream) rest(d time.Duration) {
+	for over := time.After(d); s.sinceSend() >= d; {
+		select {
+		case <-s.sent:
+		case <-over:
+			return
+		case <-s.life.Done():
+			return
+		}
+	}
+}
+
+func (s *Stream) sinceSend() time.Duration {
+	s.out.Lock()
+	defer s.out.Unlock()
+	return time.Since(s.out.lastSend)
+}
+
+// socket reads a stream's connection, and keeps it alive.
+type socket struct{ *Stream }
+
+func (s socket) Read(p []byte) (int, error) {
+	for {
+		n, err := s.conn.Read(p)
+		if n > 0 {
+			s.in.quietTicks = 0
+			if n < denseBytes/8 && s.sinceSend() > maxRest { // a rest saves nothing on large reads, or on answers
+				s.call.Pacer.count()
+			}
+			return n, nil
+		}
+		if !os.IsTimeout(err) {
+			return 0, err
+		}
+		s.in.quietTicks++
+		err = s.conn.SetReadDeadline(time.Now().Add(keepaliveTick))
+		switch s.in.quietTicks {
+		case pingTicks:
+			err = s.write(func() error { return s.framer.WritePing(false, [8]byte{}) })
+		case deadTicks:
+			err = errUnanswered
+		}
+		if err != nil {
+			return 0, fmt.Errorf("after %d quiet seconds: %w", s.in.quietTicks, err)
+		}
+	}
+}
