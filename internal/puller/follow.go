@@ -98,13 +98,7 @@ func (p *Puller) followAssigned() keys.Set {
 	p.feed.SetSlices(spans)
 	p.standBy(view, subs)
 	for _, point := range p.resumePoints(view, wanted, subs) {
-		set := wanted.Clip(point.Range)
-		owner := view.Layout.Slices[slices.Index(spans, point.Range)].Pullers[0]
-		if owner == p.config.Advertise || view.Awaited(p.config.Advertise).Overlaps(point.Range) {
-			p.feed.Follow(set, point.TS)
-		} else if relay := p.feed.StartRelay(set, point.TS); relay != nil {
-			go p.relayFrom(owner, relay)
-		}
+		p.feed.Follow(wanted.Clip(point.Range), point.TS)
 	}
 	p.followCost = time.Since(began)
 	return wanted

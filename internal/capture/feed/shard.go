@@ -13,7 +13,6 @@ import (
 
 const (
 	unfollowed keyspace.State = iota
-	relayed                   // its changes come from its owner
 	lookingUp                 // the router is asking for its route
 	backingOff                // in Feed.retries
 	parked                    // its node is down

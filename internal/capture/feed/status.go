@@ -32,7 +32,7 @@ func (f *Feed) Count(set keys.Set) *fairfeedv1.ShardCounts {
 	}
 	f.mu.Unlock()
 	counts := &fairfeedv1.ShardCounts{
-		Live: uint64(states[live] + states[polled] + states[relayed]), Queued: uint64(states[queued]), CatchingUp: uint64(states[catchingUp]),
+		Live: uint64(states[live] + states[polled]), Queued: uint64(states[queued]), CatchingUp: uint64(states[catchingUp]),
 		Retrying: uint64(states[lookingUp] + states[backingOff] + states[parked]),
 	}
 	counts.Total = counts.Live + counts.Queued + counts.CatchingUp + counts.Retrying
@@ -102,8 +102,6 @@ func (f *Feed) waitingForLocked(s *shard) string {
 			return fmt.Sprintf("a transaction, open for at least %s", tso.Sub(f.Now(), s.checkpoint()).Round(time.Second))
 		}
 		return `its next poll: the store's feed does not carry the writes of a shard with keys that begin with "r"`
-	case relayed:
-		return "its owner"
 	case catchingUp:
 		what = "its catch-up scan"
 	case queued:

@@ -23,19 +23,15 @@ func (f *Feed) Follow(set keys.Set, ts uint64) {
 	}
 }
 
-func (f *Feed) holesLocked(set keys.Set) (holes keys.Set) {
+func (f *Feed) followLocked(set keys.Set, ts uint64) {
+	ts = max(min(ts, f.Now()), f.log.Floor(), f.forgottenTS)
+	var holes keys.Set
 	for _, s := range f.table.Find(set, func(leaf *keyspace.Summary) bool { return leaf.States[unfollowed] > 0 }) {
 		if s.State() == unfollowed {
 			holes = append(holes, set.Clip(s.Span())...)
 		}
 	}
-	return holes
-}
-
-func (f *Feed) followLocked(set keys.Set, ts uint64) {
-	ts = max(min(ts, f.Now()), f.log.Floor(), f.forgottenTS)
-	f.takeOverLocked(set)
-	now, holes := time.Now(), f.holesLocked(set)
+	now := time.Now()
 	for _, hole := range holes {
 		s := f.isolateLocked(hole)[0]
 		s.attempt, s.start = &attempt{began: now}, ts

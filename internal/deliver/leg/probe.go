@@ -47,9 +47,6 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	case resolved <= since:
 		resolved, delay = ts, delay+coldStart
 	}
-	if shards.Relayed(ranges) {
-		delay += coldStart
-	}
 	if since > ts {
 		delay += tso.Sub(since, ts) + time.Duration(shards.Count(ranges).Total)*storeReadPerShard
 	}

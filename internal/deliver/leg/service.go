@@ -37,7 +37,6 @@ type Feed interface {
 	Now() uint64
 	Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.Watch
 	Coverage(set keys.Set, previousValues bool) (since, resolved uint64)
-	Relayed(set keys.Set) bool
 	Count(set keys.Set) *fairfeedv1.ShardCounts
 	Load(set keys.Set) []*peerv1.LoadSample
 	ChangesPerSecond() float64

@@ -74,120 +74,7 @@ func (x LegReport_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LegReport_Phase.Descriptor instead.
 func (LegReport_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6, 0}
-}
-
-type RelayRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []*v1.KeyRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayRequest) Reset() {
-	*x = RelayRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayRequest) ProtoMessage() {}
-
-func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
-func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *RelayRequest) GetRanges() []*v1.KeyRange {
-	if x != nil {
-		return x.Ranges
-	}
-	return nil
-}
-
-func (x *RelayRequest) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-type RelayResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Changes []byte                 `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// The stream has had every change above since, and at or below resolved.
-	Since         uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Resolved      uint64 `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayResponse) Reset() {
-	*x = RelayResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayResponse) ProtoMessage() {}
-
-func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
-func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *RelayResponse) GetChanges() []byte {
-	if x != nil {
-		return x.Changes
-	}
-	return nil
-}
-
-func (x *RelayResponse) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *RelayResponse) GetResolved() uint64 {
-	if x != nil {
-		return x.Resolved
-	}
-	return 0
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type InspectRequest struct {
@@ -201,7 +88,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +100,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +113,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *InspectRequest) GetSubscriptions() []string {
@@ -256,7 +143,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +155,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +168,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *InspectResponse) GetPuller() *v1.PullerStatus {
@@ -334,7 +221,7 @@ type SubscriptionReport struct {
 
 func (x *SubscriptionReport) Reset() {
 	*x = SubscriptionReport{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +233,7 @@ func (x *SubscriptionReport) String() string {
 func (*SubscriptionReport) ProtoMessage() {}
 
 func (x *SubscriptionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +246,7 @@ func (x *SubscriptionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionReport.ProtoReflect.Descriptor instead.
 func (*SubscriptionReport) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubscriptionReport) GetName() string {
@@ -407,7 +294,7 @@ type Resolved struct {
 
 func (x *Resolved) Reset() {
 	*x = Resolved{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +306,7 @@ func (x *Resolved) String() string {
 func (*Resolved) ProtoMessage() {}
 
 func (x *Resolved) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +319,7 @@ func (x *Resolved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolved.ProtoReflect.Descriptor instead.
 func (*Resolved) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Resolved) GetSlice() *v1.KeyRange {
@@ -475,7 +362,7 @@ type LegReport struct {
 
 func (x *LegReport) Reset() {
 	*x = LegReport{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +374,7 @@ func (x *LegReport) String() string {
 func (*LegReport) ProtoMessage() {}
 
 func (x *LegReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +387,7 @@ func (x *LegReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegReport.ProtoReflect.Descriptor instead.
 func (*LegReport) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LegReport) GetPart() uint32 {
@@ -606,7 +493,7 @@ type ScanCost struct {
 
 func (x *ScanCost) Reset() {
 	*x = ScanCost{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +505,7 @@ func (x *ScanCost) String() string {
 func (*ScanCost) ProtoMessage() {}
 
 func (x *ScanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +518,7 @@ func (x *ScanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCost.ProtoReflect.Descriptor instead.
 func (*ScanCost) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanCost) GetNodeId() uint64 {
@@ -663,7 +550,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +562,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +575,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 type LoadResponse struct {
@@ -701,7 +588,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +600,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +613,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LoadResponse) GetSamples() []*LoadSample {
@@ -749,7 +636,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +648,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +661,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadSample) GetStart() []byte {
@@ -809,14 +696,7 @@ var File_fairfeed_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"S\n" +
-	"\fRelayRequest\x12-\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"[\n" +
-	"\rRelayResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x01(\fR\achanges\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x1a\n" +
-	"\bresolved\x18\x03 \x01(\x04R\bresolved\"P\n" +
+	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"P\n" +
 	"\x0eInspectRequest\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\tR\rsubscriptions\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\"\xac\x02\n" +
@@ -870,11 +750,10 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12,\n" +
 	"\x12changes_per_second\x18\x03 \x01(\x01R\x10changesPerSecond\x12\x18\n" +
-	"\areaders\x18\x04 \x01(\rR\areaders2\xe9\x01\n" +
+	"\areaders\x18\x04 \x01(\rR\areaders2\x9d\x01\n" +
 	"\x04Peer\x12N\n" +
 	"\aInspect\x12 .fairfeed.peer.v1.InspectRequest\x1a!.fairfeed.peer.v1.InspectResponse\x12E\n" +
-	"\x04Load\x12\x1d.fairfeed.peer.v1.LoadRequest\x1a\x1e.fairfeed.peer.v1.LoadResponse\x12J\n" +
-	"\x05Relay\x12\x1e.fairfeed.peer.v1.RelayRequest\x1a\x1f.fairfeed.peer.v1.RelayResponse0\x01B:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
+	"\x04Load\x12\x1d.fairfeed.peer.v1.LoadRequest\x1a\x1e.fairfeed.peer.v1.LoadResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_fairfeed_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -889,53 +768,48 @@ func file_fairfeed_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_peer_v1_peer_proto_goTypes = []any{
 	(LegReport_Phase)(0),       // 0: fairfeed.peer.v1.LegReport.Phase
-	(*RelayRequest)(nil),       // 1: fairfeed.peer.v1.RelayRequest
-	(*RelayResponse)(nil),      // 2: fairfeed.peer.v1.RelayResponse
-	(*InspectRequest)(nil),     // 3: fairfeed.peer.v1.InspectRequest
-	(*InspectResponse)(nil),    // 4: fairfeed.peer.v1.InspectResponse
-	(*SubscriptionReport)(nil), // 5: fairfeed.peer.v1.SubscriptionReport
-	(*Resolved)(nil),           // 6: fairfeed.peer.v1.Resolved
-	(*LegReport)(nil),          // 7: fairfeed.peer.v1.LegReport
-	(*ScanCost)(nil),           // 8: fairfeed.peer.v1.ScanCost
-	(*LoadRequest)(nil),        // 9: fairfeed.peer.v1.LoadRequest
-	(*LoadResponse)(nil),       // 10: fairfeed.peer.v1.LoadResponse
-	(*LoadSample)(nil),         // 11: fairfeed.peer.v1.LoadSample
-	(*v1.KeyRange)(nil),        // 12: fairfeed.v1.KeyRange
-	(*v1.PullerStatus)(nil),    // 13: fairfeed.v1.PullerStatus
-	(*v1.NodeStatus)(nil),      // 14: fairfeed.v1.NodeStatus
-	(*v1.QueueStatus)(nil),     // 15: fairfeed.v1.QueueStatus
-	(*v1.ShardCounts)(nil),     // 16: fairfeed.v1.ShardCounts
-	(*v1.ShardStatus)(nil),     // 17: fairfeed.v1.ShardStatus
+	(*InspectRequest)(nil),     // 1: fairfeed.peer.v1.InspectRequest
+	(*InspectResponse)(nil),    // 2: fairfeed.peer.v1.InspectResponse
+	(*SubscriptionReport)(nil), // 3: fairfeed.peer.v1.SubscriptionReport
+	(*Resolved)(nil),           // 4: fairfeed.peer.v1.Resolved
+	(*LegReport)(nil),          // 5: fairfeed.peer.v1.LegReport
+	(*ScanCost)(nil),           // 6: fairfeed.peer.v1.ScanCost
+	(*LoadRequest)(nil),        // 7: fairfeed.peer.v1.LoadRequest
+	(*LoadResponse)(nil),       // 8: fairfeed.peer.v1.LoadResponse
+	(*LoadSample)(nil),         // 9: fairfeed.peer.v1.LoadSample
+	(*v1.PullerStatus)(nil),    // 10: fairfeed.v1.PullerStatus
+	(*v1.NodeStatus)(nil),      // 11: fairfeed.v1.NodeStatus
+	(*v1.QueueStatus)(nil),     // 12: fairfeed.v1.QueueStatus
+	(*v1.ShardCounts)(nil),     // 13: fairfeed.v1.ShardCounts
+	(*v1.ShardStatus)(nil),     // 14: fairfeed.v1.ShardStatus
+	(*v1.KeyRange)(nil),        // 15: fairfeed.v1.KeyRange
 }
 var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
-	12, // 0: fairfeed.peer.v1.RelayRequest.ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 1: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
-	5,  // 2: fairfeed.peer.v1.InspectResponse.subscriptions:type_name -> fairfeed.peer.v1.SubscriptionReport
-	14, // 3: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
-	15, // 4: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
-	8,  // 5: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
-	6,  // 6: fairfeed.peer.v1.SubscriptionReport.resolved:type_name -> fairfeed.peer.v1.Resolved
-	16, // 7: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
-	17, // 8: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	7,  // 9: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
-	12, // 10: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
-	12, // 11: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
-	0,  // 12: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	11, // 13: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	3,  // 14: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	9,  // 15: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	1,  // 16: fairfeed.peer.v1.Peer.Relay:input_type -> fairfeed.peer.v1.RelayRequest
-	4,  // 17: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	10, // 18: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	2,  // 19: fairfeed.peer.v1.Peer.Relay:output_type -> fairfeed.peer.v1.RelayResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
+	3,  // 1: fairfeed.peer.v1.InspectResponse.subscriptions:type_name -> fairfeed.peer.v1.SubscriptionReport
+	11, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
+	12, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
+	6,  // 4: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
+	4,  // 5: fairfeed.peer.v1.SubscriptionReport.resolved:type_name -> fairfeed.peer.v1.Resolved
+	13, // 6: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
+	14, // 7: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	5,  // 8: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
+	15, // 9: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
+	15, // 10: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
+	0,  // 11: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
+	9,  // 12: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	1,  // 13: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	7,  // 14: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	2,  // 15: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	8,  // 16: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_peer_proto_init() }
@@ -949,7 +823,7 @@ func file_fairfeed_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_peer_proto_rawDesc), len(file_fairfeed_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

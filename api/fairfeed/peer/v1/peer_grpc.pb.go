@@ -23,7 +23,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_Inspect_FullMethodName = "/fairfeed.peer.v1.Peer/Inspect"
 	Peer_Load_FullMethodName    = "/fairfeed.peer.v1.Peer/Load"
-	Peer_Relay_FullMethodName   = "/fairfeed.peer.v1.Peer/Relay"
 )
 
 // PeerClient is the client API for Peer service.
@@ -35,8 +34,6 @@ type PeerClient interface {
 	Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*InspectResponse, error)
 	// Reports the work in the slices that this puller owns.
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
-	// Sends a standby the owner's log of some keys.
-	Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RelayResponse], error)
 }
 
 type peerClient struct {
@@ -67,25 +64,6 @@ func (c *peerClient) Load(ctx context.Context, in *LoadRequest, opts ...grpc.Cal
 	return out, nil
 }
 
-func (c *peerClient) Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RelayResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Relay_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RelayRequest, RelayResponse]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_RelayClient = grpc.ServerStreamingClient[RelayResponse]
-
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -95,8 +73,6 @@ type PeerServer interface {
 	Inspect(context.Context, *InspectRequest) (*InspectResponse, error)
 	// Reports the work in the slices that this puller owns.
 	Load(context.Context, *LoadRequest) (*LoadResponse, error)
-	// Sends a standby the owner's log of some keys.
-	Relay(*RelayRequest, grpc.ServerStreamingServer[RelayResponse]) error
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -112,9 +88,6 @@ func (UnimplementedPeerServer) Inspect(context.Context, *InspectRequest) (*Inspe
 }
 func (UnimplementedPeerServer) Load(context.Context, *LoadRequest) (*LoadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Load not implemented")
-}
-func (UnimplementedPeerServer) Relay(*RelayRequest, grpc.ServerStreamingServer[RelayResponse]) error {
-	return status.Error(codes.Unimplemented, "method Relay not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -173,17 +146,6 @@ func _Peer_Load_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Peer_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(RelayRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(PeerServer).Relay(m, &grpc.GenericServerStream[RelayRequest, RelayResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_RelayServer = grpc.ServerStreamingServer[RelayResponse]
-
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,12 +162,6 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Peer_Load_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Relay",
-			Handler:       _Peer_Relay_Handler,
-			ServerStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "fairfeed/peer/v1/peer.proto",
 }
