@@ -92,6 +92,7 @@ func (n *node) endCatchUpLocked(s *shard) {
 	a.slot.Release()
 	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)
+	n.awaitListingLocked(s)
 	a.inDoubt = n.feed.output.previousValues.Load() && s.rows.HoldsInsert()
 	if !a.inDoubt {
 		n.initializeLocked(s)

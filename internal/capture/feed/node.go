@@ -48,6 +48,7 @@ type node struct {
 	effects effects
 	// unverified lists the shards whose catch-ups await a history check; some may have moved on.
 	unverified []*shard
+	unlisted   []unlistedShard
 	// commits counts them all, to pick the load samples.
 	commits uint64
 	// warmth keeps the reads of warmLocked from being optimized away.

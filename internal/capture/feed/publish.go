@@ -114,6 +114,7 @@ func (f *Feed) gather(e *release) (overLimit bool) {
 		// This is against the order of the mutexes, so it must not wait. A busy node publishes for itself.
 		if n.mu.TryLock() {
 			n.publishLocked()
+			n.recoverRoundsLocked()
 			n.mu.Unlock()
 		} else {
 			n.overdue.Store(true)

@@ -1,6 +1,10 @@
 package feed
 
-import "github.com/fairfeed/fairfeed/internal/model/tso"
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
 
 // pulse is a stream's signs of life.
 type pulse struct {
@@ -15,6 +19,7 @@ type pulse struct {
 	// The ticks since any message, and since a resolved timestamp.
 	quietTicks, unresolvedTicks int
 	highTS                      uint64
+	heardAt                     time.Time
 	current, last               roundSummary
 }
 
@@ -32,7 +37,7 @@ func newPulse() pulse { return pulse{roundTicks: ticksPerSecond} }
 
 // heard reports whether ts is the highest so far.
 func (p *pulse) heard(ts uint64) bool {
-	p.unresolvedTicks = 0
+	p.unresolvedTicks, p.heardAt = 0, time.Now()
 	if ts <= p.highTS {
 		return false
 	}

@@ -99,6 +99,7 @@ func (n *node) registerLocked(g grant) {
 		s.group++
 	}
 	s.attempt.slot, s.attempt.quietTicks, s.attempt.inDoubt, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
+	s.attempt.registeredAt = time.Now()
 	n.shards.add(s.route.Name(), s)
 	n.effects.registered = append(n.effects.registered, s)
 	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.checkpoint()})

@@ -67,8 +67,9 @@ type attempt struct {
 	retrySameAt time.Time
 	// ticket is its place in the scheduler's queue, and slot the same as its node came to know it.
 	ticket, slot *slots.Ticket
-	// nodeTS is the highest timestamp that its node had resolved when it was registered there.
-	nodeTS uint64
+	// nodeTS is the highest timestamp that its node had resolved when it was registered there, at registeredAt.
+	nodeTS       uint64
+	registeredAt time.Time
 	// evenInDoubt says that it is registered again to test a silent node.
 	evenInDoubt bool
 	// abandoned says that the shard is no longer followed.

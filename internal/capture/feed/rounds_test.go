@@ -1,0 +1,69 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+func TestRecoveredShardThatMissesARoundIsRegisteredAgain(t *testing.T) {
+	const interval = time.Second
+	for name, test := range map[string]struct {
+		catchUp                      time.Duration
+		roundComesAfter, listed, old bool
+		again                        bool
+	}{
+		"the round comes during its catch-up": {catchUp: interval / 10, again: true},
+		"the round's list is older than it":   {catchUp: interval / 10, roundComesAfter: true, again: true},
+		"the round lists it":                  {catchUp: interval / 10, roundComesAfter: true, listed: true},
+		"its catch-up is slow":                {catchUp: interval / 2},
+		"a lock would hold it anyway":         {catchUp: interval / 10, old: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.startLive(left, right)
+				first := r.Now()
+				second := tso.Add(first, interval)
+				r.resolve(first, left, right)
+				r.reject(right, tikv.ShardError{Reason: tikv.NotLeader, LeaderNode: right.Node})
+				r.routerTurn(tikv.MaxLookup)
+				registration := fmt.Sprintf("%d from %d", right.Shard, first)
+				r.wantRegistrations(right.Node, registration)
+
+				r.pass(test.catchUp)
+				if !test.roundComesAfter {
+					r.resolve(second, left)
+				}
+				if test.old {
+					r.send(right, prewrite("n", "1", first+1))
+				}
+				r.send(right, initialized)
+				r.readSafepoint(0)
+				if test.roundComesAfter {
+					r.resolve(second, left)
+				}
+				if test.listed {
+					r.resolve(second, right)
+				}
+				r.pass(PublishInterval)
+				r.publishOnce()
+				if !test.again {
+					r.wantRegistrations(right.Node)
+					return
+				}
+				r.wantCoverage(right.Range, 100, first)
+				r.wantRegistrations(right.Node, registration)
+				r.resolve(tso.Add(second, interval), left)
+				r.send(right, initialized)
+				r.readSafepoint(0)
+				r.pass(PublishInterval)
+				r.publishOnce()
+				r.wantCoverage(right.Range, 100, second)
+				r.wantRegistrations(right.Node) // once is enough, whatever else it misses
+			})
+		})
+	}
+}
