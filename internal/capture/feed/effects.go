@@ -73,11 +73,7 @@ func (n *node) publishLocked() {
 	}
 	for ids := range slices.Chunk(e.listed, shardsPerPass) {
 		members := n.findLocked(ids)
-		for _, m := range members[:len(ids)] {
-			if m != nil && m.cell.Raise(m.shard, m.resolved) {
-				o.advanced = true
-			}
-		}
+		n.showListedLocked(slices.DeleteFunc(members[:len(ids)], func(m *member) bool { return m == nil }))
 	}
 	for _, r := range e.rejections {
 		f.showResolvedLocked(r.shard) // it has left the roster
@@ -97,6 +93,23 @@ func (f *Feed) showResolvedLocked(s *shard) {
 		s.Publish(s.resolved)
 		f.output.advanced = true
 	}
+}
+
+// showListedLocked is showResolvedLocked for many, in loops whose cache misses overlap.
+func (n *node) showListedLocked(listed []*member) {
+	for _, m := range listed {
+		if m.cell.Stale() {
+			m.cell = m.shard.Cell()
+		}
+	}
+	var sum uint64
+	for _, m := range listed {
+		sum += m.cell.Published()
+	}
+	for _, m := range listed {
+		m.cell.Raise(m.resolved)
+	}
+	n.warmth, n.feed.output.advanced = n.warmth+sum, true
 }
 
 // warnLocked tells the affected watches that the log lacks some of their changes at or below ts.

@@ -46,24 +46,25 @@ func (p *Place[E]) Publish(resolved uint64) {
 }
 
 // Cell remembers where one entry's resolved timestamp is, so that raising it need not visit the entry.
-// The zero value is ready.
-type Cell[E Entry[E]] struct {
+// The zero value is stale.
+type Cell[E any] struct {
 	leaf  *leaf[E]
 	shape uint32
 	slot  uint16
 }
 
-// Raise publishes resolved for entry, and reports whether that was an advance.
-func (c *Cell[E]) Raise(entry E, resolved uint64) bool {
-	if c.leaf == nil || c.leaf.shape != c.shape {
-		p := entry.place()
-		*c = Cell[E]{p.leaf, p.leaf.shape, p.slot}
-	}
-	if resolved <= c.leaf.resolved[c.slot] {
-		return false
-	}
-	c.leaf.resolved[c.slot], c.leaf.lowestKnown = resolved, false
-	return true
+// Cell returns one that is good until the entry's leaf changes shape.
+func (p *Place[E]) Cell() Cell[E] { return Cell[E]{p.leaf, p.leaf.shape, p.slot} }
+
+// Stale reports whether the entry may have moved.
+func (c *Cell[E]) Stale() bool { return c.leaf == nil || c.leaf.shape != c.shape }
+
+// Published is that of the entry.
+func (c *Cell[E]) Published() uint64 { return c.leaf.resolved[c.slot] }
+
+// Raise publishes resolved, if that is an advance.
+func (c *Cell[E]) Raise(resolved uint64) {
+	c.leaf.resolved[c.slot], c.leaf.lowestKnown = max(c.leaf.resolved[c.slot], resolved), false
 }
 
 func (p *Place[E]) SetSince(ts uint64) {

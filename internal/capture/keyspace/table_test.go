@@ -80,7 +80,11 @@ func TestTableAgreesWithAList(t *testing.T) {
 			s.SetState(State(random.IntN(int(Removed))))
 			other, ts := list[random.IntN(len(list))], random.Uint64N(1e6)
 			before := other.Published()
-			if other.cell.Raise(other, ts) != (ts > before) || other.Published() != max(ts, before) {
+			if other.cell.Stale() {
+				other.cell = other.Cell()
+			}
+			other.cell.Raise(ts)
+			if other.Published() != max(ts, before) {
 				t.Fatalf("seed %d, step %d: raising %v from %d to %d gave %d", seed, step, other.Span(), before, ts, other.Published())
 			}
 			mostLeaves = max(mostLeaves, len(table.leaves))
