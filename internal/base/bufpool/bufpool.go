@@ -13,22 +13,37 @@ const maxBits = 22
 // pools[n] holds buffers with a capacity of at least 1<<n.
 var pools [maxBits + 1]sync.Pool
 
-// Get returns an empty buffer with room for size bytes, and for less than four times as many.
-func Get(size int) []byte {
-	n := bits.Len(uint(max(size, 1) - 1))
+// Pool is the same buffers in the form in which gRPC wants them.
+type Pool struct{}
+
+// Get returns a buffer of that length, with whatever it last held.
+func (Pool) Get(length int) *[]byte {
+	n := bits.Len(uint(max(length, 1) - 1))
 	if n > maxBits {
-		return make([]byte, 0, size)
+		return new(make([]byte, length))
 	}
-	if buffer, ok := pools[n].Get().(*[]byte); ok {
-		return (*buffer)[:0]
+	buffer, ok := pools[n].Get().(*[]byte)
+	if !ok {
+		return new(make([]byte, length, 1<<n))
 	}
-	return make([]byte, 0, 1<<n)
+	*buffer = (*buffer)[:length]
+	return buffer
 }
+
+// Put takes a buffer that nothing refers to any more.
+func (Pool) Put(buffer *[]byte) {
+	if size := cap(*buffer); size > 0 && size <= 1<<maxBits {
+		pools[bits.Len(uint(size))-1].Put(buffer)
+	}
+}
+
+// Get returns an empty buffer with room for size bytes, and for less than four times as many.
+func Get(size int) []byte { return (*Pool{}.Get(size))[:0] }
 
 // Put takes a buffer that nothing refers to any more. It is optional.
 func Put(buffer []byte) {
-	if n := bits.Len(uint(cap(buffer))) - 1; n >= 0 && cap(buffer) <= 1<<maxBits {
-		pools[n].Put(new(buffer)) // &buffer would allocate even for nil
+	if cap(buffer) > 0 {
+		Pool{}.Put(new(buffer)) // &buffer would allocate even for nil
 	}
 }
 
