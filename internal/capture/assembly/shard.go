@@ -62,6 +62,9 @@ func (s *Shard) Bytes() int64 { return s.counted }
 // Empty reports whether, as of the last Recount, it holds nothing that a resolved timestamp would end.
 func (s *Shard) Empty() bool { return s.counted == 0 && s.rare == nil }
 
+// Warm reads the memory that its next commit will write. The caller must keep the result.
+func (s *Shard) Warm() (junk uint64) { return s.seen.Warm() }
+
 // Recount returns by how much its memory has grown since the last call.
 func (s *Shard) Recount() (grown int64) {
 	grown = s.rowBytes + int64(s.seen.Len())*seen.EntryBytes - s.counted

@@ -37,6 +37,7 @@ func (n *node) eventsLocked(events []tikv.Event) error {
 	for i, m := range members[:len(events)] {
 		if m != nil {
 			shards[i] = m.wake()
+			n.warmth += shards[i].rows.Warm()
 		}
 	}
 	n.warmth += n.locks.Warm(events)

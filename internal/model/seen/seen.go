@@ -59,6 +59,14 @@ func (s *Set) Add(hash, ts uint64) {
 	s.maxTS = max(s.maxTS, ts)
 }
 
+// Warm reads the memory that the next Add will write. The caller must keep the result.
+func (s *Set) Warm() (junk uint64) {
+	if spare := s.entries[len(s.entries):cap(s.entries)]; len(spare) > 0 {
+		return spare[0].ts
+	}
+	return 0
+}
+
 // AddAll remembers everything in other.
 func (s *Set) AddAll(other *Set) {
 	s.entries = append(s.entries, other.entries...)
