@@ -113,6 +113,9 @@ func pick(answers []*pullerv1.ProbeResponse, current, preferred int, at place) i
 			return math.MaxInt64
 		case answer == nil: // it may be too busy sending to answer, so only its leg's silence counts
 			return at.silent
+		case i != current && current >= 0 && at.age < time.Duration(answer.DelayMs)*time.Millisecond:
+			// A move loses the leg's place in every queue, and long delays swing as other pieces move. So the leg gets as long first.
+			return math.MaxInt64
 		case i != current:
 			cost += at.replay
 			cost += cost/2 + minGain

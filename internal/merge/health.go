@@ -23,6 +23,8 @@ type place struct {
 	replay time.Duration
 	// silent is how long its leg has had nothing to deliver.
 	silent time.Duration
+	// age is how long its leg has been open.
+	age time.Duration
 }
 
 // legHealth is what a leg's reader tells its monitor.
@@ -30,10 +32,10 @@ type legHealth struct {
 	// alarm wakes the monitor. Progress puts it off, so a healthy leg's monitor sleeps until the next comparison.
 	alarm *time.Timer
 
-	mu                                sync.Mutex
-	place                             place
-	delivering                        bool
-	lastHeard, lastProgress, compared time.Time
+	mu                                        sync.Mutex
+	place                                     place
+	delivering                                bool
+	opened, lastHeard, lastProgress, compared time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
 	// rest is the least time between comparisons that its puller asks for.
@@ -50,7 +52,7 @@ func (p *piece) place() place {
 
 func newLegHealth(at place) *legHealth {
 	now := time.Now()
-	return &legHealth{alarm: time.NewTimer(stallAfter), place: at, lastHeard: now, lastProgress: now, compared: now}
+	return &legHealth{alarm: time.NewTimer(stallAfter), place: at, opened: now, lastHeard: now, lastProgress: now, compared: now}
 }
 
 func (h *legHealth) received(rest time.Duration) {
@@ -83,6 +85,7 @@ func (h *legHealth) read() place {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	at := h.place
+	at.age = time.Since(h.opened)
 	if !h.delivering {
 		at.silent = time.Since(h.lastHeard)
 	}
