@@ -36,7 +36,8 @@ func isolate(ctx context.Context, s *scenario.Scenario, options *run.Options) er
 		return nil
 	}
 	defer context.AfterFunc(ctx, process.Terminate)()
-	if <-process.Done(); !cmd.ProcessState.Exited() {
+	<-process.Done()
+	if !cmd.ProcessState.Exited() {
 		return fmt.Errorf("the isolated lab ended: %v", cmd.ProcessState)
 	}
 	return exitStatus(cmd.ProcessState.ExitCode())

@@ -53,7 +53,8 @@ type Tally struct {
 // Violate records a broken promise.
 func (t *Tally) Violate(format string, args ...any) {
 	const maxExamples = 5
-	if t.Violations++; len(t.Examples) < maxExamples {
+	t.Violations++
+	if len(t.Examples) < maxExamples {
 		t.Examples = append(t.Examples, fmt.Sprintf(format, args...))
 	}
 }
@@ -233,7 +234,8 @@ func (c *Checker) Open() {
 		c.Rewinds++
 	}
 	if last := c.checkers[len(c.checkers)-1]; last != c {
-		if c.checkers = append(c.checkers, c); c.edition < 0 || c.edition < last.edition && last.saved {
+		c.checkers = append(c.checkers, c)
+		if c.edition < 0 || c.edition < last.edition && last.saved {
 			c.Violate("a stream opened at an edition that nobody asked for, or that its position had passed")
 		}
 	}

@@ -68,7 +68,8 @@ func (e *Editions) Change(ask func(last Edition) (Edition, error)) error {
 	next, err := ask(last)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.mu.asking = false; err == nil {
+	e.mu.asking = false
+	if err == nil {
 		e.mu.list = append(e.mu.list, next)
 	}
 	return err

@@ -47,7 +47,8 @@ func inRanges(ranges []*fairfeedv1.KeyRange, key []byte) bool {
 func Divides(parts []Keys, ranges []*fairfeedv1.KeyRange) bool {
 	var all []*fairfeedv1.KeyRange
 	for i, part := range parts {
-		if all = append(all, part.Ranges...); i == 0 {
+		all = append(all, part.Ranges...)
+		if i == 0 {
 			all = append(all, part.Hashed...)
 		}
 		if !SameKeys(part.Hashed, parts[0].Hashed) {

@@ -69,12 +69,14 @@ func (e *Editions) Finish(created Config, record *Record) {
 		// Between these events, the edition's own checker keeps an exact copy exact.
 		unsure[c.consumer] = unsure[c.consumer] || event.kind != client.Rows && event.kind != client.Checkpoint
 		for _, target := range []*replica{copies[c.consumer], shared} {
-			if target.apply(event); unsure[c.consumer] && event.watermark != 0 {
+			target.apply(event)
+			if unsure[c.consumer] && event.watermark != 0 {
 				target.compare(c, event.watermark)
 			}
 		}
 		if event.watermark != 0 {
-			if unsure[c.consumer] = false; c.edition == len(r.editions)-1 {
+			unsure[c.consumer] = false
+			if c.edition == len(r.editions)-1 {
 				exact[c.config.Keys.Part] = c
 			}
 		}
@@ -191,7 +193,8 @@ func (r *replica) set(key string, h held) {
 	if r.own {
 		r.undo = append(r.undo, undone{key, r.held[key], h})
 	}
-	if r.held[key] = h; h.ts == 0 {
+	r.held[key] = h
+	if h.ts == 0 {
 		delete(r.held, key)
 	}
 }

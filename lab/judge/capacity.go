@@ -117,10 +117,12 @@ func (j *judge) overCapacity(c scenario.Check) report.Check {
 				if !strings.Contains(reason, OverCapacity) || !WindowOf(c.Window).Contains(status.At) {
 					continue
 				}
-				if said++; j.confirmsShortage(reason, status.At) {
+				said++
+				if j.confirmsShortage(reason, status.At) {
 					continue
 				}
-				if f.value++; f.failure == "" {
+				f.value++
+				if f.failure == "" {
 					f.failure = fmt.Sprintf("at %.1f s it said %q, which the lab's record does not confirm", status.At, reason)
 				}
 			}

@@ -72,7 +72,8 @@ func (j *judge) recovered(c scenario.Check) report.Check {
 func (j *judge) freshAfterFaults(c scenario.Check) report.Check {
 	var calm float64
 	for _, w := range append(j.during(nil, scenario.FaultKinds...), j.Store.Outages...) {
-		if calm = max(calm, w[0]); !math.IsInf(w[1], 1) {
+		calm = max(calm, w[0])
+		if !math.IsInf(w[1], 1) {
 			calm = max(calm, w[1])
 		}
 	}

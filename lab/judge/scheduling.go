@@ -191,7 +191,8 @@ func (j *judge) noSilentStall(c scenario.Check) report.Check {
 			for ; len(statuses) > 0 && statuses[0].At <= s.At; statuses = statuses[1:] {
 				news = news || j.explains(statuses[0], causes)
 			}
-			if previous = s; news {
+			previous = s
+			if news {
 				silent = 0
 			}
 		}

@@ -29,7 +29,8 @@ func TestACutStallsOneDirectionAndLosesNothing(t *testing.T) {
 	must(node.Write([]byte("held")))
 	must(puller.Write([]byte("free")))
 	got := make([]byte, 4)
-	if must(io.ReadFull(node, got)); string(got) != "free" {
+	must(io.ReadFull(node, got))
+	if string(got) != "free" {
 		t.Errorf("the open direction carried %q", got)
 	}
 	_ = node.Close()

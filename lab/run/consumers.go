@@ -90,11 +90,13 @@ func (r *consumerRole) awaitLive(ctx context.Context) (err error) {
 	_ = clock.Until(ctx, func() bool {
 		readers, now := r.readers(), r.clock.Now()
 		i := slices.IndexFunc(readers, func(c *reader) bool { return !c.sample(now).Live() })
-		if err = nil; i < 0 {
+		err = nil
+		if i < 0 {
 			return true
 		}
 		progress := readers[i].consumer.Progress()
-		if err = fmt.Errorf("%s is %.0f s behind", readers[i].trace.Name(), readers[i].sample(now).Lag); progress.Err != nil {
+		err = fmt.Errorf("%s is %.0f s behind", readers[i].trace.Name(), readers[i].sample(now).Lag)
+		if progress.Err != nil {
 			err = fmt.Errorf("%s: %w", readers[i].trace.Name(), progress.Err)
 		} else if time.Since(lastWord) > 5*time.Second {
 			lastWord = time.Now()
@@ -174,7 +176,8 @@ func (r *consumerRole) observe(ctx context.Context) {
 	side.Wait()
 	r.stopReading()
 	usage, err := proc.OwnUsage()
-	if r.cpu = usage.CPU; err == nil {
+	r.cpu = usage.CPU
+	if err == nil {
 		err = post(ctx, r.machine, topicDrained, Consumer, true)
 	}
 	if err != nil {
@@ -189,7 +192,8 @@ func (r *consumerRole) horizon() float64 {
 		last = max(last, e.At+e.Over+e.For+1)
 	}
 	for _, c := range r.scenario.Pass {
-		if last = max(last, c.By, c.Window[1]); c.Check == "recovered" {
+		last = max(last, c.By, c.Window[1])
+		if c.Check == "recovered" {
 			last = max(last, c.By+judge.RecoveredFor)
 		}
 	}

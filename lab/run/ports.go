@@ -35,7 +35,8 @@ func newPorts(pd, host string, pullers int) (*ports, error) {
 		return p, nil
 	}
 	pdHost, port, err := net.SplitHostPort(pd)
-	if p.pdHost = pdHost; err == nil {
+	p.pdHost = pdHost
+	if err == nil {
 		p.pdPort, err = strconv.Atoi(port)
 	}
 	if err != nil || pdHost == "" || p.pdPort <= 0 {

@@ -142,7 +142,8 @@ func (s *service) resume() { s.addPauses(-1) }
 func (s *service) addPauses(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.mu.pauses = max(s.mu.pauses+n, 0); s.mu.process == nil {
+	s.mu.pauses = max(s.mu.pauses+n, 0)
+	if s.mu.process == nil {
 		return
 	}
 	if s.mu.pauses > 0 {

@@ -215,7 +215,8 @@ func (r *consumerRole) delete(ctx context.Context, s *subscription) error {
 		return err
 	})
 	for _, c := range s.readers {
-		if c.deleted = true; c.consumer != nil {
+		c.deleted = true
+		if c.consumer != nil {
 			c.consumer.Kill()
 		}
 	}

@@ -68,7 +68,8 @@ func (s *Scenario) validate() error {
 		v.subscription(sub)
 	}
 	for _, e := range s.Timeline {
-		if v.place = where(e.Line); e.Do == CreateSubscription {
+		v.place = where(e.Line)
+		if e.Do == CreateSubscription {
 			v.subscription(e.Subscription)
 		}
 	}

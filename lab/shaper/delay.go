@@ -32,7 +32,8 @@ func newDelayLine(near, far string, delay time.Duration) (*delayLine, error) {
 	for _, name := range []string{near, far} {
 		tun := &netlink.Tuntap{LinkAttrs: named(name), Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true}
 		err := netlink.LinkAdd(tun)
-		if d.devices = append(d.devices, tun.Fds...); err == nil {
+		d.devices = append(d.devices, tun.Fds...)
+		if err == nil {
 			err = netlink.LinkSetTxQLen(tun, packetsInFlight)
 		}
 		if err != nil {

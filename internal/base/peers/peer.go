@@ -13,7 +13,7 @@ import (
 const maxConns = 4
 
 // peer is the connections to one puller. A stream from it goes on the one that has the fewest, so a
-// second is opened only for a second stream. Calls and dialogues are urgent, and never queue behind those.
+// second is opened only for a second stream. Unary calls and two-way streams are urgent, and have a connection of their own.
 type peer struct {
 	dial   func() (*grpc.ClientConn, error)
 	urgent *grpc.ClientConn

@@ -8,7 +8,7 @@ import (
 )
 
 // Backoff spaces out retries. The pause is First after one failure, and grows by half with each
-// further one, up to Max. Up to a quarter is added at random, so that those who failed together part.
+// further one, up to Max. Up to a quarter is added at random, so that callers who failed together do not retry together.
 type Backoff struct {
 	First, Max time.Duration
 	// Random, unless nil, makes the pauses repeatable. The Backoff is then not safe for concurrent use.

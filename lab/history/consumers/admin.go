@@ -108,7 +108,8 @@ func (s *subscription) create(ctx, faults context.Context) error {
 		from.ago = 0 // only a seek can start a rolling snapshot in the past
 	}
 	err := s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
-		switch spec.StartTs = ts; {
+		spec.StartTs = ts
+		switch {
 		case g.Rolling:
 			spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
 		case g.Snapshot:

@@ -54,7 +54,8 @@ func (s Set) String() string {
 
 // Set reads "all", "none", or names with commas between them.
 func (s *Set) Set(text string) error {
-	switch *s = nil; text {
+	*s = nil
+	switch text {
 	case "all":
 		*s = All()
 	case "none":

@@ -237,7 +237,8 @@ func (s *stream) checkWatermark(e *record.Event) {
 	}
 	// A stream that says nothing of the past must pass whatever anyone had received.
 	for _, r := range s.g.watermarks[s.Part] {
-		if highest = r.watermark; s.LastWatermark == 0 && r.at < s.Began {
+		highest = r.watermark
+		if s.LastWatermark == 0 && r.at < s.Began {
 			floor = max(floor, r.watermark)
 		}
 	}

@@ -180,7 +180,8 @@ func (w *writer) transfer(ctx context.Context, txn *transaction.KVTxn) (map[stri
 	}
 	writes := map[string][]byte{}
 	for i, key := range keys {
-		if writes[string(key)] = nil; balances[i] != 0 {
+		writes[string(key)] = nil
+		if balances[i] != 0 {
 			writes[string(key)] = []byte(strconv.Itoa(balances[i]))
 		}
 	}
