@@ -38,7 +38,7 @@ func runWithDemo(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(bin)
-	if out, err := exec.Command("go", "build", "-ldflags=-s", "-o", bin, module+"cmd/...", module+"examples/replica").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-ldflags=-s", "-o", bin, module+"cmd/...", module+"examples/...").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, out)
 	}
 	if demo, err = startLab(bin); err != nil {

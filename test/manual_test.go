@@ -1,18 +1,21 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kfake"
+
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 var (
-	// A comment just above a block says why it is not run here.
-	shellBlock = regexp.MustCompile("(?s)(<!-- not run: [^\n]*-->\n)?```sh\n(.*?)```")
+	// A comment just above a block says why it is not run here. An output block just below has lines that it must print, in order.
+	shellBlock = regexp.MustCompile("(?s)(<!-- not run: [^\n]*-->\n)?```sh\n(.*?)```(?:\n\n```output\n(.*?)```)?")
 	goBlock    = regexp.MustCompile("(?s)```go\n(.*?)```")
 	localLink  = regexp.MustCompile(`\]\(([^):#]+)[)#]`)
 )
@@ -25,23 +28,55 @@ func readPage(t *testing.T, page string) string {
 	return string(text)
 }
 
+// playPage runs a page's commands against the demo, in one directory. Addresses are pairs of the page's and the test's.
+func playPage(t *testing.T, page string, addresses ...string) {
+	places := strings.NewReplacer(append(addresses, "127.0.0.1:7480", demo.server, "bin/files", demo.files, "bin/", "")...)
+	sh := demo.shell(t)
+	for _, block := range shellBlock.FindAllStringSubmatch(readPage(t, page), -1) {
+		if block[1] != "" {
+			continue
+		}
+		t.Run(filepath.Base(page), func(t *testing.T) {
+			for _, tool := range []string{"grpcurl", "curl", "jq", "duckdb", "kcat"} {
+				if strings.Contains(block[2], tool+" ") {
+					testtool.Find(t, tool)
+				}
+			}
+			sh.t = t
+			printed := sh.ok(places.Replace(block[2]))
+			rest := "\n" + printed
+			for line := range strings.Lines(block[3]) {
+				_, after, found := strings.Cut(rest, "\n"+line)
+				if !found {
+					t.Fatalf("%s\nprinted:\n%.3000s\nwant among it:\n%s", block[2], printed, block[3])
+				}
+				rest = "\n" + after
+			}
+		})
+	}
+}
+
 // It runs alone, because the manual changes the whole cluster's settings.
 func TestManualCommandsWork(t *testing.T) {
 	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/sinks.md", "docs/reference.md", "docs/operating.md", "docs/http.md", "docs/monitoring.md"} {
-		for _, block := range shellBlock.FindAllStringSubmatch(readPage(t, page), -1) {
-			if block[1] != "" {
-				continue
-			}
-			t.Run(filepath.Base(page), func(t *testing.T) {
-				for _, tool := range []string{"grpcurl", "curl", "jq", "duckdb"} {
-					if strings.Contains(block[2], tool+" ") {
-						testtool.Find(t, tool)
-					}
-				}
-				demo.shell(t).ok(strings.NewReplacer("127.0.0.1:7480", demo.server, "bin/fairfeed", "fairfeed", "bin/files", demo.files).Replace(block[2]))
-			})
-		}
+		playPage(t, page)
 	}
+}
+
+func TestRecipesWork(t *testing.T) {
+	t.Parallel()
+	kafka := kfake.MustCluster(kfake.NumBrokers(1))
+	defer kafka.Close()
+	// No other process has this address of loopback, and no port so low is handed out at random.
+	pid := os.Getpid()
+	cache := fmt.Sprintf("127.%d.%d.%d:18080", 128+pid>>16, pid>>8&255, pid&255)
+	playPage(t, "docs/recipes.md", "127.0.0.1:9092", kafka.ListenAddrs()[0], "127.0.0.1:8080", cache)
+}
+
+func TestFirstTrialWorks(t *testing.T) {
+	t.Parallel()
+	playPage(t, "docs/from-ticdc.md")
+	playPage(t, "docs/first-trial.md")
 }
 
 func TestManualGoCodeCompiles(t *testing.T) {
