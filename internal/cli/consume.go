@@ -102,7 +102,9 @@ func (c *consumer) open(in *invocation, name string) error {
 		format.Encoding = printer.Base64
 	}
 	c.printer = printer.New(c.cmd.OutOrStdout(), format)
-	c.options.Peek, c.options.UnlessConnected = !c.ack, c.ack && !c.takeOver
+	c.options.Peek = !c.ack
+	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
+	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""
 	c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options)
 	return err
 }
