@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 var (
@@ -67,10 +67,7 @@ func TestRecipesWork(t *testing.T) {
 	t.Parallel()
 	kafka := kfake.MustCluster(kfake.NumBrokers(1))
 	defer kafka.Close()
-	// No other process has this address of loopback, and no port so low is handed out at random.
-	pid := os.Getpid()
-	cache := fmt.Sprintf("127.%d.%d.%d:18080", 128+pid>>16, pid>>8&255, pid&255)
-	playPage(t, "docs/recipes.md", "127.0.0.1:9092", kafka.ListenAddrs()[0], "127.0.0.1:8080", cache)
+	playPage(t, "docs/recipes.md", "127.0.0.1:9092", kafka.ListenAddrs()[0], "127.0.0.1:8080", proc.NewAddress())
 }
 
 func TestFirstTrialWorks(t *testing.T) {
