@@ -215,3 +215,28 @@ Catching up from the log, with 100-byte values. The largest backlog is 1.2 GiB o
 | Plain gRPC | 9 ms | 0.29 s | 3.2 s | 3.2 million |
 | JSON over HTTP | 8 ms | 0.41 s | 4.5 s | 2.3 million |
 | `consume --json` into a pipe | 47 ms | 0.46 s | 3.7 s | 2.7 million |
+
+## The history check
+
+The check of commit `46baa67` has a client that can still read from release `1092ed5`. With `--seed 3 --duration 20s`, that release passes `--extras none` and fails these:
+
+| `--extras` | Breaks | How |
+|---|---|---|
+| `r-keys` | `complete`, `bank` | Changes to `r` keys never come, and a watermark is 2^64-1 |
+| `takeovers` | `takeover` | The replaced copy is handed its buffered rows |
+| `imports` | `positions` | An old session can subscribe and acknowledge, and a position of a discarded generation is accepted |
+| `positions` | `positions`, `errors` | Both kinds are accepted, and displace the consumer |
+| `pipelined` | `genuine` | A delete comes as a put |
+
+With the check of `54dad2a`, it also breaks `delivered` on `--seed 3 --extras flapping`.
+
+An even seed gives pullers 64 MiB and two scan slots a node. With many shards or subscriptions, or too few processors, such a run can take minutes to become fresh,
+or outlast the check's patience and break `delivered`. These have done so on four shared cores, on builds before release `1092ed5`:
+
+| Run, with `--extras none` | Why |
+|---|---|
+| `--seed 90021 --subscriptions 300 --writers 1 --duration 20s` | It fills four cores by itself |
+| `--seed 60018 --shards 3000` | The busiest node's two slots need 154 s for its pages |
+
+With `--extras all`, 77 of 78 new seeds passed at `b953177`, on 8-core machines. Some even seeds were still not fresh after two minutes, and 5026 broke `delivered`.
+On earlier builds, so have 2036, 4056 and `--seed 412 --fault-gap 700ms`.
