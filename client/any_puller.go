@@ -18,44 +18,54 @@ type anyPuller struct {
 	pool  *peers.Pool
 	seeds []string
 
-	mu sync.Mutex
-	// learned is the pullers of the latest layout that are not seeds.
-	learned []string
-	version uint64
+	mu     sync.Mutex
+	layout *pullerv1.Layout
+	// all is the seeds, and then the layout's other pullers.
+	all     []string
 	current int
+}
+
+func newAnyPuller(pool *peers.Pool, seeds []string) *anyPuller {
+	seeds = slices.Clone(seeds)
+	return &anyPuller{pool: pool, seeds: seeds, all: seeds, layout: new(pullerv1.Layout)}
 }
 
 func (a *anyPuller) pick() (address string, known int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	all := slices.Concat(a.seeds, a.learned)
-	return all[a.current%len(all)], len(all)
+	return a.all[a.current%len(a.all)], len(a.all)
 }
 
 // failed moves on from address, unless another call already has.
 func (a *anyPuller) failed(address string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if all := slices.Concat(a.seeds, a.learned); all[a.current%len(all)] == address {
+	if a.all[a.current%len(a.all)] == address {
 		a.current++
 	}
 }
 
-// learn reports whether layout is the newest so far.
-func (a *anyPuller) learn(layout *pullerv1.Layout) bool {
-	var learned []string
-	for _, slice := range layout.GetSlices() {
-		learned = append(learned, slice.Pullers...)
-	}
-	slices.Sort(learned)
+func (a *anyPuller) latestLayout() *pullerv1.Layout {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if layout.Version <= a.version {
-		return false
+	return a.layout
+}
+
+// learn keeps the layout that was heard last, even an earlier one: versions begin again with a new etcd.
+func (a *anyPuller) learn(layout *pullerv1.Layout) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if layout.Version == a.layout.Version {
+		return
 	}
-	a.version = layout.Version
-	a.learned = slices.DeleteFunc(slices.Compact(learned), func(address string) bool { return slices.Contains(a.seeds, address) })
-	return true
+	a.layout, a.all = layout, slices.Clone(a.seeds)
+	for _, slice := range layout.Slices {
+		for _, address := range slice.Pullers {
+			if !slices.Contains(a.all, address) {
+				a.all = append(a.all, address)
+			}
+		}
+	}
 }
 
 // try calls each puller at most once, until one is available.

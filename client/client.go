@@ -18,6 +18,7 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -45,6 +46,8 @@ type Client struct {
 	conn   *anyPuller
 	leases *leaseHolder
 	acks   *ackQueue
+
+	layoutCalls singleflight.Group
 }
 
 // New returns a client without waiting for a connection.
@@ -59,7 +62,7 @@ func New(config Config) (*Client, error) {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
-	conn := &anyPuller{pool: peers.New(options...), seeds: slices.Clone(config.Addrs)}
+	conn := newAnyPuller(peers.New(options...), config.Addrs)
 	api := fairfeedv1.NewFairfeedClient(conn)
 	return &Client{
 		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn,

@@ -11,7 +11,6 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
@@ -137,42 +136,6 @@ func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest)
 			return plan, err
 		}
 	}
-}
-
-// readDirect merges the pullers' legs itself.
-func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
-	for {
-		c.conn.learn(plan.Layout)
-		err := merge.Follow(ctx, merge.Config{
-			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
-			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
-			Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
-		}, s.request, c.open)
-		if status.Code(err) != codes.Unavailable || !retries.Sleep(ctx, 1) {
-			return err
-		}
-		address, _ := c.conn.pick()
-		c.conn.failed(address)
-		if plan, err = c.open(ctx, s.request); err != nil {
-			return err
-		}
-	}
-}
-
-// directCluster reads from each puller itself, and asks any of them for the layout.
-type directCluster struct {
-	merge.Remote
-	client *Client
-}
-
-func (d directCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
-	address, _ := d.client.conn.pick()
-	layout, err := d.client.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
-	if err == nil && !d.client.conn.learn(layout) {
-		// It may be the one that is out of date.
-		d.client.conn.failed(address)
-	}
-	return layout, err
 }
 
 func (s *Stream) push(ctx context.Context, event Event) error {

@@ -80,5 +80,9 @@ func (m *merger) checkpoint() error {
 	if len(m.at.Unscanned) == 0 && m.at.TS >= m.Plan.WatermarkFloor {
 		checkpoint.Watermark = m.at.TS
 	}
-	return m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: checkpoint}})
+	err = m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: checkpoint}})
+	if err == nil && m.Plan.ReplanTs != 0 && m.at.TS >= m.Plan.ReplanTs {
+		return position.Changed()
+	}
+	return err
 }

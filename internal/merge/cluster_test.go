@@ -125,7 +125,7 @@ func (c *fakeCluster) cut(at []int, pullers ...[]string) {
 	c.locked(func() { layout.Version, c.layout = c.layout.GetVersion()+1, layout })
 }
 
-func (c *fakeCluster) Layout(context.Context) (layout *pullerv1.Layout, _ error) {
+func (c *fakeCluster) Layout(context.Context, uint64) (layout *pullerv1.Layout, _ error) {
 	c.locked(func() { layout = c.layout })
 	return layout, nil
 }

@@ -51,7 +51,7 @@ func (c *consumer) read(ctx context.Context, until time.Duration) error {
 		c.replay(c.at.Unscanned, 0)
 	}
 	c.floor, c.scanning = now(), len(c.at.Unscanned) > 0
-	layout, _ := c.cluster.Layout(ctx)
+	layout, _ := c.cluster.Layout(ctx, 0)
 	err := Run(ctx, Config{
 		Cluster: c.cluster, Memory: c.memory, Changes: c.changes,
 		Plan: &pullerv1.Plan{

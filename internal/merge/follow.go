@@ -17,18 +17,19 @@ func Follow(ctx context.Context, config Config, request *fairfeedv1.SubscribeReq
 	open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error),
 ) error {
 	send := config.Event
+	config.Event = func(event *fairfeedv1.SubscribeResponse) error {
+		ResumeAfter(request, event)
+		return send(event)
+	}
 	for {
 		plan := config.Plan
 		ResumeAtStart(request, plan)
-		config.Event = func(event *fairfeedv1.SubscribeResponse) error {
-			ResumeAfter(request, event)
-			return sendUnder(plan, event, send)
-		}
 		err := Run(ctx, config)
 		if !position.IsChanged(err) {
 			return err
 		}
-		if config.Plan, err = open(ctx, request); err != nil {
+		config.Plan, err = open(ctx, request)
+		if err != nil {
 			return err
 		}
 		if plan.ReplanTs == 0 && config.Plan.Reader.Edition == plan.Reader.Edition {
@@ -48,21 +49,4 @@ func ResumeAfter(request *fairfeedv1.SubscribeRequest, event *fairfeedv1.Subscri
 	if checkpoint := event.GetCheckpoint(); checkpoint != nil {
 		request.Position, request.LastWatermark = checkpoint.Position, max(request.LastWatermark, checkpoint.Watermark)
 	}
-}
-
-// sendUnder sends event, and the plan's preface after Opened. It fails with position.Changed once a new plan is due.
-func sendUnder(plan *pullerv1.Plan, event *fairfeedv1.SubscribeResponse, send func(*fairfeedv1.SubscribeResponse) error) error {
-	var preface []*fairfeedv1.SubscribeResponse
-	if opened := event.GetOpened(); opened != nil {
-		opened.Edition, preface = plan.Reader.Edition, plan.Preface
-	}
-	replan := plan.ReplanTs != 0 && event.GetCheckpoint().GetResumeTs() >= plan.ReplanTs
-	err := send(event)
-	for i := 0; i < len(preface) && err == nil; i++ {
-		err = send(preface[i])
-	}
-	if err == nil && replan {
-		return position.Changed()
-	}
-	return err
 }

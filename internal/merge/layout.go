@@ -39,8 +39,9 @@ func (w *layoutWatcher) start(ctx context.Context, cluster Cluster, first *pulle
 func (w *layoutWatcher) fetch(ctx context.Context, cluster Cluster) {
 	limited, cancel := context.WithTimeout(ctx, layoutTimeout)
 	defer cancel()
-	layout, err := cluster.Layout(limited)
-	if err != nil || layout.Version <= w.current.Load().Version {
+	version := w.current.Load().Version
+	layout, err := cluster.Layout(limited, version)
+	if err != nil || layout.Version <= version {
 		return
 	}
 	w.current.Store(layout)

@@ -26,7 +26,8 @@ type Cluster interface {
 	// Read calls deliver with each message of a leg, until either fails.
 	Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error
 	Probe(ctx context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error)
-	Layout(ctx context.Context) (*pullerv1.Layout, error)
+	// Layout returns one that is later than version, if it can find any.
+	Layout(ctx context.Context, version uint64) (*pullerv1.Layout, error)
 }
 
 // Config describes one stream.
@@ -68,7 +69,7 @@ type merger struct {
 	reports chan report
 	layouts layoutWatcher
 	pieces  []*piece
-	front   front
+	minimum minimum
 
 	at position.Position
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
@@ -80,12 +81,12 @@ type merger struct {
 	// unpaidBytes is how much more must be delivered before a snapshot's next checkpoint is worth its size.
 	unpaidBytes int
 
-	// After a split, each piece also remembers its siblings' changes, up to inheritedTS. A
-	// rewind makes that wrong up to voidTS: if they merged, it would strip the replay.
+	// The pieces of a split each inherit the whole record of delivered changes, up to inheritedTS. After a rewind
+	// those copies list changes that the consumer has dropped, up to voidTS. A piece that joins several must not trust them.
 	inheritedTS, voidTS uint64
 }
 
-// Run streams until ctx ends, a callback fails, or a puller gives a final error.
+// Run streams until ctx ends, a callback fails, or a puller gives a final error. It fails with position.Changed once a new plan is due.
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
@@ -109,13 +110,27 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}()
 
-	opened := &fairfeedv1.Opened{Session: plan.Reader.Session, Generation: plan.Reader.Generation, ResumeTs: m.at.TS, Snapshot: len(m.at.Unscanned) > 0}
-	if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: opened}}); err != nil {
+	if err := m.announce(); err != nil {
 		return err
 	}
-	m.front.advance(m.at.TS)
+	m.minimum.advance(m.at.TS)
+	whole := progress{ts: m.at.TS, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: plan.MinPageTs, established: plan.Established}
+	m.pieces = []*piece{m.newPiece(m.ranges, whole)}
 	m.recut(ctx, plan.Layout)
 	return m.loop(ctx)
+}
+
+// announce sends Opened, and what the consumer must delete before it goes on.
+func (m *merger) announce() error {
+	reader := m.Plan.Reader
+	opened := &fairfeedv1.Opened{
+		Session: reader.Session, Generation: reader.Generation, Edition: reader.Edition, ResumeTs: m.at.TS, Snapshot: len(m.at.Unscanned) > 0,
+	}
+	err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: opened}})
+	for i := 0; i < len(m.Plan.Preface) && err == nil; i++ {
+		err = m.emit(m.Plan.Preface[i])
+	}
+	return err
 }
 
 func (m *merger) loop(ctx context.Context) (err error) {
@@ -125,7 +140,7 @@ func (m *merger) loop(ctx context.Context) (err error) {
 		if slowest.offers.Load() > 0 {
 			reports = slowest.first
 		}
-		m.front.advance(slowest.merged.ts)
+		m.minimum.advance(slowest.merged.ts)
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()

@@ -116,7 +116,7 @@ func (p *piece) run(ctx context.Context) error {
 			_ = p.hand(ctx, report{message: &pullerv1.ReadResponse{WaitingFor: cause}, scanning: len(p.progress.unscanned) > 0}) // fails only with ctx
 		}
 		p.merger.layouts.refresh()
-		p.merger.front.await(ctx, p.progress.reopenAt, 0)
+		p.merger.minimum.await(ctx, p.progress.reopenAt, 0)
 		reopenBackoff.Sleep(ctx, failures)
 		p.puller = p.choose(ctx, "", p.place)
 	}
@@ -173,7 +173,7 @@ func (p *piece) request() *pullerv1.ReadRequest {
 func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (err error) {
 	p.merger.layouts.heardOf(message.LayoutVersion)
 	if message.InStep {
-		p.merger.front.await(ctx, p.progress.previousTS, stepPatience)
+		p.merger.minimum.await(ctx, p.progress.previousTS, stepPatience)
 	}
 	if !message.Snapshot {
 		if message.Changes, err = p.delivered.strip(message.Changes); err != nil {

@@ -12,11 +12,6 @@ import (
 // recut makes one piece per slice. A piece whose keys are unchanged carries on;
 // the others stop, and their successors take over their progress.
 func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
-	if m.pieces == nil {
-		// The first pieces succeed one that has no merger, never runs, and only carries the plan.
-		start := progress{ts: m.at.TS, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: m.Plan.MinPageTs, established: m.Plan.Established}
-		m.pieces = []*piece{{span: keys.Everything, progress: start}}
-	}
 	var pieces, retired []*piece
 	for _, slice := range layout.Slices {
 		ranges := m.ranges.Clip(keys.FromProto(slice.Range))
@@ -25,7 +20,7 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 		}
 		parents := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return !ranges.Overlaps(p.span) })
 		p := parents[0]
-		if p.span != ranges.Span() || p.merger == nil {
+		if p.span != ranges.Span() {
 			retired = append(retired, parents...)
 			p = m.succeed(ranges, parents)
 		}
@@ -43,12 +38,22 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 	}
 }
 
+func (m *merger) newPiece(ranges keys.Set, from progress) *piece {
+	p := &piece{merger: m, first: make(chan report), ranges: ranges, span: ranges.Span(), progress: from, delivered: delivered{memory: m.Memory}}
+	p.merged.ts, p.merged.scanning = from.ts, len(from.unscanned) > 0
+	return p
+}
+
 // succeed stops parents, and returns a piece that carries on from them within ranges.
 func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
-	p := &piece{merger: m, first: make(chan report), ranges: ranges, span: ranges.Span(), progress: progress{ts: math.MaxUint64}, delivered: delivered{memory: m.Memory}}
+	from := progress{ts: math.MaxUint64}
 	for _, parent := range parents {
 		parent.stop()
-		p.progress.absorb(&parent.progress, parent.span.Intersect(p.span))
+		from.absorb(&parent.progress, parent.span.Intersect(ranges.Span()))
+	}
+	from.ahead.Forget(from.ts)
+	p := m.newPiece(ranges, from)
+	for _, parent := range parents {
 		p.delivered.absorb(&parent.delivered)
 		p.puller = parent.puller
 	}
@@ -56,7 +61,5 @@ func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
 	if len(parents) > 1 {
 		p.delivered.lostTS = max(p.delivered.lostTS, m.voidTS)
 	}
-	p.progress.ahead.Forget(p.progress.ts)
-	p.merged.ts, p.merged.scanning = p.progress.ts, len(p.progress.unscanned) > 0
 	return p
 }

@@ -108,6 +108,6 @@ func (c gatewayCluster) Probe(ctx context.Context, puller string, l *pullerv1.Le
 	return c.remote.Probe(ctx, puller, l)
 }
 
-func (c gatewayCluster) Layout(ctx context.Context) (*pullerv1.Layout, error) {
+func (c gatewayCluster) Layout(ctx context.Context, _ uint64) (*pullerv1.Layout, error) {
 	return c.local.GetLayout(ctx, nil)
 }

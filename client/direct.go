@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/merge"
+)
+
+// readDirect merges the pullers' legs itself.
+func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
+	for {
+		c.conn.learn(plan.Layout)
+		err := merge.Follow(ctx, merge.Config{
+			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
+			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
+			Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
+		}, s.request, c.open)
+		if status.Code(err) != codes.Unavailable || !retries.Sleep(ctx, 1) {
+			return err
+		}
+		address, _ := c.conn.pick()
+		c.conn.failed(address)
+		plan, err = c.open(ctx, s.request)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// directCluster reads from each puller itself, and asks any of them for the layout.
+type directCluster struct {
+	merge.Remote
+	client *Client
+}
+
+// Layout makes one call for all of a client's streams, which learn of a change at the same moment.
+func (d directCluster) Layout(ctx context.Context, version uint64) (*pullerv1.Layout, error) {
+	conn := d.client.conn
+	if known := conn.latestLayout(); known.Version > version {
+		return known, nil
+	}
+	_, err, _ := d.client.layoutCalls.Do("", func() (any, error) {
+		address, _ := conn.pick()
+		layout, err := d.client.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
+		switch {
+		case err != nil:
+		case layout.Version > version:
+			conn.learn(layout)
+		default:
+			conn.failed(address) // It may be the one that is out of date.
+		}
+		return nil, err
+	})
+	return conn.latestLayout(), err
+}

@@ -1,0 +1,61 @@
+package merge
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// stepPatience is how long pieces keep in step with a stream that stands still.
+const stepPatience = 3 * time.Second
+
+// minimum tells the pieces how far the slowest of them has come.
+type minimum struct {
+	mu    sync.Mutex
+	ts    uint64
+	since time.Time
+	// passed is closed when ts rises. It is nil while no piece waits.
+	passed chan struct{}
+}
+
+func (m *minimum) advance(ts uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if ts <= m.ts && !m.since.IsZero() {
+		return
+	}
+	if m.passed != nil {
+		close(m.passed)
+	}
+	m.ts, m.since, m.passed = ts, time.Now(), nil
+}
+
+// below returns nil once the minimum has reached ts.
+func (m *minimum) below(ts uint64) (passed <-chan struct{}, since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ts >= ts {
+		return nil, m.since
+	}
+	if m.passed == nil {
+		m.passed = make(chan struct{})
+	}
+	return m.passed, m.since
+}
+
+// await returns when the minimum reaches ts, when ctx ends, or when the minimum has stood still for patience, unless that is 0.
+func (m *minimum) await(ctx context.Context, ts uint64, patience time.Duration) {
+	for passed, since := m.below(ts); passed != nil; passed, since = m.below(ts) {
+		var stuck <-chan time.Time
+		if patience != 0 {
+			stuck = time.After(patience - time.Since(since))
+		}
+		select {
+		case <-passed:
+		case <-stuck:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
