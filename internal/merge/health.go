@@ -32,9 +32,10 @@ type legHealth struct {
 	// alarm wakes the monitor. Progress puts it off, so a healthy leg's monitor sleeps until the next comparison.
 	alarm *time.Timer
 
-	mu                                        sync.Mutex
-	place                                     place
-	delivering                                bool
+	mu    sync.Mutex
+	place place
+	// blocked says that the alarm is off until the message that is being delivered has gone.
+	delivering, blocked                       bool
 	opened, lastHeard, lastProgress, compared time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
@@ -66,11 +67,16 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	defer h.mu.Unlock()
 	now := time.Now()
 	h.delivering, h.place, h.lastHeard = false, at, now
+	if h.blocked {
+		h.blocked = false
+		h.alarm.Reset(monitorInterval)
+	}
 	if !progressed {
 		return
 	}
 	h.gaps, h.lastProgress = [2]time.Duration{h.gaps[1], now.Sub(h.lastProgress)}, now
-	if patience := h.patienceLocked(); now.Add(patience).Before(h.compared.Add(max(compareInterval, h.rest))) {
+	patience := h.patienceLocked()
+	if now.Add(patience).Before(h.compared.Add(max(compareInterval, h.rest))) {
 		h.alarm.Reset(patience)
 	}
 }
@@ -100,6 +106,8 @@ func (h *legHealth) check() (lost, compare bool) {
 	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.rest-sinceCompared, deadAfter-silent)))
 	switch {
 	case h.delivering && silent > monitorInterval: // a wait for the consumer is not held against the leg
+		h.alarm.Stop()
+		h.blocked = true
 	case silent > deadAfter+h.place.replay:
 		return true, false
 	case sinceCompared < h.rest:

@@ -5,6 +5,8 @@
 // whichever of its pullers is fresh, and on any change of leg replays from its
 // own progress and drops what it has delivered. No two pieces share a key, so
 // changes pass straight through, and the watermark is the pieces' minimum.
+//
+// A message goes from piece.deliver, on its piece's goroutine, to merger.handle, on the caller's.
 package merge
 
 import (

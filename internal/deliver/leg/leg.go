@@ -44,8 +44,8 @@ type leg struct {
 	status       legStatus
 
 	out struct {
-		// turn is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.
-		turn chan struct{}
+		// lock is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.
+		lock chan struct{}
 		send sender
 		// copies says that send keeps nothing of a message.
 		copies bool
@@ -61,7 +61,7 @@ type leg struct {
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), ts: request.ResumeTs}
-	l.out.send, l.out.turn = send, make(chan struct{}, 1)
+	l.out.send, l.out.lock = send, make(chan struct{}, 1)
 	l.sub.Store(sub)
 	l.established.Store(request.Established)
 	for _, step := range request.Ahead {
@@ -71,6 +71,7 @@ func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest
 	return l
 }
 
+// run has the feed follow the leg's keys for as long as it serves them.
 func (l *leg) run(ctx context.Context) error {
 	config := &l.service.config
 	from := l.ts
@@ -82,6 +83,7 @@ func (l *leg) run(ctx context.Context) error {
 	return l.serve(ctx, watch)
 }
 
+// serve sends the changes, and beside them a rolling snapshot if one is owed.
 func (l *leg) serve(ctx context.Context, watch watch) error {
 	l.watch, l.heartbeat = watch, time.NewTicker(heartbeatInterval)
 	defer l.heartbeat.Stop()
@@ -131,7 +133,8 @@ func (l *leg) catchUp(ctx context.Context) (*changelog.Cursor, error) {
 			served, err := l.fetchInTimeOrder(ctx)
 			if err != nil {
 				return nil, err
-			} else if served {
+			}
+			if served {
 				continue
 			}
 		}

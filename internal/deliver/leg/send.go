@@ -84,10 +84,11 @@ func (l *leg) sleep(ctx context.Context, d time.Duration, waitingFor string) err
 }
 
 func (l *leg) lockOut() (unlock func()) {
-	l.out.turn <- struct{}{}
-	return func() { <-l.out.turn }
+	l.out.lock <- struct{}{}
+	return func() { <-l.out.lock }
 }
 
+// transmit hands a message to the consumer, less the keys of other parts and the rows that a change has replaced.
 func (l *leg) transmit(message *pullerv1.ReadResponse) error {
 	if keep := l.sub.Load().Parts[l.request.Leg.Reader.Part].Keep; keep != nil {
 		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool {

@@ -3,6 +3,8 @@
 // An exact snapshot goes before those, and a rolling one beside them. A leg keeps
 // each key in order and repeats nothing. When it cannot go on, it ends, and the
 // merge code opens another.
+//
+// A live change goes from leg.tail, which reads the log, through replayPace.send and leg.send to leg.transmit.
 package leg
 
 import (
