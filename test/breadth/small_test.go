@@ -6,10 +6,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -29,9 +32,9 @@ store:
 pullers: {count: 1, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 8}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
-	callsAtOnce = 32
-	connections = 50
-	consumeFor  = 20 * time.Second
+	callsAtOnce           = 32
+	connections           = 50
+	settleFor, measureFor = 3 * time.Second, 20 * time.Second
 )
 
 // BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
@@ -43,9 +46,7 @@ func BenchmarkSmallSubscriptions(b *testing.B) {
 		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
 			r := start(b, fmt.Sprintf(smallScenario, count, count/5, pullerCores))
 			leaveCores(b, pullerCores)
-			for b.Loop() {
-				r.serveSmall(b, count)
-			}
+			r.serveSmall(b, count)
 		})
 	}
 }
@@ -63,7 +64,7 @@ func leaveCores(b *testing.B, count int) {
 }
 
 func (r *rig) serveSmall(b *testing.B, count int) {
-	subs, streams := make([]*fairfeedv1.Subscription, count), make([]*client.Stream, count)
+	subs := make([]*fairfeedv1.Subscription, count)
 	step(b, "create", func() {
 		each(count, func(i int) {
 			keys := []*fairfeedv1.KeyRange{r.keys(float64(i), float64(i+1))}
@@ -77,16 +78,33 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 		clients[i] = must(client.New(client.Config{Addrs: []string{r.server}}))
 		b.Cleanup(func() { _ = clients[i].Close() })
 	}
-	step(b, "subscribe", func() {
-		each(count, func(i int) {
-			streams[i] = must(clients[i%connections].Subscribe(b.Context(), subs[i].Spec.Name, client.Options{}))
+	readers, stop := r.subscribeAll(b, "subscribe", clients[:], subs)
+	r.measure(b, readers)
+	stop()
+	// They resume from acknowledged positions, which the write budget has left up to minutes old.
+	_, stop = r.subscribeAll(b, "return", clients[:], subs)
+	stop()
+}
+
+// subscribeAll times its consumers until all are fresh. stop checks what they have read.
+func (r *rig) subscribeAll(b *testing.B, name string, clients []*client.Client, subs []*fairfeedv1.Subscription) (_ []*smallReader, stop func()) {
+	readers := make([]*smallReader, len(subs))
+	var reading sync.WaitGroup
+	step(b, name, func() {
+		each(len(subs), func(i int) {
+			readers[i] = &smallReader{stream: must(clients[i%len(clients)].Subscribe(b.Context(), subs[i].Spec.Name, client.Options{}))}
+			reading.Go(readers[i].consume)
+		})
+		now := workload.TS(time.Now())
+		await(b, "every consumer", func() bool {
+			return !slices.ContainsFunc(readers, func(reader *smallReader) bool { return reader.watermark.Load() < now })
 		})
 	})
-	r.consumeAll(b, subs, streams)
-	each(count, func(i int) { streams[i].Close() })
-	each(count, func(i int) {
-		must(r.api.DeleteSubscription(b.Context(), &fairfeedv1.DeleteSubscriptionRequest{Name: subs[i].Spec.Name}))
-	})
+	return readers, func() {
+		each(len(subs), func(i int) { readers[i].stream.Close() })
+		reading.Wait()
+		each(len(subs), func(i int) { readers[i].check(b, r, subs[i].Spec) })
+	}
 }
 
 func each(count int, do func(i int)) {
@@ -98,45 +116,65 @@ func each(count int, do func(i int)) {
 	_ = group.Wait()
 }
 
-// consumeAll reports the worst lag of the consumers, and the CPU used, in the second half of their reading.
-func (r *rig) consumeAll(b *testing.B, subs []*fairfeedv1.Subscription, streams []*client.Stream) {
-	settled, until := workload.TS(time.Now().Add(consumeFor/2)), workload.TS(time.Now().Add(consumeFor))
-	lags := make([]time.Duration, len(subs))
-	var consumers sync.WaitGroup
-	for i, sub := range subs {
-		consumers.Go(func() {
-			var got digest
-			got, lags[i] = consume(b.Context(), streams[i], sub.StartTs, settled, until)
-			if want := r.written(sub.Spec.Ranges[0], sub.StartTs, until); got != want {
-				b.Errorf("%s read %+v, and the store wrote %+v", sub.Spec.Name, got, want)
-			}
-		})
-	}
-	time.Sleep(time.Until(workload.Time(settled)))
+// measure reports the worst lag of any consumer at any moment of a while, and what that cost.
+func (r *rig) measure(b *testing.B, readers []*smallReader) {
+	time.Sleep(settleFor)
 	began, puller, own := time.Now(), r.pullerCPU(), must(proc.OwnUsage()).CPU
-	r.profile(consumeFor / 2)
-	consumers.Wait()
-	b.ReportMetric(float64(r.pullerCPU()-puller)/float64(time.Since(began)), "puller-cores")
+	for _, reader := range readers {
+		reader.worstLag.Store(0)
+	}
+	r.profile(measureFor)
+	time.Sleep(measureFor - time.Since(began))
+	var worst time.Duration
+	for _, reader := range readers {
+		worst = max(worst, reader.lag(), time.Duration(reader.worstLag.Load()))
+	}
+	b.ReportMetric(worst.Seconds(), "max-lag-s")
 	b.ReportMetric(float64(must(proc.OwnUsage()).CPU-own)/float64(time.Since(began)), "consumer-cores")
+	b.ReportMetric(float64(r.pullerCPU()-puller)/float64(time.Since(began)), "puller-cores")
 	b.ReportMetric(r.metric("process_resident_memory_bytes")/(1<<30), "puller-GiB")
-	b.ReportMetric(slices.Max(lags).Seconds(), "max-lag-s")
 }
 
-func consume(ctx context.Context, stream *client.Stream, from, settled, until uint64) (got digest, worstLag time.Duration) {
-	for watermark := from; watermark < until; {
-		event := must(stream.Next(ctx))
-		for c := range event.Changes() {
-			if c.CommitTS <= until {
-				got.add(c.Key, c.CommitTS, c.Value)
-			}
+// smallReader is one consumer, which acknowledges every checkpoint.
+type smallReader struct {
+	stream    *client.Stream
+	watermark atomic.Uint64
+	worstLag  atomic.Int64
+
+	// got is the changes above from, up to the watermark, and early those beyond.
+	from  uint64
+	got   digest
+	early []client.Change
+}
+
+func (s *smallReader) lag() time.Duration { return time.Since(workload.Time(s.watermark.Load())) }
+
+func (s *smallReader) consume() {
+	for {
+		event, err := s.stream.Next(context.Background())
+		if status.Code(err) == codes.Canceled {
+			return
 		}
-		if event.Kind == client.Checkpoint {
-			if workload.TS(time.Now()) > settled {
-				worstLag = max(worstLag, time.Since(workload.Time(watermark)))
-			}
-			watermark = event.TS
-			stream.Ack(event.Position)
+		s.early = slices.AppendSeq(s.early, must(event, err).Changes())
+		switch event.Kind {
+		case client.Opened:
+			s.from = event.TS
+		case client.Checkpoint:
+			s.early = slices.DeleteFunc(s.early, func(c client.Change) bool {
+				if c.CommitTS <= event.TS {
+					s.got.add(c.Key, c.CommitTS, c.Value)
+				}
+				return c.CommitTS <= event.TS
+			})
+			s.worstLag.Store(max(s.worstLag.Load(), int64(s.lag())))
+			s.watermark.Store(event.TS)
+			s.stream.Ack(event.Position)
 		}
 	}
-	return got, worstLag
+}
+
+func (s *smallReader) check(b *testing.B, r *rig, spec *fairfeedv1.SubscriptionSpec) {
+	if want := r.written(spec.Ranges[0], s.from, s.watermark.Load()); s.got != want {
+		b.Errorf("%s read %+v, and the store wrote %+v", spec.Name, s.got, want)
+	}
 }
