@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"runtime/pprof"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,11 +34,13 @@ var (
 	profiles  = flag.String("profiles", "", "a directory for CPU profiles of the small subscriptions' puller and consumers")
 )
 
-// rig is a running `fairfeed-lab up` with one puller.
+// rig is a running `fairfeed-lab up`.
 type rig struct {
-	server string
-	api    *client.Client
-	truth  *workload.Workload
+	// server is the first of servers.
+	server  string
+	servers []string
+	api     *client.Client
+	truth   *workload.Workload
 }
 
 func start(b *testing.B, scenarioText string) *rig {
@@ -60,7 +63,8 @@ func start(b *testing.B, scenarioText string) *rig {
 		return addresses != nil
 	})
 
-	r := &rig{server: addresses[2], api: must(client.New(client.Config{Addrs: addresses[2:]}))}
+	servers := strings.Split(addresses[2], ",")
+	r := &rig{server: servers[0], servers: servers, api: must(client.New(client.Config{Addrs: servers}))}
 	b.Cleanup(func() { _ = r.api.Close() })
 	store := must(control.Dial(addresses[1]))
 	defer store.Close()
@@ -85,8 +89,8 @@ func (r *rig) puller(b *testing.B) *fairfeedv1.PullerStatus {
 	return must(r.api.GetClusterStatus(b.Context(), new(fairfeedv1.GetClusterStatusRequest))).Pullers[0]
 }
 
-func (r *rig) get(path string) []byte {
-	response, err := http.Get("http://" + r.server + path)
+func get(server, path string) []byte {
+	response, err := http.Get("http://" + server + path)
 	if err != nil {
 		panic(err)
 	}
@@ -94,13 +98,17 @@ func (r *rig) get(path string) []byte {
 	return must(io.ReadAll(response.Body))
 }
 
-func (r *rig) metric(name string) float64 {
-	value := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(r.get("/metrics"))[1]
-	return must(strconv.ParseFloat(string(value), 64))
+// sum adds up a metric over the pullers.
+func (r *rig) sum(metric string) (sum float64) {
+	line := regexp.MustCompile(`(?m)^` + metric + ` (\S+)$`)
+	for _, server := range r.servers {
+		sum += must(strconv.ParseFloat(string(line.FindSubmatch(get(server, "/metrics"))[1]), 64))
+	}
+	return sum
 }
 
 func (r *rig) pullerCPU() time.Duration {
-	return time.Duration(r.metric("process_cpu_seconds_total") * float64(time.Second))
+	return time.Duration(r.sum("process_cpu_seconds_total") * float64(time.Second))
 }
 
 // profile records the puller and this process for a while, if -profiles is set.
@@ -110,7 +118,7 @@ func (r *rig) profile(length time.Duration) {
 	}
 	own := must(os.Create(filepath.Join(*profiles, "consumers.pprof")))
 	err := pprof.StartCPUProfile(own)
-	puller := r.get(fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds()))
+	puller := get(r.server, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds()))
 	pprof.StopCPUProfile()
 	must(0, errors.Join(err, own.Close(), os.WriteFile(filepath.Join(*profiles, "puller.pprof"), puller, 0o600)))
 }

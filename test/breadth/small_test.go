@@ -29,7 +29,7 @@ store:
   shards: %[1]d
   data: [{range: [0, %[1]d], rows_per_shard: 10, value_bytes: [[100, 1]]}]
   resolved_interval_ms: 1000
-pullers: {count: 1, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 8}
+pullers: {count: %[4]d, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 8}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
 	callsAtOnce           = 32
@@ -39,14 +39,14 @@ writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 
 // BenchmarkSmallSubscriptions gives each shard a subscription. The consumers
 // share connections, since one each would pass the limits on files and ports.
-// The puller has up to eight cores, and they have the others.
+// The pullers share up to eight cores, and they have the others. With two pullers, legs also probe.
 func BenchmarkSmallSubscriptions(b *testing.B) {
 	pullerCores := min(8, runtime.NumCPU()/2)
-	for _, count := range []int{5000, 20_000, 50_000, 100_000} {
-		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
-			r := start(b, fmt.Sprintf(smallScenario, count, count/5, pullerCores))
+	for _, size := range []struct{ count, pullers int }{{5000, 1}, {20_000, 1}, {50_000, 1}, {50_000, 2}, {100_000, 1}} {
+		b.Run(fmt.Sprintf("count=%d,pullers=%d", size.count, size.pullers), func(b *testing.B) {
+			r := start(b, fmt.Sprintf(smallScenario, size.count, size.count/5, pullerCores/size.pullers, size.pullers))
 			leaveCores(b, pullerCores)
-			r.serveSmall(b, count)
+			r.serveSmall(b, size.count)
 		})
 	}
 }
@@ -75,7 +75,7 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 	step(b, "list", func() { r.listLive(b, count, 1) })
 	var clients [connections]*client.Client
 	for i := range clients {
-		clients[i] = must(client.New(client.Config{Addrs: []string{r.server}}))
+		clients[i] = must(client.New(client.Config{Addrs: r.servers}))
 		b.Cleanup(func() { _ = clients[i].Close() })
 	}
 	readers, stop := r.subscribeAll(b, "subscribe", clients[:], subs)
@@ -132,7 +132,7 @@ func (r *rig) measure(b *testing.B, readers []*smallReader) {
 	b.ReportMetric(worst.Seconds(), "max-lag-s")
 	b.ReportMetric(float64(must(proc.OwnUsage()).CPU-own)/float64(time.Since(began)), "consumer-cores")
 	b.ReportMetric(float64(r.pullerCPU()-puller)/float64(time.Since(began)), "puller-cores")
-	b.ReportMetric(r.metric("process_resident_memory_bytes")/(1<<30), "puller-GiB")
+	b.ReportMetric(r.sum("process_resident_memory_bytes")/(1<<30), "puller-GiB")
 }
 
 // smallReader is one consumer, which acknowledges every checkpoint.
