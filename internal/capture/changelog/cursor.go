@@ -13,7 +13,7 @@ import (
 // A cursor that is behind gathers blocks up to either of these.
 const (
 	BatchBytes  = 256 << 10
-	batchBlocks = 256
+	batchBlocks = 4096
 )
 
 // blocksPerLock keeps thousands of cursors from spending their time on the log's mutex.
