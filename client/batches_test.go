@@ -100,7 +100,8 @@ func TestEachBatchHoldsExactlyWhatItsPositionAdds(t *testing.T) {
 			}
 			batch, got := nextBatch(t, batches)
 			slices.SortStableFunc(got, func(a, b string) int { return int(a[0]) - int(b[0]) })
-			if covered = event.TS; batch.Watermark != event.Watermark || !slices.Equal(got, want) || batches.held.memoryLeft < 0 {
+			covered = event.TS
+			if batch.Watermark != event.Watermark || !slices.Equal(got, want) || batches.held.memoryLeft < 0 {
 				t.Fatalf("the batch up to %d holds %v, want %v; %d bytes of memory are left", batch.TS, got, want, batches.held.memoryLeft)
 			}
 		}

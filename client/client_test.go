@@ -60,13 +60,15 @@ func (f *fixture) until(stream *client.Stream, done func(client.Event) bool) cli
 			f.t.Fatal(err)
 		}
 		for c := range event.Changes() {
-			if f.last++; c.CommitTS != f.last || string(c.Value) != "paid" {
+			f.last++
+			if c.CommitTS != f.last || string(c.Value) != "paid" {
 				f.t.Fatalf("got %+v, want the change at %d", c, f.last)
 			}
 		}
 		switch event.Kind {
 		case client.Opened:
-			if f.last = event.TS; event.TS != max(f.watermark, 1) {
+			f.last = event.TS
+			if event.TS != max(f.watermark, 1) {
 				f.t.Fatalf("it opened at %d, after watermark %d", event.TS, f.watermark)
 			}
 		case client.Checkpoint:

@@ -17,7 +17,7 @@ func (s *Stream) Next(ctx context.Context) (Event, error) {
 		return Event{}, err
 	}
 	if rest := s.latest.settle(); len(rest) > 0 {
-		s.held = &Event{Kind: Rows, encoded: rest}
+		s.pending = &Event{Kind: Rows, encoded: rest}
 	}
 	s.latest = nil
 	event, err := s.receive(ctx)
@@ -28,7 +28,7 @@ func (s *Stream) Next(ctx context.Context) (Event, error) {
 	switch {
 	case err != nil || waitingFor != "":
 		if event.Kind != Heartbeat {
-			s.held = new(event)
+			s.pending = new(event)
 		}
 		if err != nil {
 			return Event{}, err
@@ -45,9 +45,9 @@ func (s *Stream) receive(ctx context.Context) (Event, error) {
 	if s.life.Err() != nil {
 		return Event{}, s.ended(context.Cause(s.life))
 	}
-	if held := s.held; held != nil {
-		s.held = nil
-		return *held, nil
+	if pending := s.pending; pending != nil {
+		s.pending = nil
+		return *pending, nil
 	}
 	select {
 	case event, open := <-s.events:

@@ -70,8 +70,8 @@ type Stream struct {
 	// turn is closed once no predecessor can be handling rows.
 	turn chan struct{}
 	// Next owns these: the rows that it returned last, and an event that waits for the lease.
-	latest *handout
-	held   *Event
+	latest  *handout
+	pending *Event
 }
 
 // Subscribe opens a stream, retrying while the cluster is unavailable and ctx

@@ -47,7 +47,8 @@ func TestRepeatedBatchesGetThroughEveryRow(t *testing.T) {
 			for _, row := range got {
 				printed[string(row.Key)] = true
 			}
-			acked = acked.Merge(narrowed(t, &b, lastTS))
+			next := narrowed(t, &b, lastTS)
+			acked.TS, acked.Unscanned = max(acked.TS, next.TS), acked.Unscanned.Intersect(next.Unscanned)
 			for _, row := range rows {
 				if !owed(row) && !printed[string(row.Key)] {
 					t.Fatalf("%+v covers %s, which was not printed", acked, row.Key)

@@ -117,7 +117,8 @@ func (c *fakeCluster) keysIn(r keys.Range) (found []string) {
 func (c *fakeCluster) cut(at []int, pullers ...[]string) {
 	layout, r := new(pullerv1.Layout), keys.Range{}
 	for i, listed := range pullers {
-		if r = (keys.Range{Start: r.End, End: keys.Infinity}); i < len(at) {
+		r = (keys.Range{Start: r.End, End: keys.Infinity})
+		if i < len(at) {
 			r.End = key(at[i])
 		}
 		layout.Slices = append(layout.Slices, &fairfeedv1.Slice{Range: r.Proto(), Pullers: listed})
@@ -140,7 +141,8 @@ func (c *fakeCluster) look(ctx context.Context, puller string, span keys.Range) 
 		c.locked(func() {
 			state, v.layoutVersion = c.pullers[puller], c.layout.Version
 			v.received = tso.Add(now(), -state.lag)
-			if v.resolved = tso.Add(v.received, -300*time.Millisecond); !c.held.Intersect(span).Empty() {
+			v.resolved = tso.Add(v.received, -300*time.Millisecond)
+			if !c.held.Intersect(span).Empty() {
 				v.resolved = min(v.resolved, c.held.TS)
 			}
 		})
@@ -214,10 +216,12 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 		message.ProbeRestMs = uint32(l.probeRest.Milliseconds())
 	})
 	wait.Sleep(l.ctx, pause)
-	if l.view, l.err = l.look(l.ctx, l.puller, l.span); l.err == nil && l.oneIn(l.breakEvery) {
+	l.view, l.err = l.look(l.ctx, l.puller, l.span)
+	if l.err == nil && l.oneIn(l.breakEvery) {
 		l.err = errUnavailable
 	}
-	if message.LayoutVersion = l.view.layoutVersion; l.err == nil {
+	message.LayoutVersion = l.view.layoutVersion
+	if l.err == nil {
 		l.err = l.deliver(message)
 	}
 }
@@ -246,7 +250,8 @@ func (l *fakeLeg) snapshot(ts uint64) {
 		message.Pages = append(message.Pages, done)
 	}
 	l.send(message)
-	if l.owed = l.owed[n:]; len(l.owed) == 0 {
+	l.owed = l.owed[n:]
+	if len(l.owed) == 0 {
 		l.send(&pullerv1.ReadResponse{Snapshot: true, Pages: []*pullerv1.Progress{{Range: l.span.Proto(), Ts: ts}}})
 	}
 }
@@ -278,7 +283,8 @@ func (l *fakeLeg) tail() {
 			message.Changes = encode(message.Changes, k, commits)
 		}
 		message.ResolvedTs = min(l.view.resolved, skipped-1)
-		if l.send(message); l.err == nil && l.view.resolved > skipped {
+		l.send(message)
+		if l.err == nil && l.view.resolved > skipped {
 			l.err = errUnavailable
 		}
 		if len(l.owed) > 0 && message.ResolvedTs >= l.minPageTS {

@@ -9,7 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/seen"
 )
 
-// A change is charged for the index that a replay would build, too.
+// bytesPerChange includes the index that a replay would build.
 const bytesPerChange = 4 * seen.EntryBytes
 
 var errInverted = errors.New("a change arrived after a later one of its key")
@@ -69,7 +69,7 @@ func (d *delivered) add(encoded []byte, progress *progress) {
 	}
 	d.current.Forget(progress.ts)
 	d.recharge()
-	// Whoever holds more than is left gives way, so one held-back stream cannot cost the others their memory.
+	// A record that is larger than the free memory is dropped, so that one held-back stream cannot cost the others theirs.
 	if d.charged > d.memory.Free() {
 		d.lostTS, d.current = max(d.lostTS, d.current.MaxTS()), seen.Set{}
 		d.recharge()

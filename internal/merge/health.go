@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A move replays every change delivered above the piece's progress. A failure that holds
-// watermarks back holds them all, so a puller may have to replay for every stream at once.
+// A move replays every change delivered above the piece's progress. The time for each is
+// generous, since a failure that holds one watermark back makes every stream replay at once.
 const (
 	replayTimePerChange = 5 * time.Microsecond
 	maxReplay           = 10 * time.Second

@@ -17,18 +17,18 @@ const (
 // layoutWatcher fetches the layout when a piece has reason to think that it changed.
 type layoutWatcher struct {
 	current atomic.Pointer[pullerv1.Layout]
-	doubt   wait.Signal
+	wanted  wait.Signal
 	changed chan *pullerv1.Layout
 }
 
 // start returns a function that waits for the watcher to end with ctx.
 func (w *layoutWatcher) start(ctx context.Context, cluster Cluster, first *pullerv1.Layout) (join func()) {
 	w.current.Store(first)
-	w.doubt, w.changed = wait.NewSignal(), make(chan *pullerv1.Layout)
+	w.wanted, w.changed = wait.NewSignal(), make(chan *pullerv1.Layout)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for w.doubt.Wait(ctx) {
+		for w.wanted.Wait(ctx) {
 			w.fetch(ctx, cluster)
 			wait.Sleep(ctx, layoutSpacing)
 		}
@@ -51,7 +51,7 @@ func (w *layoutWatcher) fetch(ctx context.Context, cluster Cluster) {
 	}
 }
 
-func (w *layoutWatcher) refresh() { w.doubt.Raise() }
+func (w *layoutWatcher) refresh() { w.wanted.Raise() }
 
 func (w *layoutWatcher) heardOf(version uint64) {
 	if version > w.current.Load().Version {

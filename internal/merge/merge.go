@@ -60,14 +60,14 @@ type report struct {
 	err      error
 }
 
-// inTimeOrder is false for pages, which move no watermark until the last.
+// inTimeOrder reports whether r can bring the watermark nearer at once. Pages from the store cannot, until the last.
 func (r *report) inTimeOrder() bool { return r.message != nil && len(r.message.Pages) == 0 }
 
 // merger belongs to the goroutine that calls Run.
 type merger struct {
 	Config
 	ranges keys.Set
-	// reports is unbuffered, so what a piece has handed over is ahead of anything that it does later.
+	// reports is unbuffered, so the merger handles a piece's message before any that its successor sends.
 	reports chan report
 	layouts layoutWatcher
 	pieces  []*piece
@@ -137,10 +137,10 @@ func (m *merger) announce() error {
 
 func (m *merger) loop(ctx context.Context) (err error) {
 	for err == nil {
-		// A busy consumer's time goes to the piece that holds its watermark back. What others send ahead, a crash may lose.
+		// A busy consumer gets the slowest piece's changes first. Other pieces' would move no watermark, and be sent again after a crash.
 		reports, slowest := m.reports, m.slowest()
 		if slowest.offers.Load() > 0 {
-			reports = slowest.first
+			reports = slowest.urgent
 		}
 		m.minimum.advance(slowest.merged.ts)
 		select {

@@ -110,7 +110,8 @@ func (c *fakeCluster) wantLegsSoon(t *testing.T, want map[string]int) {
 	t.Helper()
 	time.Sleep(2*deadAfter + time.Second)
 	c.locked(func() {
-		if maps.DeleteFunc(c.open, func(_ string, legs int) bool { return legs == 0 }); !maps.Equal(c.open, want) {
+		maps.DeleteFunc(c.open, func(_ string, legs int) bool { return legs == 0 })
+		if !maps.Equal(c.open, want) {
 			t.Errorf("the open legs are %v, want %v", c.open, want)
 		}
 	})
@@ -171,7 +172,8 @@ func TestSilenceIsExplained(t *testing.T) {
 		cluster.set("a", condition{down: true})
 		cluster.set("b", condition{down: true})
 		c := newConsumer(cluster, plenty)
-		if c.readFor(t, time.Minute, 0); !strings.HasPrefix(c.waitingFor, "puller a (") {
+		c.readFor(t, time.Minute, 0)
+		if !strings.HasPrefix(c.waitingFor, "puller a (") {
 			t.Errorf("the stream is waiting for %q", c.waitingFor)
 		}
 	})

@@ -42,7 +42,8 @@ func (c scriptedLegs) run(t *testing.T, until uint64) (messages int) {
 			return nil
 		},
 		Event: func(event *fairfeedv1.SubscribeResponse) error {
-			if watermark = max(watermark, event.GetCheckpoint().GetWatermark()); watermark >= until {
+			watermark = max(watermark, event.GetCheckpoint().GetWatermark())
+			if watermark >= until {
 				return errCaughtUp
 			}
 			return nil
@@ -103,7 +104,8 @@ func TestOldChangesKeepInStep(t *testing.T) {
 				}
 				return err
 			}}
-			if legs.run(t, 100); inStep != (early.Load() <= 6) {
+			legs.run(t, 100)
+			if inStep != (early.Load() <= 6) {
 				t.Errorf("with a leg %v late, %d messages went ahead", delay, early.Load())
 			}
 		})
@@ -126,7 +128,8 @@ func TestASnapshotIsCheckpointedByWhatItDelivers(t *testing.T) {
 			Plan:    &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Unscanned: legs.ranges.Proto(), Rolling: true, Layout: legs.layout},
 			Cluster: legs, Memory: budget.New(plenty),
 			Changes: func([]byte) error {
-				if messages++; messages == 1000 {
+				messages++
+				if messages == 1000 {
 					return errCaughtUp
 				}
 				return nil

@@ -27,8 +27,8 @@ type piece struct {
 	// pullers lists the slice's owner, then its standbys.
 	pullers atomic.Pointer[[]string]
 
-	// first takes its reports while they go before the other pieces'. offers counts those that may.
-	first  chan report
+	// The merger takes reports from urgent alone while this piece is the slowest, and offers says that one is waiting.
+	urgent chan report
 	offers atomic.Int32
 
 	// The merger's goroutine owns these.
@@ -71,13 +71,13 @@ func (p *piece) stop() {
 
 func (p *piece) hand(ctx context.Context, r report) error {
 	r.piece = p
-	var first chan<- report
+	var urgent chan<- report
 	if r.inTimeOrder() {
-		first = p.first
+		urgent = p.urgent
 		p.offers.Add(1)
 	}
 	select {
-	case first <- r:
+	case urgent <- r:
 		return nil
 	case p.merger.reports <- r:
 		return nil

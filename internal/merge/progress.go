@@ -7,10 +7,10 @@ import (
 
 // progress is what a piece has handed to the merger.
 type progress struct {
-	// Every change at or below ts, and at or below ahead where that is later.
+	// It has every change at or below ts, and at or below ahead where that is later.
 	ts    uint64
 	ahead keys.Timeline
-	// Every snapshot row but those in unscanned and not in scanned, a timeline that serves as a set.
+	// It owes the snapshot's rows of unscanned less scanned. That is a timeline only because one grows cheaply.
 	unscanned keys.Set
 	scanned   keys.Timeline
 	// highTS is the latest change. A rolling snapshot's next leg must read no row as of before it.

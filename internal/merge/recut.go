@@ -39,7 +39,7 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 }
 
 func (m *merger) newPiece(ranges keys.Set, from progress) *piece {
-	p := &piece{merger: m, first: make(chan report), ranges: ranges, span: ranges.Span(), progress: from, delivered: delivered{memory: m.Memory}}
+	p := &piece{merger: m, urgent: make(chan report), ranges: ranges, span: ranges.Span(), progress: from, delivered: delivered{memory: m.Memory}}
 	p.merged.ts, p.merged.scanning = from.ts, len(from.unscanned) > 0
 	return p
 }

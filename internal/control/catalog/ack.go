@@ -43,7 +43,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 			}
 		}
 		if done && e.sub.Failure != "" {
-			return c.review(ctx, name)
+			return c.updateFailure(ctx, name)
 		}
 		if done {
 			return nil

@@ -111,7 +111,7 @@ func TestQueuedWritesShareOneTransaction(t *testing.T) {
 	w := newWorld(t)
 	sub := w.create("orders", MaxParts, span("a", "z"))
 	c := w.openOn(w.etcd)
-	var queued []*turn
+	var queued []*queuedWrite
 	for part, progress := range c.Progress(sub) {
 		progress.revision = int64(part % 2) // Every other condition fails.
 		c.writes.put(progressWrite(sub, part, progress))

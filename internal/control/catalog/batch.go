@@ -42,8 +42,8 @@ func progressWrite(sub *Subscription, part int, next PartProgress) *write {
 
 func (w *write) cost() int { return writeCost(w.update.name, w.update.progress) }
 
-// turn is one part's place in the queue. A later write takes it over, so waiting costs etcd nothing more.
-type turn struct {
+// queuedWrite is one part's place in the queue. A later write takes it over, so waiting costs etcd nothing more.
+type queuedWrite struct {
 	write *write
 	due   time.Time
 
@@ -58,19 +58,19 @@ type writeQueue struct {
 	arrived wait.Signal
 
 	mu    sync.Mutex
-	byKey map[string]*turn
-	order turns
+	byKey map[string]*queuedWrite
+	order writeHeap
 }
 
 func newWriteQueue() *writeQueue {
-	return &writeQueue{arrived: wait.NewSignal(), byKey: map[string]*turn{}}
+	return &writeQueue{arrived: wait.NewSignal(), byKey: map[string]*queuedWrite{}}
 }
 
 // put queues w, in place of any write to its key.
-func (q *writeQueue) put(w *write) *turn {
+func (q *writeQueue) put(w *write) *queuedWrite {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	t := q.turnLocked(w)
+	t := q.placeLocked(w)
 	t.write = w
 	return t
 }
@@ -79,13 +79,13 @@ func (q *writeQueue) put(w *write) *turn {
 func (q *writeQueue) offer(w *write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.turnLocked(w)
+	q.placeLocked(w)
 }
 
-func (q *writeQueue) turnLocked(w *write) *turn {
+func (q *writeQueue) placeLocked(w *write) *queuedWrite {
 	t := q.byKey[w.key]
 	if t == nil {
-		t = &turn{write: w, due: time.Now().Add(time.Duration(w.cost()) * delayPerByte), done: make(chan struct{})}
+		t = &queuedWrite{write: w, due: time.Now().Add(time.Duration(w.cost()) * delayPerByte), done: make(chan struct{})}
 		q.byKey[w.key] = t
 		heap.Push(&q.order, t)
 		q.arrived.Raise()
@@ -93,12 +93,12 @@ func (q *writeQueue) turnLocked(w *write) *turn {
 	return t
 }
 
-// takeBatch removes the turns of one transaction.
-func (q *writeQueue) takeBatch() (batch []*turn) {
+// takeBatch removes the writes of one transaction.
+func (q *writeQueue) takeBatch() (batch []*queuedWrite) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for size := 0; len(q.order) > 0 && len(batch) < batchWrites && size < batchBytes; {
-		t := heap.Pop(&q.order).(*turn)
+		t := heap.Pop(&q.order).(*queuedWrite)
 		delete(q.byKey, t.write.key)
 		batch, size = append(batch, t), size+t.write.cost()
 	}
@@ -119,21 +119,21 @@ func (q *writeQueue) failAll(err error) {
 	clear(q.byKey)
 }
 
-// turns is a heap, earliest first.
-type turns []*turn
+// writeHeap has the earliest due first.
+type writeHeap []*queuedWrite
 
-func (h turns) Len() int           { return len(h) }
-func (h turns) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
-func (h turns) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *turns) Push(t any)        { *h = append(*h, t.(*turn)) }
+func (h writeHeap) Len() int           { return len(h) }
+func (h writeHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
+func (h writeHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *writeHeap) Push(t any)        { *h = append(*h, t.(*queuedWrite)) }
 
-func (h *turns) Pop() any {
+func (h *writeHeap) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
 	return last
 }
 
-// groupCommit reports whether w was stored. It was not if its conditions failed, or another write took its turn.
+// groupCommit reports whether w was stored. It was not if its conditions failed, or a later write took its place.
 func (c *Catalog) groupCommit(ctx context.Context, w *write) (bool, error) {
 	t := c.writes.put(w)
 	select {
@@ -160,7 +160,7 @@ func (c *Catalog) commitWrites(ctx context.Context) {
 	}
 }
 
-func (c *Catalog) commitBatch(ctx context.Context, batch []*turn) error {
+func (c *Catalog) commitBatch(ctx context.Context, batch []*queuedWrite) error {
 	if len(batch) == 0 {
 		return nil
 	}

@@ -38,8 +38,8 @@ func writeCost(name string, value proto.Message) int {
 	return recordOverhead + len(name) + proto.Size(value)
 }
 
-// writeBudget bounds the cluster's writes to etcd. Every puller sees them all and
-// charges them to its own copy, so the pullers share it without a word.
+// writeBudget bounds the cluster's writes to etcd. Every puller's watch shows them all, and it
+// charges them to its own copy, so the pullers share the budget with no messages.
 type writeBudget struct {
 	positions, heads allowance
 	// room is how much etcd may still grow.
@@ -72,7 +72,7 @@ func (b *writeBudget) checkRoom(size int) error {
 
 // admitPositions waits until a batch of positions may be written.
 func (b *writeBudget) admitPositions(ctx context.Context) error {
-	// It waits out the debt that it finds, and no later one, or other pullers could starve it.
+	// This puller waits out only the debt that it finds now, or busier pullers could starve it.
 	for owed := b.positions.debt(); ; {
 		if err := b.checkRoom(0); err != nil || owed <= 0 {
 			return err

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // cache mirrors live/. The watch, linearizable reads and this puller's own
@@ -103,11 +102,6 @@ func (c *cache) Progress(sub *Subscription) Progress {
 		return e.progress
 	}
 	return startOf(sub)
-}
-
-// Acked returns the cached position of one part, which must exist.
-func (c *cache) Acked(sub *Subscription, part uint32) position.Position {
-	return c.Progress(sub)[part].position(sub.Parts[part].Ranges)
 }
 
 // entry returns a copy of name's entry, whose sub is nil if there is none.

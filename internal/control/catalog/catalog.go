@@ -56,7 +56,7 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// Catalog is safe for concurrent use. Its cached reads (All, Acked, Progress,
+// Catalog is safe for concurrent use. Its cached reads (All, Cached, Progress,
 // ScanCap and a Get that hits) work while etcd is unreachable.
 type Catalog struct {
 	*cache

@@ -62,7 +62,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		return nil, err
 	}
 	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
-	a := &acceptance{name: change.Name, shape: shape, head: staged, positions: e.carry(shape, edit), replaces: e.progress}
+	a := &acceptance{name: change.Name, shape: shape, head: staged, positions: e.carryPositions(shape, edit), replaces: e.progress}
 	a.prepare = func(now uint64) error {
 		edit.edition = now
 		shape.editions = c.forgetOldEdits(e, now)
@@ -91,7 +91,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 			return nil, err
 		}
 		e = current
-		a.positions, a.replaces = e.carry(shape, edit), e.progress
+		a.positions, a.replaces = e.carryPositions(shape, edit), e.progress
 	}
 }
 
@@ -128,7 +128,7 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 		moved := old.division.Moved(division, ranges.Subtract(added))
 		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved)
 	}
-	// A part that owes every row is known to owe a seek's clearing. A new division would hide that.
+	// Subscription.due infers a seek's clearing from a part that owes every row. A new division would hide that, so the edit lists it.
 	if edit.divided {
 		for part, progress := range e.progress {
 			unseen := sub.due(part, progress.position(sub.Parts[part].Ranges), progress.edition).clear
@@ -136,7 +136,7 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 		}
 	}
 	var owed keys.Set
-	for _, progress := range e.carry(next, edit) {
+	for _, progress := range e.carryPositions(next, edit) {
 		owed = owed.Union(progress.Owed)
 	}
 	if len(owed) > 0 {
@@ -166,8 +166,8 @@ func (change Change) divide(ctx context.Context, old *shape, ranges, added keys.
 	return old.division.Overlay(division, old.ranges.Union(cleared).Union(fresh).Outline(fresh)), err
 }
 
-// carry returns the positions of next's parts. Each starts from the lowest of those that had its keys.
-func (e entry) carry(next *shape, edit edit) Progress {
+// carryPositions returns the positions of next's parts. Each starts from the lowest of those that had its keys.
+func (e entry) carryPositions(next *shape, edit edit) Progress {
 	carried := make(Progress, len(next.parts))
 	for part, share := range next.parts {
 		edition, sources := e.progress[min(part, len(e.progress)-1)].edition, []int{part}
@@ -184,7 +184,7 @@ func (e entry) carry(next *shape, edit edit) Progress {
 		if len(scan) == 0 && !edit.divided {
 			p.Rows, p.Bytes = e.progress[part].Rows, e.progress[part].Bytes
 		}
-		p.Owed = share.owe(unscanned, keys.Set{keys.Everything}, next.census)
+		p.Owed = share.owedSpans(unscanned, keys.Set{keys.Everything}, next.census)
 		carried[part] = p
 	}
 	return carried
@@ -216,7 +216,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))
 	}
 	if len(edit.scan) > 0 {
-		// An exact snapshot that is under way takes more keys in its stride, but cannot see what was imported after it.
+		// An exact snapshot that is under way can take more keys. A rescan must roll, to see what was imported after the snapshot's timestamp.
 		scanning := slices.ContainsFunc(e.progress, func(p PartProgress) bool { return len(p.Owed) > 0 })
 		head.Snapshot, head.Rolling = true, head.Rolling || !scanning || len(change.Rescan) > 0
 	}
@@ -227,7 +227,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1.Head {
 	head := proto.CloneOf(s.head)
 	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
-	shape.flag(head)
+	shape.markFormat(head)
 	return head
 }
 

@@ -154,6 +154,11 @@ func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) er
 	return err
 }
 
+// Acked returns the cached position of one part.
+func (c *Catalog) Acked(sub *Subscription, part uint32) position.Position {
+	return c.Progress(sub)[part].position(sub.Parts[part].Ranges)
+}
+
 // ReadAcked is a linearizable Acked. It fails if sub was deleted or sought.
 func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32) (position.Position, error) {
 	if err := sub.checkPart(part); err != nil {

@@ -97,15 +97,15 @@ func (c *Catalog) tryRelease(ctx context.Context, id uint64) {
 	}
 }
 
-// review sets or clears name's failure, by whether its slowest position is usable now.
-func (c *Catalog) review(ctx context.Context, name string) error {
+// updateFailure sets or clears name's failure, by whether its slowest position is usable now.
+func (c *Catalog) updateFailure(ctx context.Context, name string) error {
 	for {
 		e, err := c.refreshEntry(ctx, name)
 		if err != nil {
 			return err
 		}
 		safepoint, err := c.safepoint(ctx)
-		if err != nil || !e.misjudged(safepoint) {
+		if err != nil || !e.hasStaleFailure(safepoint) {
 			return err
 		}
 		head := proto.CloneOf(e.sub.head)
@@ -127,8 +127,8 @@ func (c *Catalog) review(ctx context.Context, name string) error {
 	}
 }
 
-// misjudged reports whether e's failure, or lack of one, disagrees with safepoint.
-func (e entry) misjudged(safepoint uint64) bool {
+// hasStaleFailure reports whether e's failure, or lack of one, disagrees with safepoint.
+func (e entry) hasStaleFailure(safepoint uint64) bool {
 	return !e.sub.Lost && (e.progress.Slowest().TS < safepoint) != (e.sub.Failure != "")
 }
 

@@ -48,7 +48,7 @@ const (
 //  3. Only then does it release the holds of earlier terms, and of the acceptances that its own covers.
 type keeper struct {
 	*Catalog
-	// term is 0 unless this puller has recorded one. formerTerms are those that it may have written late.
+	// term is 0 unless this puller has recorded one. formerTerms are its earlier ones, whose holds a late write may have placed again.
 	term        uint64
 	formerTerms []uint64
 	// placedAt is when the term's hold was last placed, or 0.
@@ -57,7 +57,7 @@ type keeper struct {
 	doubtful uint64
 	// released is the acceptances whose holds this puller has released.
 	released map[uint64]bool
-	// sawUpgrade says that no release was left that could have placed them again.
+	// sawUpgrade says that no puller of format 1 is left, which could place those holds again.
 	sawUpgrade bool
 }
 
@@ -94,8 +94,8 @@ func (k *keeper) round(ctx context.Context, leading bool) error {
 		return err
 	}
 	holdErr := k.keepHold(ctx, now, safepoint)
-	misjudged := slices.DeleteFunc(k.snapshot(), func(e entry) bool { return !e.misjudged(safepoint) })
-	return errors.Join(holdErr, k.reviewAll(ctx, misjudged), k.sweep(ctx, now))
+	stale := slices.DeleteFunc(k.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
+	return errors.Join(holdErr, k.updateFailures(ctx, stale), k.sweep(ctx, now))
 }
 
 func (k *keeper) endTerm() {
@@ -247,9 +247,9 @@ func (k *keeper) place(ctx context.Context, hold *catalogv1.Hold, entries []entr
 	}
 }
 
-func (k *keeper) reviewAll(ctx context.Context, misjudged []entry) error {
-	return forEach(ctx, misjudged[:min(len(misjudged), roundCalls)], func(ctx context.Context, e entry) error {
-		if err := k.review(ctx, e.sub.Name); status.Code(err) != codes.NotFound {
+func (k *keeper) updateFailures(ctx context.Context, stale []entry) error {
+	return forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e entry) error {
+		if err := k.updateFailure(ctx, e.sub.Name); status.Code(err) != codes.NotFound {
 			return err
 		}
 		return nil

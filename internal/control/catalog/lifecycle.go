@@ -53,7 +53,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
-	a.shape.flag(a.head)
+	a.shape.markFormat(a.head)
 	if err := c.checkRoom(1, a.shape.keyBytes); err != nil {
 		return nil, err
 	}

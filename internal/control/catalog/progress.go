@@ -89,16 +89,16 @@ func (p PartProgress) merge(acked position.Position, edition uint64, part Part, 
 	}
 	next := p
 	next.TS, next.edition, next.Rows, next.Bytes = acked.TS, edition, max(p.Rows, acked.Rows), max(p.Bytes, acked.Bytes)
-	next.Owed = part.owe(acked.Unscanned.Intersect(p.Owed), p.Owed, census)
+	next.Owed = part.owedSpans(acked.Unscanned.Intersect(p.Owed), p.Owed, census)
 	if keyBytes(next.Owed) > max(maxOwedBytes, keyBytes(p.Owed)) {
 		next.Owed = p.Owed
 	}
 	return next, next.TS != p.TS || next.edition != p.edition || !slices.Equal(next.Owed, p.Owed)
 }
 
-// owe returns short spans that cover p's unscanned keys. They stay out of other parts'
+// owedSpans returns short spans that cover p's unscanned keys. They stay out of other parts'
 // own spans, so that the parts' positions can be summed.
-func (p Part) owe(unscanned, before keys.Set, census admission.Census) keys.Set {
+func (p Part) owedSpans(unscanned, before keys.Set, census admission.Census) keys.Set {
 	return summarize(p.Ranges.Outline(unscanned), before, p.Ranges, census).Intersect(p.Territory.Bounds())
 }
 

@@ -41,8 +41,8 @@ func newShape(ranges keys.Set, division admission.Division, census admission.Cen
 	return s
 }
 
-// flag notes in head what of s needs format 2.
-func (s *shape) flag(head *catalogv1.Head) {
+// markFormat notes in head what of s needs format 2.
+func (s *shape) markFormat(head *catalogv1.Head) {
 	_, contiguous := s.division.Cuts()
 	head.Hashed, head.Edited = !contiguous, s.editions.current() != 0
 }

@@ -85,6 +85,9 @@ func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 	return spec
 }
 
+// KeyBytes returns the size of the keys that delimit s.
+func (s *Subscription) KeyBytes() int { return s.shape.keyBytes }
+
 // FirstConsumerWait returns how long this generation waited for its first
 // consumer, or 0 if none has come.
 func (s *Subscription) FirstConsumerWait() time.Duration {

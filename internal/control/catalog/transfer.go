@@ -205,7 +205,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
 		return nil, err
 	}
-	in.shape.flag(in.head)
+	in.shape.markFormat(in.head)
 	for i, part := range exported.Parts {
 		acked, err := parsePosition(part, exported, in.shape, i)
 		if err != nil {
@@ -285,6 +285,6 @@ func parsePosition(wire *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscri
 	unscanned = unscanned.Union(shape.editions.since(wire.Edition).scan)
 	return PartProgress{
 		TS: wire.CheckpointTs, Rows: wire.SnapshotRows, Bytes: wire.SnapshotBytes, edition: wire.Edition,
-		Owed: part.owe(unscanned, keys.Set{keys.Everything}, admission.Census{}),
+		Owed: part.owedSpans(unscanned, keys.Set{keys.Everything}, admission.Census{}),
 	}, err
 }

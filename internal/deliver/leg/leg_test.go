@@ -105,7 +105,8 @@ func TestHistoryPageClaimsOnlyWhatWasRead(t *testing.T) {
 		if err := r.sendPages(t.Context(), historyRequest(c.job), []backfill.Page{page}); err != nil {
 			t.Fatal(err)
 		}
-		if r.wantWhole(t, page, c.claims); !slices.Equal(r.ahead.Reached(page.TS), c.claims) {
+		r.wantWhole(t, page, c.claims)
+		if !slices.Equal(r.ahead.Reached(page.TS), c.claims) {
 			t.Errorf("the leg is ahead in %v, want %v", r.ahead, c.claims)
 		}
 	}
@@ -144,7 +145,8 @@ func TestPagesShareAMessage(t *testing.T) {
 	var pages []backfill.Page
 	for rest, start := whole.Changes, whole.Start; len(rest) > 0; {
 		page := backfill.Page{Step: keys.Step{Range: keys.Range{Start: start, End: whole.End}, TS: whole.TS}}
-		if page.Changes, rest, _ = change.Cut(rest, 4, maxMessageBytes); len(rest) > 0 {
+		page.Changes, rest, _ = change.Cut(rest, 4, maxMessageBytes)
+		if len(rest) > 0 {
 			page.End = string(change.Key(rest))
 		}
 		pages, start = append(pages, page), page.End
@@ -170,7 +172,8 @@ func TestLegsShareTheScanRate(t *testing.T) {
 				r.wantWhole(t, page, keys.Set{page.Range})
 			})
 		}
-		if legs.Wait(); time.Since(began).Round(time.Second) != 20*time.Second {
+		legs.Wait()
+		if time.Since(began).Round(time.Second) != 20*time.Second {
 			t.Errorf("800 rows at 40 a second took %v", time.Since(began))
 		}
 	})
@@ -203,7 +206,8 @@ func TestThinnedMarksAreNeverEarly(t *testing.T) {
 	var m marks
 	const blocks = 5 * maxMarks
 	for n := range uint64(blocks) {
-		if m.add(feed.Mark{Blocks: n + 1, TS: n + 1}); len(m.queue) > maxMarks {
+		m.add(feed.Mark{Blocks: n + 1, TS: n + 1})
+		if len(m.queue) > maxMarks {
 			t.Fatalf("%d marks wait", len(m.queue))
 		}
 	}

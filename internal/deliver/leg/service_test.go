@@ -258,7 +258,8 @@ func TestOpenLegObeysPauseAndTakeover(t *testing.T) {
 	paused := catalogtest.Must(f.catalog.Update(t.Context(), "orders", new(true), nil))
 	var sent []*pullerv1.ReadResponse
 	l := newLeg(f.Service, paused, &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: reader}}, func(message *pullerv1.ReadResponse) (err error) {
-		if sent = append(sent, message); len(sent) == 1 {
+		sent = append(sent, message)
+		if len(sent) == 1 {
 			_, err = f.catalog.Update(t.Context(), "orders", new(false), nil)
 		}
 		return err

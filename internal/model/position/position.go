@@ -32,14 +32,6 @@ type Position struct {
 	Rows, Bytes uint64
 }
 
-// Merge returns the progress that p and other, of one generation, make together.
-func (p Position) Merge(other Position) Position {
-	return Position{
-		TS: max(p.TS, other.TS), Unscanned: p.Unscanned.Intersect(other.Unscanned),
-		Rows: max(p.Rows, other.Rows), Bytes: max(p.Bytes, other.Bytes),
-	}
-}
-
 // Encode returns the token for reader at p.
 func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
 	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes}

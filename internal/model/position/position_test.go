@@ -55,14 +55,6 @@ func TestLaterFormatIsNamed(t *testing.T) {
 	}
 }
 
-func TestMergeKeepsTheProgressOfBoth(t *testing.T) {
-	other := Position{TS: 1, Unscanned: keys.Set{{Start: "b", End: "d"}}}
-	want := Position{TS: goldenPosition.TS, Unscanned: keys.Set{{Start: "b", End: "c"}}}
-	if a, b := goldenPosition.Merge(other), other.Merge(goldenPosition); !equal(a, want) || !equal(b, want) {
-		t.Errorf("merged to %v and %v, want %v", a, b, want)
-	}
-}
-
 // FuzzDecode gives each body a valid header, which the fuzzer would never find.
 func FuzzDecode(f *testing.F) {
 	f.Add(golden[headerBytes:])
