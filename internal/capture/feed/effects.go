@@ -67,7 +67,7 @@ func (n *node) publishLocked() {
 		n.registrations++
 	}
 	for _, s := range e.initialized {
-		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.failures > 0 || s.attempt.cause == missedARound, nil
+		s.liveAt, s.recovered, s.attempt = f.Now(), s.attempt.recovers(), nil
 		s.SetState(live)
 		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded
 	}

@@ -23,7 +23,7 @@ type unlistedShard struct {
 
 // awaitListingLocked follows the catch-up of a shard that somebody has been waiting for.
 func (n *node) awaitListingLocked(s *shard) {
-	if a := s.attempt; a.failures > 0 && !n.feed.onStandby(s) {
+	if a := s.attempt; a.recovers() && !n.feed.onStandby(s) {
 		worthTS := tso.Add(max(a.nodeTS, s.resolved), catchUpsPerGain*time.Since(a.registeredAt))
 		n.unlisted = append(n.unlisted, unlistedShard{s, worthTS})
 	}
@@ -41,7 +41,8 @@ func (n *node) recoverRoundsLocked() {
 		if !n.shards.has(s) || s.State() != live || n.shards.find(s.route.Name()).resolved != 0 {
 			return true
 		}
-		if n.pulse.highTS <= u.worthTS || s.rows.OldestLock() <= u.worthTS {
+		// It must have used its last registration, and be able to use the next, or it might never be listed.
+		if s.unverified != nil || s.rows.Shedding() || min(n.pulse.highTS, s.rows.OldestLock()) <= u.worthTS {
 			return false
 		}
 		n.feed.metrics.retries.WithLabelValues("missed_round").Inc()

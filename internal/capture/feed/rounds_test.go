@@ -56,13 +56,12 @@ func TestRecoveredShardThatMissesARoundIsRegisteredAgain(t *testing.T) {
 				}
 				r.wantCoverage(right.Range, 100, first)
 				r.wantRegistrations(right.Node, registration)
-				r.resolve(tso.Add(second, interval), left)
 				r.send(right, initialized)
 				r.readSafepoint(0)
 				r.pass(PublishInterval)
 				r.publishOnce()
 				r.wantCoverage(right.Range, 100, second)
-				r.wantRegistrations(right.Node) // once is enough, whatever else it misses
+				r.wantRegistrations(right.Node)
 			})
 		})
 	}

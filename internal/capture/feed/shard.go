@@ -83,6 +83,9 @@ type attempt struct {
 	inDoubt bool
 }
 
+// recovers reports whether it follows an error.
+func (a *attempt) recovers() bool { return a.failures > 0 || a.cause == missedARound }
+
 func (s *shard) Span() keys.Range { return s.route.Range }
 func (s *shard) registered() bool { return s.State() == catchingUp || s.State() == live }
 
