@@ -89,21 +89,22 @@ func (r rows) pick(set keys.Set, emit func(run []byte)) {
 	}
 }
 
-// index fills in the other fields for data, which need not be sorted. It calls visit with each change.
-func (r *rows) index(visit func(*change.Change)) {
+// index fills in the other fields for data.
+func (r *rows) index() {
 	r.starts, r.abbreviations = append(r.starts[:0], 0), r.abbreviations[:0]
-	prefix := change.Key(r.data)
-	var c change.Change
-	for at, n := 0, change.Next(r.data, &c); n > 0; n = change.Next(r.data[at:], &c) {
-		for !bytes.HasPrefix(c.Key, prefix) {
-			prefix = prefix[:len(prefix)-1]
-		}
-		visit(&c)
+	for at, n := 0, len(change.First(r.data)); n > 0; n = len(change.First(r.data[at:])) {
 		at += n
 		r.starts = append(r.starts, uint32(at))
 	}
-	r.prefix = string(prefix)
+	r.prefix = string(sharedPrefix(r.key(0), r.key(max(r.count()-1, 0))))
 	for i := range r.count() {
-		r.abbreviations = append(r.abbreviations, abbreviate(r.key(i)[len(prefix):]))
+		r.abbreviations = append(r.abbreviations, abbreviate(r.key(i)[len(r.prefix):]))
 	}
+}
+
+func sharedPrefix(a, b []byte) []byte {
+	for !bytes.HasPrefix(b, a) {
+		a = a[:len(a)-1]
+	}
+	return a
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -181,7 +180,7 @@ func (c *Cursor) readChunks(b *block) error {
 			continue
 		}
 		c.fromDisk, c.chunk.data = read[:len(c.fromDisk)], read[len(c.fromDisk):]
-		c.chunk.index(func(*change.Change) {})
+		c.chunk.index()
 		c.chunk.pick(wanted, func(run []byte) { c.fromDisk = append(c.fromDisk, run...) })
 		c.chunk.data = nil
 	}

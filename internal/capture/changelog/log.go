@@ -73,10 +73,10 @@ func New(config Config) *Log {
 	return l
 }
 
-// Append copies encoded changes into a new block, and returns a test for the ranges that they touch.
-func (l *Log) Append(encoded []byte) (touches func(keys.Range) bool) {
+// Append copies runs of encoded changes into a new block, and returns a test for the ranges that they touch.
+func (l *Log) Append(encoded ...[]byte) (touches func(keys.Range) bool) {
 	b := l.sorter.newBlock(encoded)
-	touches, b.size = b.rows.touches, len(encoded)
+	touches = b.rows.touches
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -358,7 +358,7 @@ func FuzzBlock(f *testing.F) {
 	f.Add(seed, "k", "l")
 	f.Fuzz(func(t *testing.T, data []byte, start, end string) {
 		set := keys.NewSet(keys.Range{Start: start, End: end})
-		r := rows{data: new(sorter).newBlock(data).rows.data}
+		r := rows{data: new(sorter).newBlock([][]byte{data}).rows.data}
 		r.index(func(*change.Change) {})
 		var got []change.Change
 		r.pick(set, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
@@ -366,7 +366,7 @@ func FuzzBlock(f *testing.F) {
 		if !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
 			t.Fatalf("picked %v, want %v", got, want)
 		}
-		if touches := new(sorter).newBlock(data).rows.touches(set.Span()); touches != (len(want) > 0) {
+		if touches := new(sorter).newBlock([][]byte{data}).rows.touches(set.Span()); touches != (len(want) > 0) {
 			t.Fatalf("touches is %t, with %d changes in range", touches, len(want))
 		}
 	})

@@ -11,36 +11,49 @@ import (
 
 // sorter makes blocks, reusing its work space.
 type sorter struct {
-	unsorted     rows
+	parts        [][]byte
 	items, other []sortItem
 }
 
+// sortItem is the change at parts[part][offset].
 type sortItem struct {
 	abbreviation uint64
-	row          int
+	part, offset uint32
 }
 
+func (s *sorter) from(item sortItem) []byte { return s.parts[item.part][item.offset:] }
+
 // newBlock sorts encoded changes by key, keeping the order of each key's.
-func (s *sorter) newBlock(encoded []byte) *block {
-	b, from := &block{lowTS: math.MaxUint64}, &s.unsorted
-	from.data = encoded
-	from.index(func(c *change.Change) {
-		b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
-		b.hasPrevious = b.hasPrevious || len(c.PreviousValue) > 0
-	})
-	s.items = s.items[:0]
-	for row, abbreviation := range from.abbreviations {
-		s.items = append(s.items, sortItem{abbreviation, row})
+func (s *sorter) newBlock(parts [][]byte) *block {
+	s.parts, s.items = parts, s.items[:0]
+	defer func() { s.parts = nil }()
+	b := &block{lowTS: math.MaxUint64}
+	var prefix []byte
+	var c change.Change
+	for i, part := range parts {
+		for at, n := 0, change.Next(part, &c); n > 0; n = change.Next(part[at:], &c) {
+			if len(s.items) == 0 {
+				prefix = c.Key
+			}
+			prefix = sharedPrefix(prefix, c.Key)
+			b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
+			b.hasPrevious = b.hasPrevious || len(c.PreviousValue) > 0
+			s.items = append(s.items, sortItem{part: uint32(i), offset: uint32(at)})
+			at += n
+		}
+		b.size += len(part)
+	}
+	for i, item := range s.items {
+		s.items[i].abbreviation = abbreviate(change.Key(s.from(item))[len(prefix):])
 	}
 	s.sort()
 
 	to := &b.rows
-	*to = rows{data: make([]byte, 0, len(encoded)), starts: make([]uint32, len(s.items)+1), prefix: from.prefix, abbreviations: make([]uint64, len(s.items))}
+	*to = rows{data: make([]byte, 0, b.size), starts: make([]uint32, len(s.items)+1), prefix: string(prefix), abbreviations: make([]uint64, len(s.items))}
 	for i, item := range s.items {
-		to.data = append(to.data, encoded[from.starts[item.row]:from.starts[item.row+1]]...)
+		to.data = append(to.data, change.First(s.from(item))...)
 		to.starts[i+1], to.abbreviations[i] = uint32(len(to.data)), item.abbreviation
 	}
-	from.data = nil
 	return b
 }
 
@@ -71,7 +84,7 @@ func (s *sorter) sort() {
 	}
 
 	byKey := func(x, y sortItem) int {
-		return cmp.Or(bytes.Compare(s.unsorted.key(x.row), s.unsorted.key(y.row)), x.row-y.row)
+		return cmp.Or(bytes.Compare(change.Key(s.from(x)), change.Key(s.from(y))), cmp.Compare(x.part, y.part), cmp.Compare(x.offset, y.offset))
 	}
 	for from, to := 0, 1; from < len(s.items); from, to = to, to+1 {
 		for to < len(s.items) && s.items[to].abbreviation == s.items[from].abbreviation {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -142,7 +143,7 @@ func (n *node) logLocked(s *shard, row *tikv.Row) {
 	if !previousValues {
 		e.bareTS = max(e.bareTS, row.CommitTS)
 	}
-	e.encoded = change.Append(e.encoded, &c)
+	e.encoded = change.Append(bufpool.Grow(e.encoded, change.Size(&c)), &c)
 	e.changes++
 	e.highTS = max(e.highTS, row.CommitTS)
 	n.commits++

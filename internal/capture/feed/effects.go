@@ -10,7 +10,7 @@ import (
 const (
 	// changesPerSample is how many commits one load sample stands for.
 	changesPerSample = 16
-	// This much does not wait for the publisher's next tick, at a node or in the output.
+	// This much does not wait for the publisher's next tick at a node.
 	largeBlockBytes = 512 << 10
 	maxOutputBytes  = 16 << 20
 )
@@ -46,9 +46,10 @@ type rejection struct {
 func (n *node) publishLocked() {
 	n.admitVerifiedLocked()
 	f, e, o := n.feed, &n.effects, &n.feed.output
-	// A late tick has much to gather. Growing by quarters, as append does, would make it later still.
-	o.encoded = append(bufpool.Grow(o.encoded, len(e.encoded)), e.encoded...)
-	o.changes, o.highTS = o.changes+e.changes, max(o.highTS, e.highTS)
+	if size := len(e.encoded); size > 0 {
+		o.encoded, e.encoded = append(o.encoded, e.encoded), bufpool.Get(min(size, largeBlockBytes))
+		o.changes, o.bytes, o.highTS = o.changes+e.changes, o.bytes+size, max(o.highTS, e.highTS)
+	}
 	o.previousSince = max(o.previousSince, e.bareTS)
 	if e.bareTS != 0 && o.previousValues.Load() { // a watch began to want previous values after these were encoded
 		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
@@ -80,10 +81,7 @@ func (n *node) publishLocked() {
 		f.rejectedLocked(r.shard, r.err)
 	}
 
-	if cap(e.encoded) > 2*largeBlockBytes {
-		e.encoded = nil
-	}
-	*e = effects{encoded: e.encoded[:0], initialized: e.initialized[:0], sampled: e.sampled[:0], listed: e.listed[:0]}
+	*e = effects{encoded: e.encoded, initialized: e.initialized[:0], sampled: e.sampled[:0], listed: e.listed[:0]}
 	n.overdue.Store(false)
 }
 

@@ -72,7 +72,7 @@ func (n *node) unlockAndYield() {
 
 // awaitLogLocked waits while the log is behind. The caller holds only the feed's mutex.
 func (f *Feed) awaitLogLocked() {
-	for len(f.output.encoded) > maxOutputBytes && f.life.Err() == nil {
+	for f.output.bytes > maxOutputBytes && f.life.Err() == nil {
 		f.output.drained.Wait()
 	}
 }

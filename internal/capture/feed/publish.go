@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -22,9 +23,10 @@ const (
 
 // output is the changes on their way to the log.
 type output struct {
-	encoded []byte
-	changes int
-	highTS  uint64
+	// encoded holds the nodes' own buffers, from bufpool.
+	encoded        [][]byte
+	changes, bytes int
+	highTS         uint64
 	// blocks counts those handed to the log, including one that it may still be sorting.
 	blocks uint64
 	// Stamps have a step for each of slices. stampLimit is the lowest that a range has been followed from since the last.
@@ -61,7 +63,7 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 
 // release is one tick's changes, and the marks that go with them.
 type release struct {
-	encoded []byte
+	encoded [][]byte
 	changes int
 	stamp   keys.Timeline
 	// blocks is the log's length after it. marks lists the watches that advance.
@@ -129,7 +131,8 @@ func (f *Feed) gather(e *release) (overLimit bool) {
 func (f *Feed) cutLocked(e *release) {
 	o := &f.output
 	o.unstamped++
-	o.encoded, e.encoded, o.changes, e.changes = e.encoded[:0], o.encoded, 0, o.changes
+	o.encoded, e.encoded, e.changes = e.encoded[:0], o.encoded, o.changes
+	o.changes, o.bytes = 0, 0
 	o.drained.Broadcast()
 	if e.changes > 0 {
 		o.blocks++
@@ -159,7 +162,7 @@ func (f *Feed) cutLocked(e *release) {
 func (f *Feed) deliver(e *release) {
 	var touches func(keys.Range) bool
 	if e.changes > 0 {
-		touches = f.log.Append(e.encoded)
+		touches = f.log.Append(e.encoded...)
 		f.metrics.changes.Add(float64(e.changes))
 	}
 	if e.stamp != nil {
@@ -177,9 +180,10 @@ func (f *Feed) deliver(e *release) {
 		marked.watch.wake.Raise()
 	}
 	clear(e.marks)
-	if cap(e.encoded) > 8*max(len(e.encoded), largeBlockBytes) { // a burst's buffer is not kept
-		e.encoded = nil
+	for _, buffer := range e.encoded {
+		bufpool.Put(buffer)
 	}
+	clear(e.encoded)
 }
 
 // stamp gives readers that are far behind something to report on their way. It

@@ -33,8 +33,7 @@ const (
 
 // Append encodes c at the end of dst. Fields have a fixed order, which Next relies on.
 func Append(dst []byte, c *Change) []byte {
-	size := 1 + protowire.SizeBytes(len(c.Key)) + stampBytes + optionalSize(c.Value) + optionalSize(c.PreviousValue)
-	dst = binary.AppendUvarint(append(dst, tagChange), uint64(size))
+	dst = binary.AppendUvarint(append(dst, tagChange), uint64(c.bodySize()))
 	dst = appendField(dst, tagKey, c.Key)
 	dst = binary.LittleEndian.AppendUint64(append(dst, tagCommitTS), c.CommitTS)
 	dst = append(dst, tagOp, byte(c.Op))
@@ -45,6 +44,13 @@ func Append(dst []byte, c *Change) []byte {
 		dst = appendField(dst, tagPrevious, c.PreviousValue)
 	}
 	return dst
+}
+
+// Size returns the bytes that Append would add.
+func Size(c *Change) int { return 1 + protowire.SizeBytes(c.bodySize()) }
+
+func (c *Change) bodySize() int {
+	return 1 + protowire.SizeBytes(len(c.Key)) + stampBytes + optionalSize(c.Value) + optionalSize(c.PreviousValue)
 }
 
 // Next decodes the first change of encoded into c, which then points into
@@ -60,6 +66,12 @@ func Next(encoded []byte, c *Change) int {
 	c.Value, body = cutField(body[stampBytes:], tagValue)
 	c.PreviousValue, _ = cutField(body, tagPrevious)
 	return len(encoded) - len(after)
+}
+
+// First returns the first change of encoded, or nothing.
+func First(encoded []byte) []byte {
+	_, rest := cutField(encoded, tagChange)
+	return encoded[:len(encoded)-len(rest)]
 }
 
 // Key returns the key of the first change of encoded.
