@@ -24,8 +24,21 @@ func RowBytes(row *tikv.Row) int64 {
 	return rowOverheadBytes + int64(len(row.Key)+len(row.Value)+len(row.OldValue))
 }
 
-// ByCommit orders rows as they are to be given to Finish.
-func ByCommit(a, b tikv.Row) int { return cmp.Compare(a.CommitTS, b.CommitTS) }
+// InCommitOrder yields rows as they are to be given to Finish. Those of one timestamp keep their order.
+func InCommitOrder(rows []tikv.Row) iter.Seq[*tikv.Row] {
+	type place struct{ commitTS, index uint64 } // a row is too large to move about
+	order := make([]place, len(rows))
+	for i := range rows {
+		order[i] = place{rows[i].CommitTS, uint64(i)}
+	}
+	slices.SortFunc(order, func(a, b place) int {
+		return cmp.Or(cmp.Compare(a.commitTS, b.commitTS), cmp.Compare(a.index, b.index))
+	})
+	return func(yield func(*tikv.Row) bool) {
+		for i := 0; i < len(order) && yield(&rows[order[i].index]); i++ {
+		}
+	}
+}
 
 // Shard is one shard's rows in flight. The zero value is empty.
 type Shard struct {

@@ -111,9 +111,8 @@ func (n *node) initializeLocked(s *shard) {
 }
 
 func (n *node) finishCatchUpLocked(s *shard, rows []tikv.Row) {
-	slices.SortStableFunc(rows, assembly.ByCommit)
-	for i := range rows {
-		n.finishLocked(s, &rows[i], true)
+	for row := range assembly.InCommitOrder(rows) {
+		n.finishLocked(s, row, true)
 	}
 	n.recountLocked(s)
 }
