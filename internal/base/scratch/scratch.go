@@ -114,13 +114,26 @@ func inBlocks(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes 
 
 // Append writes data at the end of the file.
 func (f *File) Append(data []byte) (Extent, error) {
-	if !f.disk.tryTake(inBlocks(f.length+int64(len(data))) - f.Size()) {
-		return Extent{}, ErrFull
+	extents, err := f.AppendPieces(data, []int{len(data)})
+	if err != nil {
+		return Extent{}, err
 	}
-	extent := Extent{offset: f.length, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
+	return extents[0], nil
+}
+
+// AppendPieces is Append for data that is read back in pieces, which end at the ascending offsets of ends.
+func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
+	if !f.disk.tryTake(inBlocks(f.length+int64(len(data))) - f.Size()) {
+		return nil, ErrFull
+	}
+	offset, start, extents := f.length, 0, make([]Extent, len(ends))
+	for i, end := range ends {
+		extents[i] = Extent{offset: offset + int64(start), size: uint32(end - start), checksum: crc32.Checksum(data[start:end], castagnoli)}
+		start = end
+	}
 	f.length += int64(len(data))
-	_, err := f.file.WriteAt(data, extent.offset)
-	return extent, err
+	_, err := f.file.WriteAt(data, offset)
+	return extents, err
 }
 
 // Read appends what was written to dst.

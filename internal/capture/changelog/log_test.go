@@ -359,7 +359,7 @@ func FuzzBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, start, end string) {
 		set := keys.NewSet(keys.Range{Start: start, End: end})
 		r := rows{data: new(sorter).newBlock([][]byte{data}).rows.data}
-		r.index(func(*change.Change) {})
+		r.index()
 		var got []change.Change
 		r.pick(set, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
 		want := slices.DeleteFunc(slices.Collect(change.All(data)), func(c change.Change) bool { return !set.Contains(string(c.Key)) })

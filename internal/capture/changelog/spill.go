@@ -159,17 +159,18 @@ func (s *spiller) write(seq uint64, r rows) (*scratch.File, []chunk, error) {
 	seg.end = seq + 1
 
 	var chunks []chunk
+	var ends []int
 	for from := 0; from < r.count(); {
 		limit := r.starts[from] + chunkBytes
 		to := from + 1 + sort.Search(r.count()-from-1, func(i int) bool { return r.starts[from+1+i] >= limit })
-		extent, err := seg.file.Append(r.data[r.starts[from]:r.starts[to]])
-		if err != nil {
-			return nil, nil, err
-		}
-		chunks = append(chunks, chunk{firstKey: string(r.key(from)), extent: extent})
+		chunks, ends = append(chunks, chunk{firstKey: string(r.key(from))}), append(ends, int(r.starts[to]))
 		from = to
 	}
-	return seg.file, chunks, nil
+	extents, err := seg.file.AppendPieces(r.data, ends)
+	for i, extent := range extents {
+		chunks[i].extent = extent
+	}
+	return seg.file, chunks, err
 }
 
 // freeSegments removes the files whose blocks have all fallen off.
