@@ -4,9 +4,6 @@ const minBuckets = 64
 
 type lockID struct{ keyHash, startTS uint64 }
 
-// hash needs no more mixing, since keyHash has a random seed. The multiplier spreads one key's transactions.
-func (id lockID) hash() uint64 { return id.keyHash + id.startTS*0x9E3779B97F4A7C15>>32 }
-
 // lockIndex is a hash table chained through the locks. Every row adds or removes one, and with
 // a Go map that was a quarter of a busy puller's time. The zero value is empty.
 type lockIndex struct {
@@ -15,13 +12,16 @@ type lockIndex struct {
 	count   int
 }
 
-func (x *lockIndex) bucket(hash uint64) **lock { return &x.buckets[hash&uint64(len(x.buckets)-1)] }
+// bucket relies on keyHash's random seed. The multiplier spreads one key's transactions.
+func (x *lockIndex) bucket(id lockID) **lock {
+	return &x.buckets[(id.keyHash+id.startTS*0x9E3779B97F4A7C15>>32)&uint64(len(x.buckets)-1)]
+}
 
 func (x *lockIndex) find(id lockID) *lock {
 	if x.count == 0 {
 		return nil
 	}
-	l := *x.bucket(id.hash())
+	l := *x.bucket(id)
 	for l != nil && l.id != id {
 		l = l.sameBucket
 	}
@@ -37,12 +37,12 @@ func (x *lockIndex) add(l *lock) {
 }
 
 func (x *lockIndex) chain(l *lock) {
-	first := x.bucket(l.id.hash())
+	first := x.bucket(l.id)
 	l.sameBucket, *first = *first, l
 }
 
 func (x *lockIndex) remove(l *lock) {
-	link := x.bucket(l.id.hash())
+	link := x.bucket(l.id)
 	for *link != l {
 		link = &(*link).sameBucket
 	}

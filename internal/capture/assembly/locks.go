@@ -138,30 +138,34 @@ func (t *Locks) remove(s *Shard, l *lock) {
 // The caller must keep the result, or the reads are optimized away.
 func (t *Locks) Warm(events []tikv.Event) (junk uint64) {
 	const cacheLineBytes = 64
-	var hashes [128]uint64
-	var locks [len(hashes)]*lock
+	var ids [256]lockID
+	var locks [len(ids)]*lock
 	count := 0
 	for i := range events {
 		for j := range events[i].Rows {
-			if row := &events[i].Rows[j]; row.Kind != tikv.Committed && count < len(hashes) {
-				hashes[count] = lockID{seen.Hash(row.Key), row.StartTS}.hash()
+			if row := &events[i].Rows[j]; row.Kind != tikv.Committed && count < len(ids) && t.open.count > 0 {
+				ids[count] = lockID{seen.Hash(row.Key), row.StartTS}
 				count++
 			}
 		}
 	}
-	if t.open.count == 0 {
-		return 0
+	for i, id := range ids[:count] {
+		locks[i] = *t.open.bucket(id)
 	}
-	for i, hash := range hashes[:count] {
-		locks[i] = *t.open.bucket(hash)
-	}
-	for _, l := range locks[:count] {
-		if l != nil {
-			junk += l.id.keyHash + uint64(l.valueEnd)
+	for range 2 { // few chains are longer
+		for _, l := range locks[:count] {
+			if l != nil {
+				junk += l.id.keyHash + uint64(l.valueEnd)
+			}
+		}
+		for i, l := range locks[:count] {
+			if l != nil && l.id != ids[i] {
+				locks[i] = l.sameBucket
+			}
 		}
 	}
-	for i, l := range locks[:count] {
-		for at := 0; l != nil && l.id.hash() == hashes[i] && at < min(int(l.valueEnd), 3*cacheLineBytes); at += cacheLineBytes {
+	for _, l := range locks[:count] {
+		for at := 0; l != nil && at < min(int(l.valueEnd), 3*cacheLineBytes); at += cacheLineBytes {
 			junk += uint64(l.data[at])
 		}
 	}
