@@ -23,15 +23,10 @@ func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subsc
 	return sub, sub.checkReader(reader)
 }
 
-// mayPrecede reports whether reader could be of a later revision than s.
+// mayPrecede reports whether reader could be of a later revision than s. An import may bring back an earlier generation.
 func (s *Subscription) mayPrecede(reader *pullerv1.Reader) bool {
-	switch {
-	case s.ID != reader.SubscriptionId:
-		return true
-	case s.Generation != reader.Generation:
-		return s.Generation < reader.Generation
-	}
-	return s.Edition < reader.Edition || int(reader.Part) < len(s.Parts) && s.Parts[reader.Part].Session < reader.Session
+	return s.ID != reader.SubscriptionId || s.Generation != reader.Generation || s.Edition < reader.Edition ||
+		int(reader.Part) < len(s.Parts) && s.Parts[reader.Part].Session < reader.Session
 }
 
 // checkReader names the widest change that has ended reader, since the narrower ones follow from it.

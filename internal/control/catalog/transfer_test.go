@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -73,6 +74,20 @@ func TestImportReusesNoGenerationOrSession(t *testing.T) {
 	}
 	if len(generations) != 6 || len(sessions) != 6 {
 		t.Errorf("six seeks and takeovers gave the generations %v and the sessions %v", generations, sessions)
+	}
+}
+
+func TestAPullerThatMissedAnImportKnowsReadersOfItsEarlierGeneration(t *testing.T) {
+	w := newWorld(t)
+	exported := w.consume("orders")
+	export := must(w.Export(w.ctx))
+	must(w.Seek(w.ctx, exported, 0, true, exported.Census))
+	behind := []*Catalog{w.deaf(), w.deaf()}
+	check(t, w.Delete(w.ctx, "orders"))
+	must(w.Import(w.ctx, export, noCensus))
+	for i, session := range []uint64{0, must(w.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session} {
+		reader := &pullerv1.Reader{Name: "orders", SubscriptionId: exported.ID, Generation: exported.Generation, Session: session}
+		must(behind[i].Identify(w.ctx, reader))
 	}
 }
 
