@@ -109,9 +109,13 @@ func (s *Store) Resolve(ctx context.Context, route Route, floor, ts uint64) (uin
 	return max(ts, floor), nil
 }
 
-// ClearLocks resolves those of locks whose transactions have ended or expired, which the feed never does.
-// It returns for how long at least the transaction that began at ts is alive, or, if that has no lock here, any other.
+// ClearLocks resolves the locks of the transaction that began at ts, if that has ended or expired, which the feed
+// never does. If it has none, it tries every other's. It returns for how long at least one that it tried is alive.
 func (s *Store) ClearLocks(ctx context.Context, locks []*Lock, ts uint64) (alive time.Duration, _ error) {
+	// A shard with n old transactions is cleared n times, and each must not ask after all of them.
+	if own := slices.DeleteFunc(slices.Clone(locks), func(l *Lock) bool { return l.LockVersion != ts }); len(own) > 0 {
+		locks = own
+	}
 	kv, err := s.transactional()
 	if err != nil {
 		return 0, err
@@ -120,7 +124,6 @@ func (s *Store) ClearLocks(ctx context.Context, locks []*Lock, ts uint64) (alive
 	if err != nil {
 		return 0, err
 	}
-	hasOwn := slices.ContainsFunc(locks, func(l *Lock) bool { return l.LockVersion == ts })
 	for _, transaction := range byTransaction(locks) {
 		// A caller timestamp of 0 leaves a live transaction undisturbed.
 		aliveMS, err := resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, transaction[:1])
@@ -130,7 +133,7 @@ func (s *Store) ClearLocks(ctx context.Context, locks []*Lock, ts uint64) (alive
 		if err != nil {
 			return 0, err
 		}
-		if left := time.Duration(aliveMS) * time.Millisecond; (transaction[0].TxnID == ts || !hasOwn) && left > 0 && (alive == 0 || left < alive) {
+		if left := time.Duration(aliveMS) * time.Millisecond; left > 0 && (alive == 0 || left < alive) {
 			alive = left
 		}
 	}

@@ -37,6 +37,19 @@ func TestLiveTransactionIsAskedAfterOnce(t *testing.T) {
 	}
 }
 
+func TestOlderTransactionsAreLeftToTheirOwnTurn(t *testing.T) {
+	fake := &fakeStore{aliveTS: 10}
+	for ts := range uint64(10) {
+		fake.locks = append(fake.locks, &Lock{Key: fmt.Append(nil, ts), PrimaryLock: []byte("primary"), LockType: kvrpcpb.Op_Put, LockVersion: ts + 1, LockTtl: 3000})
+	}
+	alive, err := scanAndClear(t, connect(t, fake), 10)
+	fake.mu.Lock()
+	defer fake.mu.Unlock()
+	if err != nil || alive == 0 || fake.judgements != 1 {
+		t.Fatalf("it asked %d times; alive for %v, error %v", fake.judgements, alive, err)
+	}
+}
+
 func TestShardIsResolvedShortOfWhatMayStillCommit(t *testing.T) {
 	lock := func(kind kvrpcpb.Op, startTS uint64) []*Lock { return []*Lock{{LockType: kind, LockVersion: startTS}} }
 	for name, test := range map[string]struct {

@@ -37,7 +37,7 @@ func TestOfficialClientFlushesOneKeyManyTimes(t *testing.T) {
 	txn, key := must(c.client().Begin(tikv.WithPipelinedMemDB())), []byte("order")
 	for _, size := range []int{300, 400} {
 		must(0, txn.Set(key, bytes.Repeat([]byte("v"), size)))
-		must(0, writer.Flush(txn))
+		must(0, writer.Flush(context.Background(), txn))
 	}
 	if own := must(txn.Get(c.ctx, key)); len(own.Value) != 400 {
 		t.Errorf("the transaction reads %d bytes of its own", len(own.Value))

@@ -14,11 +14,18 @@ import (
 var errRolledBack = errors.New("rolled back as planned")
 
 // Flush makes a pipelined transaction lock what it has written so far. A later flush of a key replaces the lock.
-func Flush(txn *txnkv.KVTxn) error {
-	if _, err := txn.GetMemBuffer().Flush(true); err != nil {
+// If ctx ends first, the transaction must be rolled back, which is the only way to stop the client's retries.
+func Flush(ctx context.Context, txn *txnkv.KVTxn) error {
+	buffer := txn.GetMemBuffer()
+	if _, err := buffer.Flush(true); err != nil {
 		return err
 	}
-	return txn.GetMemBuffer().FlushWait()
+	for buffer.(interface{ OnFlushing() bool }).OnFlushing() {
+		if !clock.Sleep(ctx, 5*time.Millisecond) {
+			return context.Cause(ctx)
+		}
+	}
+	return buffer.FlushWait()
 }
 
 // transactPipelined flushes each draft and then the rows, keeping the transaction open for txn_ms in all.
@@ -28,12 +35,13 @@ func (s *Stream) transactPipelined(ctx context.Context, client *txnkv.Client, p 
 		return
 	}
 	for _, rows := range append(p.drafts, p.rows) {
-		if err = errors.Join(write(txn, rows), Flush(txn)); err != nil {
+		err = errors.Join(write(txn, rows), Flush(ctx, txn))
+		if err != nil {
 			break
 		}
 		clock.Sleep(ctx, s.spec.TxnOpen.Duration()/time.Duration(s.spec.Flushes))
 	}
-	if err != nil || p.rollBack {
+	if err != nil || p.rollBack || ctx.Err() != nil {
 		_ = txn.Rollback() // whatever it leaves, readers resolve
 		s.tell(ctx, txn, p, 0, errRolledBack)
 		return

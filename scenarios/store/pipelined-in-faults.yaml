@@ -1,5 +1,5 @@
 # Many long pipelined transactions, with values on both sides of the size that a commit carries, among leader changes and faults.
-# Their conflicts leave locks behind, so only what is delivered is judged, and not when.
+# Faults leave their locks behind for up to 20 s, so lag is not judged, but every commit must arrive in the end.
 name: pipelined-in-faults
 seed: 83
 duration_s: 40
@@ -19,3 +19,4 @@ timeline:
   - {at_s: 2, do: random_faults, until_s: 35, mean_gap_s: 2}
 pass:
   - {check: safety, basis: promise}
+  - {check: drained, basis: derived}
