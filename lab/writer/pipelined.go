@@ -20,8 +20,8 @@ func Flush(ctx context.Context, txn *txnkv.KVTxn) error {
 	if _, err := buffer.Flush(true); err != nil {
 		return err
 	}
-	for buffer.(interface{ OnFlushing() bool }).OnFlushing() {
-		if !clock.Sleep(ctx, 5*time.Millisecond) {
+	for began := time.Now(); buffer.(interface{ OnFlushing() bool }).OnFlushing(); {
+		if !clock.Sleep(ctx, time.Millisecond+time.Since(began)/4) {
 			return context.Cause(ctx)
 		}
 	}
