@@ -236,7 +236,11 @@ func (c *Client) awaitTurn(ctx context.Context, plan *pullerv1.Plan) {
 	defer cancel()
 	for ctx.Err() == nil {
 		address, _ := c.conn.pick()
-		if _, err := pullerv1.NewLeasesClient(c.conn.pool.Conn(address)).AwaitTurn(ctx, plan.Reader); err == nil {
+		// The renewals move on from a puller that has frozen, and this follows them.
+		try, cancel := context.WithTimeout(ctx, renewPatience)
+		_, err := pullerv1.NewLeasesClient(c.conn.pool.Conn(address)).AwaitTurn(try, plan.Reader)
+		cancel()
+		if err == nil {
 			return
 		}
 		wait.Sleep(ctx, retryDelay)

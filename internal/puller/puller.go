@@ -228,7 +228,7 @@ func (p *Puller) assemble(now uint64) {
 		Layout: func() *pullerv1.Layout { return p.member.View().Layout },
 	})
 	p.sinks = p.newSinkHost(sinkShare, p.backfill.Disk)
-	p.consumers = consumers{p.legs, p.catalog, lease.New(lease.Config{Catalog: p.catalog, Peers: p.otherMembers, Dial: p.peers.Conn})}
+	p.consumers = consumers{p.legs, p.catalog, lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})}
 	p.gateway = newGateway(p, admin.New(admin.Config{
 		Sinks:   adminSinks{p.sinks},
 		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,

@@ -47,6 +47,16 @@ func nextSession(session, ts uint64) uint64 {
 // FirstSession returns that of the first consumer of each part.
 func (s *Subscription) FirstSession() uint64 { return nextSession(0, s.ID) }
 
+// Revision returns that of etcd at which s was stored.
+func (s *Subscription) Revision() int64 { return s.revision }
+
+// LatestHead returns the highest Revision of any subscription.
+func (c *cache) LatestHead() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.latestHead
+}
+
 // Fence returns s's current sessions.
 func (s *Subscription) Fence() *pullerv1.Fence {
 	return &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.Division}

@@ -23,7 +23,7 @@ func BenchmarkRenew(b *testing.B) {
 		held[i] = s.take(&pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Session: 1}, time.Now())
 	}
 	for b.Loop() {
-		s.mu.completeAt = time.Now()
+		s.mu.completeAt, s.mu.confirmedAt = time.Now(), time.Now()
 		if answer := s.renew(held); answer.ValidMs == 0 || len(answer.Displaced) > 0 {
 			b.Fatal(answer)
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -19,11 +20,28 @@ type knowledge struct {
 	completeAt time.Time
 	// confirmedAt is the same, on etcd's own word.
 	confirmedAt time.Time
-	// vouchedAt is when it last answered a peer that grants leases on its word.
-	vouchedAt time.Time
-	heard     map[string]hearsay
+	// isolatedAt is the last value of completeAt that rested on nobody's contact with etcd.
+	isolatedAt time.Time
+	heard      map[string]hearsay
 	// cutOff is the peers whose last answer was that they had lost etcd too.
 	cutOff map[string]bool
+	// witnesses is the peers to ask without etcd. It has all that its own entry in etcd may name.
+	witnesses []string
+
+	// grantors was read no earlier than listedAt.
+	grantors map[string]grantor
+	listedAt time.Time
+
+	// excuses counts its answers that it had lost etcd. After one, a peer may do without
+	// it, so it is no witness until it has a new id. It got witnessID at excusesAtID of them.
+	excuses, excusesAtID int
+	witnessID            clientv3.LeaseID
+}
+
+// settling is a revision up to which the catalog's cache has been whole since a time.
+type settling struct {
+	revision int64
+	since    time.Time
 }
 
 // hearsay is a fence that came from a peer.
@@ -50,13 +68,19 @@ func (k *knowledge) completeUpTo(at time.Time) {
 	}
 }
 
+func (k *knowledge) listed(grantors map[string]grantor, at time.Time) {
+	if at.After(k.listedAt) {
+		k.grantors, k.listedAt = grantors, at
+	}
+}
+
 // period is how often a puller makes sure that it has missed no takeover.
 func (s *Service) period() time.Duration { return s.config.term / 10 }
 
 // lostEtcd reports whether a puller that etcd last confirmed so long ago has missed a round.
 func (s *Service) lostEtcd(ago time.Duration) bool { return ago > 2*s.period() }
 
-// Run keeps the puller able to grant leases. It only reads from etcd, and returns nil when ctx ends.
+// Run keeps the puller able to grant leases. When ctx ends, it waits for those that it granted, and returns nil.
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	for _, ask := range []func(context.Context){s.askEtcd, s.askPeers} {
@@ -69,71 +93,125 @@ func (s *Service) Run(ctx context.Context) error {
 		})
 	}
 	group.Wait()
+	s.Drain(context.WithoutCancel(ctx))
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*s.period())
+	defer cancel()
+	_, _ = s.config.Etcd.Revoke(leaving, s.registry.id) // Or else the entry lapses.
 	return nil
 }
 
 func (s *Service) askEtcd(ctx context.Context) {
-	asked := time.Now()
-	if s.config.Catalog.Confirm(ctx) != nil {
-		return
+	ctx, cancel := context.WithTimeout(ctx, s.config.term)
+	defer cancel()
+	s.mu.Lock()
+	asked, excuses, id := time.Now(), s.mu.excuses, s.registry.id
+	excused := excuses != s.mu.excusesAtID
+	s.mu.Unlock()
+
+	grantors, err := s.registry.renew(ctx)
+	if err == nil && grantors[s.config.Self].id == s.registry.id && s.config.Catalog.Confirm(ctx) == nil {
+		stored := grantors[s.config.Self]
+		own := s.confirm(asked, grantors)
+		if excused && s.registry.id == id {
+			own.id = 0
+		}
+		if own.id == 0 || own.Settled != stored.Settled || !maps.Equal(own.Witnesses, stored.Witnesses) {
+			_ = s.registry.write(ctx, own) // What is stored still holds, and the next round tries again.
+		}
 	}
+	if s.registry.id != id {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mu.witnessID, s.mu.excusesAtID = s.registry.id, excuses
+	}
+}
+
+// confirm takes in a round that etcd has answered, and returns what the puller's entry may now say.
+func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor {
+	own, members := grantors[s.config.Self], s.config.Peers()
+	if s.settling.revision <= own.Settled || time.Since(s.settling.since) >= s.config.term {
+		own.Settled = max(own.Settled, s.settling.revision)
+		s.settling = settling{min(s.config.Catalog.LatestHead(), s.config.Catalog.Revision()), time.Now()}
+	}
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.confirmedAt = asked
 	s.mu.completeUpTo(asked)
+	s.mu.listed(grantors, asked)
 	clear(s.mu.cutOff)
 	maps.DeleteFunc(s.mu.heard, func(_ string, h hearsay) bool { return h.at.Before(asked) })
+	if !s.registry.replaced {
+		s.mu.formerLeasesLapse = time.Time{}
+	}
+	s.mu.witnesses = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(members), maps.Keys(own.Witnesses)))))
+	if time.Since(s.mu.isolatedAt) >= s.config.term { // or else it has leases that no witness could have stopped
+		own.Witnesses = map[string]clientv3.LeaseID{}
+		for _, member := range members {
+			if g, found := grantors[member]; found {
+				own.Witnesses[member] = g.id
+			}
+		}
+	}
+	return own
 }
 
-// askPeers stands in for etcd. One peer that still has etcd will do. Otherwise all must answer,
-// since every takeover goes through some puller, but for those known to have lost etcd too.
+// askPeers stands in for etcd. One witness that still has etcd will do. Otherwise each must
+// say that it has lost etcd too, and the last word of one that has fallen silent stands.
 func (s *Service) askPeers(ctx context.Context) {
 	s.mu.Lock()
-	lost := s.lostEtcd(time.Since(s.mu.confirmedAt))
+	confirmedAt, witnesses := s.mu.confirmedAt, s.mu.witnesses
 	s.mu.Unlock()
-	if !lost {
+	if !s.lostEtcd(time.Since(confirmedAt)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.period())
 	defer cancel()
-	asked, peers := time.Now(), s.config.Peers()
-	request := &pullerv1.WitnessRequest{Revision: s.config.Catalog.Revision()}
-	answers := make([]*pullerv1.WitnessResponse, len(peers))
+	asked, request := time.Now(), &pullerv1.WitnessRequest{Revision: s.config.Catalog.Revision()}
+	answers := make([]*pullerv1.WitnessResponse, len(witnesses))
 	var group sync.WaitGroup
-	for i, peer := range peers {
-		group.Go(func() { answers[i], _ = s.peer(peer).Witness(ctx, request) })
+	for i, witness := range witnesses {
+		group.Go(func() { answers[i], _ = s.peer(witness).Witness(ctx, request) })
 	}
 	group.Wait()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	accounted := true
-	for i, answer := range answers {
-		if answer == nil {
-			accounted = accounted && s.mu.cutOff[peers[i]]
-			continue
-		}
-		for _, fence := range answer.Fences {
-			s.mu.hear(fence)
-		}
-		ago := time.Duration(answer.ConfirmedAgoMs) * time.Millisecond
-		s.mu.completeUpTo(asked.Add(-ago))
-		s.mu.cutOff[peers[i]] = s.lostEtcd(ago)
+	if !s.mu.confirmedAt.Equal(confirmedAt) {
+		return // etcd is back, and the witnesses may have new ids
 	}
-	if accounted {
+	isolated := true
+	for i, answer := range answers {
+		if answer != nil {
+			for _, fence := range answer.Fences {
+				s.mu.hear(fence)
+			}
+			ago := time.Duration(answer.ConfirmedAgoMs) * time.Millisecond
+			s.mu.completeUpTo(asked.Add(-ago))
+			s.mu.cutOff[witnesses[i]] = s.lostEtcd(ago)
+		}
+		isolated = isolated && s.mu.cutOff[witnesses[i]]
+	}
+	if isolated {
 		s.mu.completeUpTo(asked)
+		s.mu.isolatedAt = asked
 	}
 }
 
 // Witness tells a peer of the takeovers that it may have missed.
 func (s *Service) Witness(_ context.Context, request *pullerv1.WitnessRequest) (*pullerv1.WitnessResponse, error) {
 	s.mu.Lock()
-	ago := min(time.Since(s.mu.confirmedAt), s.config.term)
-	s.mu.vouchedAt = time.Now()
+	ago := min(time.Since(s.mu.confirmedAt), s.config.term).Truncate(time.Millisecond) + time.Millisecond
+	if s.lostEtcd(ago) {
+		s.mu.excuses++
+	}
+	response := &pullerv1.WitnessResponse{ConfirmedAgoMs: uint64(ago.Milliseconds())}
+	for _, h := range s.mu.heard {
+		response.Fences = append(response.Fences, h.fence)
+	}
 	s.mu.Unlock()
-	return &pullerv1.WitnessResponse{
-		Fences: s.config.Catalog.FencesAfter(request.Revision), ConfirmedAgoMs: uint64(ago.Milliseconds()) + 1,
-	}, nil
+	response.Fences = append(response.Fences, s.config.Catalog.FencesAfter(request.Revision)...)
+	return response, nil
 }
 
 func (s *Service) peer(address string) pullerv1.LeasesClient {

@@ -1,10 +1,14 @@
 // Package lease keeps a consumer and its successor from handling rows at the same time.
 //
-// A consumer handles rows only under a lease, which any puller grants from memory. A lease ends
-// at most Term after the last moment at which its puller knew of every takeover. So a successor
-// that waits for Term is safe, and it waits less when every puller says that its predecessors have let go.
+// A consumer handles rows only under a lease, which any puller grants from memory. A lease ends at most Term after
+// the last moment at which its puller knew of every takeover, and at most Grace after that puller last heard from etcd.
+// Every puller that may grant leases is listed in etcd, and a successor asks them all. Its turn comes:
 //
-// journal/takeover-lease.md has the reasons, and the failures that this does not cover.
+//  1. at once, if each says that the predecessors have let go;
+//  2. after Term, if each that is silent cannot go on without a witness that has answered;
+//  3. after Grace otherwise.
+//
+// journal/takeover-lease.md has the reasons.
 package lease
 
 import (
@@ -14,36 +18,49 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
-// Term is the longest that a lease lasts. It is no longer than a puller's membership outlasts
-// its contact with etcd, so a puller that is no member has only leases that a peer vouched for.
-const Term = 5 * time.Second
+const (
+	// Term is the longest that a lease lasts.
+	Term = 5 * time.Second
+	// Grace is how long leases go on without etcd. Nobody can tell a dead puller from
+	// one that is cut off, so it is also the longest that a successor waits for one.
+	Grace = time.Minute
+)
 
 // Config connects a Service to its puller.
 type Config struct {
 	Catalog *catalog.Catalog
+	Etcd    *clientv3.Client
+	// Self is the address at which the other pullers reach this one.
+	Self string
 	// Peers lists the other members of the cluster.
 	Peers func() []string
 	Dial  func(address string) grpc.ClientConnInterface
 
-	term time.Duration
+	term, grace time.Duration
 }
 
 // Service implements pullerv1.LeasesServer.
 type Service struct {
 	pullerv1.UnimplementedLeasesServer
 	config Config
+	// The rounds of askEtcd own these.
+	registry registry
+	settling settling
 
 	mu struct {
 		sync.Mutex
 		leases map[string]map[*lease]struct{} // by subscription
 		knowledge
-		draining bool
+		// Until formerLeasesLapse, those of an earlier process at this address may be in use.
+		formerLeasesLapse time.Time
+		draining          bool
 	}
 }
 
@@ -56,10 +73,11 @@ type lease struct {
 	lapses time.Time
 }
 
-// New returns a service that grants nothing until Run has heard from etcd or every peer.
+// New returns a service that grants nothing until Run has heard from etcd.
 func New(config Config) *Service {
-	config.term = cmp.Or(config.term, Term)
-	s := &Service{config: config}
+	config.term, config.grace = cmp.Or(config.term, Term), cmp.Or(config.grace, Grace)
+	s := &Service{config: config, registry: registry{etcd: config.Etcd, self: config.Self, grace: config.grace}}
+	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
 	s.mu.knowledge = newKnowledge()
 	return s
@@ -136,7 +154,7 @@ func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
 		// Ending the call would release leases that the client may still rely on.
 		return &pullerv1.HoldResponse{}
 	}
-	lapses := s.mu.completeAt.Add(s.config.term)
+	lapses := s.lapsesLocked()
 	response := &pullerv1.HoldResponse{ValidMs: uint32(time.Until(lapses).Milliseconds())}
 	for id, l := range due {
 		if s.displacedLocked(l.reader) {
@@ -148,8 +166,13 @@ func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
 	return response
 }
 
+// lapsesLocked returns the end of a lease granted now.
+func (s *Service) lapsesLocked() time.Time {
+	return slices.MinFunc([]time.Time{s.mu.completeAt.Add(s.config.term), s.mu.confirmedAt.Add(s.config.grace)}, time.Time.Compare)
+}
+
 // inTouchLocked reports whether a lease granted now would last long enough for its client to renew it elsewhere.
-func (s *Service) inTouchLocked() bool { return time.Since(s.mu.completeAt) <= s.config.term/2 }
+func (s *Service) inTouchLocked() bool { return time.Until(s.lapsesLocked()) >= s.config.term/2 }
 
 func (s *Service) displacedLocked(reader *pullerv1.Reader) bool {
 	sub := s.config.Catalog.Cached(reader.GetName())
@@ -169,15 +192,16 @@ func displaces(fence *pullerv1.Fence, reader *pullerv1.Reader) bool {
 	return sessions[reader.GetPart()] > reader.GetSession()
 }
 
-// Vacate waits until no lease that this puller granted or vouched for is in the way of a part's new consumer.
+// Vacate waits until no lease that this puller granted is in the way of a part's new consumer.
 func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (*pullerv1.VacateResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
-	return &pullerv1.VacateResponse{Occupied: !awaitEnd(ctx, s.inTheWay(request))}, nil
+	leases, witnessID := s.inTheWay(request)
+	return &pullerv1.VacateResponse{Occupied: !awaitEnd(ctx, leases), WitnessId: int64(witnessID)}, nil
 }
 
 // Drain sends the Go clients to other pullers, and waits until they have gone. No
-// successor would ask this puller for its leases once it has left the cluster.
+// successor would ask this puller for its leases once it has left the grantors.
 func (s *Service) Drain(ctx context.Context) {
 	var granted []lease
 	s.mu.Lock()
@@ -196,6 +220,9 @@ func (s *Service) Drain(ctx context.Context) {
 // awaitEnd waits until each lease is released or has lapsed. It reports false if ctx ends first.
 func awaitEnd(ctx context.Context, leases []lease) bool {
 	for _, l := range leases {
+		if !l.lapses.IsZero() && time.Until(l.lapses) <= 0 {
+			continue // whether or not ctx has ended
+		}
 		var lapsed <-chan time.Time
 		if !l.lapses.IsZero() {
 			lapsed = time.After(time.Until(l.lapses))
@@ -211,12 +238,15 @@ func awaitEnd(ctx context.Context, leases []lease) bool {
 }
 
 // inTheWay returns copies of the leases to wait for. From then on no displaced one is granted or renewed.
-func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease) {
+func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, witnessID clientv3.LeaseID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.hear(request.Fence)
-	if !request.Current && time.Since(s.mu.vouchedAt) < s.config.term { // the puller that asked may be no member, and so be asked by nobody
-		leases = append(leases, lease{lapses: time.Now().Add(s.config.term)})
+	if s.mu.excuses == s.mu.excusesAtID {
+		witnessID = s.mu.witnessID
+	}
+	if !request.Current && time.Now().Before(s.mu.formerLeasesLapse) {
+		leases = append(leases, lease{lapses: s.mu.formerLeasesLapse})
 	}
 	for l := range s.mu.leases[request.Fence.GetName()] {
 		switch {
@@ -231,5 +261,5 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease) {
 			leases = append(leases, lease{released: l.left})
 		}
 	}
-	return leases
+	return leases, witnessID
 }

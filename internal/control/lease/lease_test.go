@@ -22,11 +22,16 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
+const forever = 24 * time.Hour
+
 // world is two pullers that share an etcd. The tests run their rounds by hand.
 type world struct {
-	t    *testing.T
-	pool *peers.Pool
-	a, b *puller
+	t           *testing.T
+	pool        *peers.Pool
+	etcd        *clientv3.Client
+	store       catalog.Store
+	term, grace time.Duration
+	a, b        *puller
 }
 
 type puller struct {
@@ -34,32 +39,50 @@ type puller struct {
 	catalog *catalog.Catalog
 	server  *grpc.Server
 	address string
+	// members is its view of the others.
+	members []string
 }
 
 // newWorld has the subscription "orders", of two parts. Puller b's watch delivers nothing.
-func newWorld(t *testing.T, term time.Duration) *world {
+func newWorld(t *testing.T, term, grace time.Duration) *world {
 	t.Parallel()
-	w := &world{t: t, pool: peers.New()}
+	w := &world{t: t, pool: peers.New(), etcd: catalogtest.Etcd(t), store: catalogtest.NewStore(), term: term, grace: grace}
 	t.Cleanup(w.pool.Close)
-	etcd, store := catalogtest.Etcd(t), catalogtest.NewStore()
-	w.a = w.start(etcd, store, term, func() []string { return []string{w.b.address} })
+	w.a = w.start()
 	catalogtest.Background(t, w.a.catalog.Run)
 	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}, {'b'}}, Parts: 2}))
 	catalogtest.Must(w.a.catalog.Create(t.Context(), spec, admission.Census{}))
-	w.b = w.start(etcd, store, term, func() []string { return []string{w.a.address} })
-	w.a.askEtcd(t.Context())
-	w.b.askEtcd(t.Context())
+	w.b = w.start()
+	w.a.members, w.b.members = []string{w.b.address}, []string{w.a.address}
+	w.round(w.a, w.b, w.a)
 	return w
 }
 
-func (w *world) start(etcd *clientv3.Client, store catalog.Store, term time.Duration, others func() []string) *puller {
-	c := catalogtest.Must(catalog.Open(w.t.Context(), catalog.Config{Etcd: etcd, Store: store, Logger: slog.New(slog.DiscardHandler)}))
+func (w *world) start() *puller {
 	listener := testtool.Listen(w.t)
-	p := &puller{New(Config{Catalog: c, Peers: others, Dial: w.pool.Conn, term: term}), c, grpc.NewServer(), listener.Addr().String()}
+	p := &puller{server: grpc.NewServer(), address: listener.Addr().String()}
+	w.boot(p)
 	pullerv1.RegisterLeasesServer(p.server, p)
 	go func() { _ = p.server.Serve(listener) }()
 	w.t.Cleanup(p.server.Stop)
 	return p
+}
+
+// boot gives p a fresh process. Nobody may be calling it.
+func (w *world) boot(p *puller) {
+	p.catalog = catalogtest.Must(catalog.Open(w.t.Context(), catalog.Config{Etcd: w.etcd, Store: w.store, Logger: slog.New(slog.DiscardHandler)}))
+	p.Service = New(Config{
+		Catalog: p.catalog, Etcd: w.etcd, Self: p.address, Peers: func() []string { return slices.Clone(p.members) }, Dial: w.pool.Conn, term: w.term, grace: w.grace,
+	})
+}
+
+// round has each puller in turn ask etcd, until that answers in time.
+func (w *world) round(pullers ...*puller) {
+	for _, p := range pullers {
+		for began := time.Now(); p.mu.confirmedAt.Before(began); {
+			p.askEtcd(w.t.Context())
+		}
+	}
 }
 
 // age makes all that p knows an hour older.
@@ -67,6 +90,21 @@ func (p *puller) age() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mu.completeAt, p.mu.confirmedAt = p.mu.completeAt.Add(-time.Hour), p.mu.confirmedAt.Add(-time.Hour)
+}
+
+// loseEtcd makes it seem that p has missed some rounds.
+func (p *puller) loseEtcd() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mu.confirmedAt = p.mu.confirmedAt.Add(-3 * p.period())
+}
+
+func (w *world) separate(pullers ...*puller) {
+	closed := peers.New()
+	closed.Close()
+	for _, p := range pullers {
+		p.config.Dial = closed.Conn
+	}
 }
 
 func (w *world) takeOver(part uint32) *pullerv1.Reader {
@@ -120,7 +158,7 @@ func TestSuccessorWaitsUntilEveryPredecessorHasStopped(t *testing.T) {
 		"crash":   func(h *holder) { h.crash() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, time.Hour)
+			w := newWorld(t, time.Hour, forever)
 			neighbour, _ := w.hold(w.b, w.takeOver(1))
 			first, _ := w.hold(w.b, w.takeOver(0))
 			w.takeOver(0)
@@ -139,7 +177,7 @@ func TestSuccessorWaitsUntilEveryPredecessorHasStopped(t *testing.T) {
 }
 
 func TestPredecessorGetsNoLeaseOnceItsSuccessorsTurnHasCome(t *testing.T) {
-	w := newWorld(t, time.Hour)
+	w := newWorld(t, time.Hour, forever)
 	old := w.takeOver(0)
 	<-w.awaitTurn(w.takeOver(0))
 	if _, answer := w.hold(w.b, old); len(answer.Displaced) == 0 {
@@ -148,27 +186,133 @@ func TestPredecessorGetsNoLeaseOnceItsSuccessorsTurnHasCome(t *testing.T) {
 }
 
 func TestSuccessorOutwaitsALeaseThatItCannotReach(t *testing.T) {
-	w := newWorld(t, 2*time.Second)
+	w := newWorld(t, 2*time.Second, forever)
 	old := w.takeOver(0)
 	asked := time.Now()
 	_, answer := w.hold(w.b, old)
-	closed := peers.New()
-	closed.Close()
-	w.a.config.Dial = func(string) grpc.ClientConnInterface { return closed.Conn(w.b.address) }
+	w.separate(w.a, w.b)
 	<-w.awaitTurn(w.takeOver(0))
 	if left := time.Until(asked.Add(time.Duration(answer.ValidMs) * time.Millisecond)); left > 0 {
 		t.Errorf("the predecessor's lease has %s left", left)
 	}
 }
 
+// In each case b goes on granting leases without etcd, and a, which has it, cannot reach b.
+func TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt(t *testing.T) {
+	loseEtcdTogether := func(w *world) {
+		w.a.loseEtcd()
+		w.b.loseEtcd()
+		w.b.askPeers(w.t.Context())
+	}
+	for name, prepare := range map[string]func(*world){
+		"they lost etcd together": loseEtcdTogether,
+		"and a has regained it": func(w *world) {
+			loseEtcdTogether(w)
+			w.round(w.a, w.a)
+		},
+		"and a has restarted": func(w *world) {
+			loseEtcdTogether(w)
+			w.boot(w.a)
+			w.round(w.a)
+		},
+		"b was alone": func(w *world) {
+			w.b.members = nil
+			w.round(w.b, w.b)
+			w.b.loseEtcd()
+		},
+		"a is new": func(w *world) {
+			loseEtcdTogether(w)
+			w.a.server.Stop()
+			w.a = w.start()
+			w.round(w.a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 400*time.Millisecond, 3*time.Second)
+			prepare(w)
+			old, _ := w.hold(w.b, w.takeOver(0))
+			w.separate(w.a, w.b)
+			turn := w.awaitTurn(w.takeOver(0))
+			for over := false; !over; {
+				select {
+				case <-turn:
+					over = true
+				case <-time.After(20 * time.Millisecond):
+				}
+				w.b.askPeers(t.Context())
+				if answer := old.renew(); over && answer.ValidMs > 0 && len(answer.Displaced) == 0 {
+					t.Errorf("in its successor's turn, the predecessor got %v", answer)
+				}
+			}
+		})
+	}
+}
+
+func TestWitnessCountsAgainOnceItsPeerHasRegainedEtcd(t *testing.T) {
+	w := newWorld(t, 400*time.Millisecond, forever)
+	w.a.loseEtcd()
+	w.b.loseEtcd()
+	w.b.askPeers(t.Context())
+	w.round(w.a)
+	time.Sleep(w.term) // for the leases that b granted meanwhile
+	for witnesses := 0; witnesses == 0; {
+		w.round(w.a, w.b)
+		if catalogtest.Must(w.a.registry.list(t.Context()))[w.b.address].Witnesses[w.a.address] == w.a.mu.witnessID {
+			witnesses++
+		}
+	}
+	w.takeOver(0)
+	w.separate(w.a, w.b)
+	<-w.awaitTurn(w.takeOver(0))
+}
+
+func TestSuccessorOutwaitsTheLeasesOfAPullersFormerProcess(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	w.hold(w.b, w.takeOver(0))
+	restarted := &puller{address: w.b.address}
+	w.boot(restarted)
+	w.round(restarted)
+	answer := catalogtest.Must(restarted.Vacate(t.Context(), &pullerv1.VacateRequest{Fence: w.a.catalog.Cached("orders").Fence()}))
+	if !answer.Occupied {
+		t.Error("it has forgotten them")
+	}
+}
+
+func TestSettledTakeoverWaitsForNobody(t *testing.T) {
+	w := newWorld(t, 400*time.Millisecond, forever)
+	catalogtest.Background(t, w.b.catalog.Run)
+	w.takeOver(0)
+	reader := w.takeOver(0)
+	for w.a.TurnWait(reader) > 0 {
+		time.Sleep(w.term / 10)
+		w.round(w.b, w.a)
+	}
+	restarted := &puller{address: w.a.address}
+	w.boot(restarted)
+	w.round(restarted)
+	if wait := restarted.TurnWait(reader); wait > 0 {
+		t.Errorf("after a restart, its consumer waits up to %s", wait)
+	}
+}
+
+func TestPullerThatStopsLeavesTheGrantors(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	_ = w.b.Run(stopped)
+	w.separate(w.a, w.b)
+	w.takeOver(0)
+	<-w.awaitTurn(w.takeOver(0))
+}
+
 func TestSuccessorOutwaitsALeaseFromAPullerThatIsNoLongerAMember(t *testing.T) {
-	w := newWorld(t, 2*time.Second)
+	w := newWorld(t, 2*time.Second, forever)
 	old := w.takeOver(0)
 	w.b.age()
 	w.b.askPeers(t.Context())
 	asked := time.Now()
 	_, answer := w.hold(w.b, old)
-	w.a.config.Peers = func() []string { return nil }
+	w.a.members = nil
 	<-w.awaitTurn(w.takeOver(0))
 	if left := time.Until(asked.Add(time.Duration(answer.ValidMs) * time.Millisecond)); left > 0 {
 		t.Errorf("the predecessor's lease has %s left", left)
@@ -194,7 +338,7 @@ func TestPullerWithoutEtcdGrantsLeasesOnlyOnItsPeersWord(t *testing.T) {
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, time.Hour)
+			w := newWorld(t, time.Hour, forever)
 			old, _ := w.hold(w.b, w.takeOver(0))
 			current, _ := w.hold(w.b, w.takeOver(0))
 			w.b.age()
@@ -212,7 +356,7 @@ func TestPullerWithoutEtcdGrantsLeasesOnlyOnItsPeersWord(t *testing.T) {
 }
 
 func TestStuckWatchIsNotTakenForCurrent(t *testing.T) {
-	w := newWorld(t, time.Hour)
+	w := newWorld(t, time.Hour, forever)
 	old, _ := w.hold(w.b, w.takeOver(0))
 	w.b.age()
 	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
@@ -224,7 +368,7 @@ func TestStuckWatchIsNotTakenForCurrent(t *testing.T) {
 }
 
 func TestDrainWaitsForTheClientsToLeave(t *testing.T) {
-	w := newWorld(t, time.Hour)
+	w := newWorld(t, time.Hour, forever)
 	h, _ := w.hold(w.b, w.takeOver(0))
 	drained := make(chan struct{})
 	go func() {
@@ -240,7 +384,7 @@ func TestDrainWaitsForTheClientsToLeave(t *testing.T) {
 }
 
 func TestConnected(t *testing.T) {
-	w := newWorld(t, time.Hour)
+	w := newWorld(t, time.Hour, forever)
 	h, _ := w.hold(w.b, w.takeOver(0))
 	sub := w.a.catalog.Cached("orders")
 	if !w.a.Connected(t.Context(), sub, 0) || w.a.Connected(t.Context(), sub, 1) {
@@ -255,7 +399,7 @@ func TestConnected(t *testing.T) {
 func TestPlainStreamKeepsItsSuccessorWaitingOnlyIfItIsStillThere(t *testing.T) {
 	for name, leaves := range map[string]bool{"it leaves": true, "it stays": false} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, time.Hour)
+			w := newWorld(t, time.Hour, forever)
 			ctx, leave := context.WithCancel(t.Context())
 			defer leave()
 			reader, streaming, ended := w.takeOver(0), make(chan struct{}), make(chan error)

@@ -2,11 +2,11 @@ package lease
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -24,11 +24,30 @@ func (s *Service) TurnWait(reader *pullerv1.Reader) time.Duration {
 	case reader.Session == 0: // a peek
 		return 0
 	case sub == nil:
-		return s.config.term
+		return s.config.grace
 	case reader.Session == sub.FirstSession() && sub.ID == reader.SubscriptionId:
 		return 0
 	}
-	return max(time.Until(sub.Learned.Add(s.config.term)), 0)
+	if grantors, known := s.grantorsSince(sub.Learned); known && len(unsettled(grantors, sub)) == 0 {
+		return 0
+	}
+	return max(time.Until(sub.Learned.Add(s.config.grace)), 0)
+}
+
+func (s *Service) grantorsSince(t time.Time) (_ map[string]grantor, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.grantors, s.mu.listedAt.After(t)
+}
+
+// unsettled returns the addresses of the grantors that may have leases which sub's takeovers displaced.
+func unsettled(grantors map[string]grantor, sub *catalog.Subscription) (addresses []string) {
+	for address, g := range grantors {
+		if g.Settled < sub.Revision() {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // AwaitTurn returns once every earlier consumer of reader's keys has stopped, or its lease has lapsed.
@@ -40,42 +59,73 @@ func (s *Service) AwaitTurn(ctx context.Context, reader *pullerv1.Reader) (*pull
 	if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(s.TurnWait(reader))
-	if time.Until(deadline) > 0 {
-		occupied, silent := s.vacateAll(ctx, &pullerv1.VacateRequest{Fence: sub.Fence(), Part: reader.Part}, time.Until(deadline))
-		if occupied || silent {
-			wait.Sleep(ctx, time.Until(deadline))
-		}
+	waiting, cancel := context.WithTimeout(ctx, s.TurnWait(reader))
+	defer cancel()
+	for waiting.Err() == nil && !s.vacated(waiting, sub, reader.Part) {
+		wait.Sleep(waiting, partingTime)
 	}
 	return &pullerv1.AwaitTurnResponse{}, status.FromContextError(ctx.Err()).Err()
 }
 
-// Connected reports whether any puller that answers has a consumer of that part.
-func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
-	occupied, _ := s.vacateAll(ctx, &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
-	return occupied
+// vacated asks the grantors once, and reports whether the leases that a part's last takeover displaced are over.
+func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
+	grantors, known := s.grantorsSince(sub.Learned)
+	if !known { // A puller that joins them later knows of the takeover.
+		listing, cancel := context.WithTimeout(ctx, s.period())
+		defer cancel()
+		var err error
+		grantors, err = s.registry.list(listing)
+		if err != nil {
+			return false
+		}
+	}
+	lapsed := sub.Learned.Add(s.config.term)
+	answers := s.vacateAll(ctx, slices.Collect(maps.Keys(grantors)), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part}, max(time.Until(lapsed), 0))
+	for _, address := range unsettled(grantors, sub) {
+		answer := answers[address]
+		if answer.GetOccupied() || answer == nil && (time.Now().Before(lapsed) || !witnessed(grantors[address], answers)) {
+			return false
+		}
+	}
+	return true
 }
 
-// vacateAll asks every member at once, and lets each wait for patience.
-func (s *Service) vacateAll(ctx context.Context, request *pullerv1.VacateRequest, patience time.Duration) (occupied, silent bool) {
+// witnessed reports whether one of those that answered would have told g of the takeover, had g gone on granting.
+func witnessed(g grantor, answers map[string]*pullerv1.VacateResponse) bool {
+	for witness, id := range g.Witnesses {
+		if answers[witness].GetWitnessId() == int64(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// Connected reports whether any member that answers has a consumer of that part.
+func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
+	answers := s.vacateAll(ctx, append(s.config.Peers(), s.config.Self), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
+	return slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetOccupied)
+}
+
+// vacateAll asks pullers all at once, and lets each wait for patience. The answer of a silent one is nil.
+func (s *Service) vacateAll(ctx context.Context, pullers []string, request *pullerv1.VacateRequest, patience time.Duration) map[string]*pullerv1.VacateResponse {
 	request.WaitMs = uint32(patience.Milliseconds())
 	ctx, cancel := context.WithTimeout(ctx, patience+s.period())
 	defer cancel()
-	var anyOccupied, anySilent atomic.Bool
-	note := func(response *pullerv1.VacateResponse, err error) {
-		switch {
-		case response.GetOccupied():
-			anyOccupied.Store(true)
-		// A puller of an earlier release grants no leases.
-		case err != nil && status.Code(err) != codes.Unimplemented:
-			anySilent.Store(true)
-		}
-	}
+	answers := make([]*pullerv1.VacateResponse, len(pullers))
 	var group sync.WaitGroup
-	for _, peer := range s.config.Peers() {
-		group.Go(func() { note(s.peer(peer).Vacate(ctx, request)) })
+	for i, address := range pullers {
+		group.Go(func() {
+			if address == s.config.Self {
+				answers[i], _ = s.Vacate(ctx, request)
+			} else {
+				answers[i], _ = s.peer(address).Vacate(ctx, request)
+			}
+		})
 	}
-	note(s.Vacate(ctx, request))
 	group.Wait()
-	return anyOccupied.Load(), anySilent.Load()
+	byAddress := make(map[string]*pullerv1.VacateResponse, len(pullers))
+	for i, address := range pullers {
+		byAddress[address] = answers[i]
+	}
+	return byAddress
 }

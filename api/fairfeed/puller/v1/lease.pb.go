@@ -314,8 +314,10 @@ func (x *VacateRequest) GetWaitMs() uint32 {
 }
 
 type VacateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Occupied      bool                   `protobuf:"varint,1,opt,name=occupied,proto3" json:"occupied,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Occupied bool                   `protobuf:"varint,1,opt,name=occupied,proto3" json:"occupied,omitempty"`
+	// This puller's id as a grantor, or 0 if it has told a peer under that id that it had lost etcd.
+	WitnessId     int64 `protobuf:"varint,2,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *VacateResponse) GetOccupied() bool {
 		return x.Occupied
 	}
 	return false
+}
+
+func (x *VacateResponse) GetWitnessId() int64 {
+	if x != nil {
+		return x.WitnessId
+	}
+	return 0
 }
 
 type WitnessRequest struct {
@@ -480,9 +489,11 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\",\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"K\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
-	"\boccupied\x18\x01 \x01(\bR\boccupied\",\n" +
+	"\boccupied\x18\x01 \x01(\bR\boccupied\x12\x1d\n" +
+	"\n" +
+	"witness_id\x18\x02 \x01(\x03R\twitnessId\",\n" +
 	"\x0eWitnessRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"n\n" +
 	"\x0fWitnessResponse\x121\n" +
