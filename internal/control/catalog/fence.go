@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -42,6 +43,11 @@ func nextSession(session, ts uint64) uint64 {
 		return first
 	}
 	return max(session, first) + 1 // An earlier release counted from 1, and its consumer's successor is not the first.
+}
+
+// numberedInTickOf reports whether s has sessions that count from the same time as ts. The store's clock moves only every 50 ms.
+func (s *Subscription) numberedInTickOf(ts uint64) bool {
+	return slices.Max(s.head.Sessions) > 0 && nextSession(0, ts) == nextSession(0, max(s.ID, s.head.ImportTs))
 }
 
 // FirstSession returns that of the first consumer of each part.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -152,6 +153,10 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		now, err := c.now(ctx)
 		if err != nil {
 			return err
+		}
+		if sub.numberedInTickOf(now) { // a successor of that name would number its sessions alike
+			wait.Sleep(ctx, watchPoll)
+			continue
 		}
 		ops := append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)))
 		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), ops...)

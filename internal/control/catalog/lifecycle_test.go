@@ -58,7 +58,6 @@ func TestANewSubscriptionReusesNoSessionOfADeletedOne(t *testing.T) {
 		}
 		last = session
 		check(t, w.Delete(w.ctx, "orders"))
-		w.fake.Advance(time.Millisecond)
 	}
 }
 

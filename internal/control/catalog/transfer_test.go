@@ -69,7 +69,6 @@ func TestImportReusesNoGenerationOrSession(t *testing.T) {
 			generations[sought.Generation], sessions[taken.Parts[0].Session] = true, true
 		}
 		check(t, w.Delete(w.ctx, "orders"))
-		w.fake.Advance(time.Millisecond)
 		must(w.Import(w.ctx, export, noCensus))
 	}
 	if len(generations) != 6 || len(sessions) != 6 {

@@ -11,14 +11,16 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// Store is a placement server whose clock moves only when told to. Like the
+// Store is a placement server whose clock moves when told to, or by a tick for a caller that keeps asking. Like the
 // real one, it ignores a hold below the safepoint without an error.
 type Store struct {
 	ID uint64
 
 	mu             sync.Mutex
 	now, safepoint uint64
-	holds          map[string]hold
+	// readings counts those since the last Advance.
+	readings int
+	holds    map[string]hold
 	// refusedBelow is a safepoint that the collector has taken, and not published yet.
 	refusedBelow uint64
 	delayed      chan func()
@@ -44,6 +46,10 @@ func (s *Store) Now(context.Context) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.now++
+	s.readings++
+	if s.readings%32 == 0 {
+		s.now = tso.Add(s.now, time.Millisecond)
+	}
 	return s.now, s.errLocked()
 }
 
@@ -109,7 +115,7 @@ func (s *Store) SetDown(down bool) {
 func (s *Store) Advance(d time.Duration) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.now = tso.Add(s.now, d)
+	s.now, s.readings = tso.Add(s.now, d), 0
 	maps.DeleteFunc(s.holds, func(_ string, h hold) bool { return h.expiry <= s.now })
 	return s.now
 }
