@@ -48,6 +48,8 @@ type fakeStore struct {
 	writingTS uint64
 	// splitInto is what the one shard has become, which only the node knows.
 	splitInto []*metapb.Region
+	// raw is what raw reads see, by column family and key.
+	raw map[[2]string]string
 
 	mu         sync.Mutex
 	clock      int64

@@ -144,15 +144,9 @@ func TestHistoryResumesWhereAWriteEndedIt(t *testing.T) {
 		return &cdcpb.Event_Row{Type: Committed, Key: []byte(key), CommitTs: ts}
 	}
 	all := []*cdcpb.Event_Row{version("order/1", 120), version("refund/1", 130), version("refund/1", 110), version("refund/2", 140), {Type: Initialized}}
-	for name, test := range map[string]struct {
-		rowsPerTry []int
-		want       error
-	}{
-		"now and then": {[]int{2, 0, 0, 1, 2, 4}, nil},
-		"always":       {make([]int, maxInterruptions), ErrInterrupted},
-	} {
+	for name, rowsPerTry := range map[string][]int{"now and then": {2, 0, 4}, "each time": {1, 1, 1}, "at once": {0, 0, 0}} {
 		fake := &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
-			for _, count := range test.rowsPerTry {
+			for _, count := range rowsPerTry {
 				request, err := stream.Recv()
 				if err != nil {
 					return err
@@ -167,12 +161,15 @@ func TestHistoryResumesWhereAWriteEndedIt(t *testing.T) {
 			<-stream.Context().Done()
 			return nil
 		}}
+		for _, row := range all[:4] {
+			fake.keep("write", string(row.Key), row.CommitTs, "D\x01")
+		}
 		var visited []uint64
 		err := connect(t, fake).History(t.Context(), someHistory, func(row *Row) bool {
 			visited = append(visited, row.CommitTS)
 			return true
 		})
-		if !errors.Is(err, test.want) || err == nil && !slices.Equal(visited, []uint64{120, 130, 110, 140}) {
+		if err != nil || !slices.Equal(visited, []uint64{120, 130, 110, 140}) {
 			t.Errorf("%s: visited %v, error %v", name, visited, err)
 		}
 	}

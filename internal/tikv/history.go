@@ -7,20 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// Writes may end a history read of a fragile shard this often in vain, and as often again for each time that
-// it got further. Giving up loses all that it has read, so the more it has, the longer it persists.
-const maxInterruptions = 8
-
-var interruptionBackoff = wait.Backoff{First: 5 * time.Millisecond, Max: 50 * time.Millisecond}
-
-// ErrInterrupted means that a shard's unfed keys are written too often for a catch-up to get anywhere.
-var ErrInterrupted = errors.New(`writes to keys that begin with "r" end every catch-up`)
+// maxInterruptions is how many catch-ups of a fragile shard writes may end before its versions are read as they are stored.
+const maxInterruptions = 3
 
 // historyBatches keeps work space between reads, each of which is only a message or two.
 var historyBatches = sync.Pool{New: func() any { return new(Batch) }}
@@ -69,26 +61,14 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
 
 	read := historyRead{HistoryRequest: request, stream: stream, visit: visit}
-	for fruitless, tries := 0, maxInterruptions; tries > 0; tries-- {
-		before := read.visited
+	for range maxInterruptions {
 		err := read.resume()
 		if refusal, ok := errors.AsType[*ShardError](err); !ok || refusal.Reason != ShardNotFound || !request.Route.Fragile() {
 			return err
 		}
-		if read.visited > before {
-			fruitless, tries = 0, min(tries+maxInterruptions, maxInterruptions*maxInterruptions)
-			continue
-		}
-		fruitless++
-		// The feed gives the same reason when the shard really has gone.
-		if _, _, err := s.ScanLocks(ctx, request.Route, 0); err != nil {
-			return err
-		}
-		if !interruptionBackoff.Sleep(ctx, fruitless) {
-			return ctx.Err()
-		}
 	}
-	return ErrInterrupted
+	// The feed gives the same reason when the shard really has gone, and this then says so.
+	return s.readVersions(ctx, request, max(request.Span.Start, string(read.lastKey)), read.take)
 }
 
 // resume registers for the rows that have not been visited yet, and visits them.

@@ -1,0 +1,165 @@
+package tikv
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// TiKV keeps a record of each commit and rollback under the encoded key and the inverted timestamp. It has a
+// type, the start timestamp, and a short value. A long value is kept apart, under the key and the start timestamp.
+const (
+	recordsFamily, valuesFamily           = "write", "default"
+	putRecord, deleteRecord, shortValueIs = 'P', 'D', 'v'
+)
+
+// A record is a few hundred bytes at most, and a long value may be megabytes.
+const recordsPerScan, valuesPerGet = 4096, 8
+
+var errBadRecord = errors.New("the store holds a version that cannot be decoded")
+
+// versionReader reads a shard's history as it is stored, through the raw API. No write can end that, as
+// one to an unfed key ends a catch-up. But it fetches every record of the span, so it is the last resort.
+type versionReader struct {
+	HistoryRequest
+	client tikvpb.TikvClient
+	header *kvrpcpb.Context
+	visit  func(*Row) bool
+	ended  bool
+
+	// wanted is the changes that were not visited yet, each followed by the version that it replaced, if any.
+	wanted []*Row
+	// unread is those of them whose values are long, by where those are kept.
+	unread map[string]*Row
+}
+
+// readVersions is History for the request's keys from start on.
+func (s *Store) readVersions(ctx context.Context, request HistoryRequest, start string, visit func(*Row) bool) error {
+	conn, err := s.readConn(ctx, request.Route.Node)
+	if err != nil {
+		return err
+	}
+	r := versionReader{HistoryRequest: request, client: tikvpb.NewTikvClient(conn), header: request.Route.context(), visit: visit, unread: map[string]*Row{}}
+	s.giveWayToTransactions(r.header)
+	scan := &kvrpcpb.RawScanRequest{Context: r.header, Cf: recordsFamily, Limit: recordsPerScan}
+	scan.StartKey, scan.EndKey = encodeRange(keys.Range{Start: start, End: request.Span.End})
+	for !r.ended {
+		response, err := r.client.RawScan(ctx, scan)
+		err = r.check(err, response.GetRegionError(), response.GetKvs())
+		for i := 0; err == nil && !r.ended && i < len(response.Kvs); i++ {
+			err = r.take(response.Kvs[i])
+			if err == nil && len(r.unread) == valuesPerGet {
+				err = r.flush(ctx)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if len(response.Kvs) < recordsPerScan {
+			r.wanted = append(r.wanted, new(Row)) // so that the last change is not kept waiting for an older version
+			return r.flush(ctx)
+		}
+		scan.StartKey = append(response.Kvs[recordsPerScan-1].Key, 0)
+		if err := r.flush(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check returns the error of a raw read, wherever that is.
+func (r *versionReader) check(err error, refusal *errorpb.Error, pairs []*kvrpcpb.KvPair) error {
+	failed := slices.IndexFunc(pairs, func(pair *kvrpcpb.KvPair) bool { return pair.Error != nil })
+	switch {
+	case err != nil:
+		return err
+	case refusal != nil:
+		return regionError(refusal)
+	case failed >= 0:
+		return fmt.Errorf("the store refused a read of versions: %v", pairs[failed].Error)
+	}
+	r.Heard()
+	return nil
+}
+
+// take keeps the next record if it is wanted.
+func (r *versionReader) take(pair *kvrpcpb.KvPair) error {
+	suffix, key, err := codec.DecodeBytes(pair.Key, nil)
+	if err != nil || len(suffix) != 8 || len(pair.Value) == 0 {
+		return errBadRecord
+	}
+	ts, kind, last := ^binary.BigEndian.Uint64(suffix), pair.Value[0], len(r.wanted)-1
+	replaced := last >= 0 && r.wanted[last].CommitTS > r.From && bytes.Equal(r.wanted[last].Key, key)
+	if ts > r.To || ts <= r.From && !replaced || kind != putRecord && kind != deleteRecord {
+		return nil
+	}
+	startTS, n := binary.Uvarint(pair.Value[1:])
+	if n <= 0 {
+		return errBadRecord
+	}
+	row, rest := &Row{Kind: Committed, Delete: kind == deleteRecord, StartTS: startTS, CommitTS: ts, Key: key}, pair.Value[1+n:]
+	switch {
+	case row.Delete:
+	case len(rest) == 0 || rest[0] != shortValueIs:
+		r.unread[string(versionKey(key, startTS))] = row
+	case len(rest) < 2 || len(rest) < 2+int(rest[1]):
+		return errBadRecord
+	default:
+		row.Value = rest[2 : 2+int(rest[1])]
+	}
+	r.wanted = append(r.wanted, row)
+	return nil
+}
+
+// flush visits all that is wanted but the last, whose previous value may be still to come.
+func (r *versionReader) flush(ctx context.Context) error {
+	if err := r.readValues(ctx); err != nil {
+		return err
+	}
+	for ; len(r.wanted) > 1 && !r.ended; r.wanted = r.wanted[1:] {
+		row, next := r.wanted[0], r.wanted[1]
+		if bytes.Equal(row.Key, next.Key) {
+			row.OldValue = next.Value
+		}
+		r.ended = row.CommitTS > r.From && !r.visit(row)
+	}
+	return nil
+}
+
+func (r *versionReader) readValues(ctx context.Context) error {
+	if len(r.unread) == 0 {
+		return nil
+	}
+	request := &kvrpcpb.RawBatchGetRequest{Context: r.header, Cf: valuesFamily}
+	for at := range r.unread {
+		request.Keys = append(request.Keys, []byte(at))
+	}
+	response, err := r.client.RawBatchGet(ctx, request)
+	if err := r.check(err, response.GetRegionError(), response.GetPairs()); err != nil {
+		return err
+	}
+	for _, pair := range response.Pairs {
+		if row := r.unread[string(pair.Key)]; row != nil {
+			row.Value = pair.Value
+			delete(r.unread, string(pair.Key))
+		}
+	}
+	if len(r.unread) > 0 {
+		return fmt.Errorf("the store lacks the values of %d commits", len(r.unread))
+	}
+	return nil
+}
+
+func versionKey(key []byte, ts uint64) []byte {
+	return binary.BigEndian.AppendUint64(codec.EncodeBytes(nil, key), ^ts)
+}
