@@ -24,8 +24,11 @@ type unlistedShard struct {
 // awaitListingLocked follows the catch-up of a shard that somebody has been waiting for.
 func (n *node) awaitListingLocked(s *shard) {
 	if a := s.attempt; a.recovers() && !n.feed.onStandby(s) {
-		worthTS := tso.Add(max(a.nodeTS, s.resolved), catchUpsPerGain*time.Since(a.registeredAt))
-		n.unlisted = append(n.unlisted, unlistedShard{s, worthTS})
+		took := time.Since(a.registeredAt)
+		worthTS := tso.Add(max(a.nodeTS, s.resolved), catchUpsPerGain*took)
+		// A stream that is behind brings rounds from well before the registration, and none of those has missed it.
+		crossedTS := tso.Add(n.feed.Now(), -took-tickInterval)
+		n.unlisted = append(n.unlisted, unlistedShard{s, max(worthTS, crossedTS)})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 func TestRecoveredShardThatMissesARoundIsRegisteredAgain(t *testing.T) {
 	const interval = time.Second
 	for name, test := range map[string]struct {
-		catchUp                      time.Duration
+		catchUp, behind              time.Duration
 		roundComesAfter, listed, old bool
 		again                        bool
 	}{
@@ -20,6 +20,7 @@ func TestRecoveredShardThatMissesARoundIsRegisteredAgain(t *testing.T) {
 		"the round's list is older than it":   {catchUp: interval / 10, roundComesAfter: true, again: true},
 		"the round lists it":                  {catchUp: interval / 10, roundComesAfter: true, listed: true},
 		"its catch-up is slow":                {catchUp: interval / 2},
+		"the stream is behind":                {catchUp: interval / 10, behind: 2 * interval},
 		"a lock would hold it anyway":         {catchUp: interval / 10, old: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,6 +28,7 @@ func TestRecoveredShardThatMissesARoundIsRegisteredAgain(t *testing.T) {
 				r.startLive(left, right)
 				first := r.Now()
 				second := tso.Add(first, interval)
+				r.pass(test.behind)
 				r.resolve(first, left, right)
 				r.reject(right, tikv.ShardError{Reason: tikv.NotLeader, LeaderNode: right.Node})
 				r.routerTurn(tikv.MaxLookup)
