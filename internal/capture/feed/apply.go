@@ -3,6 +3,7 @@ package feed
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
@@ -92,6 +93,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 func (n *node) endCatchUpLocked(s *shard) {
 	a := s.attempt
 	a.slot.Release()
+	n.noteCatchUpLocked(time.Since(a.registeredAt))
 	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)
 	n.awaitListingLocked(s)

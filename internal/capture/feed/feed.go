@@ -33,6 +33,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
+	"github.com/fairfeed/fairfeed/internal/capture/poll"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -46,8 +47,7 @@ type Store interface {
 	Address(node uint64) string
 	OpenStream(ctx context.Context, node uint64) (tikv.Stream, error)
 	Disconnect(node uint64)
-	Resolve(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error)
-	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
+	poll.Store
 	locks.Store
 }
 

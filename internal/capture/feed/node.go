@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -49,6 +50,8 @@ type node struct {
 	// unverified lists the shards whose catch-ups await a history check; some may have moved on.
 	unverified []*shard
 	unlisted   []unlistedShard
+	// longestCatchUp is the longest that ended recently, or 0 before the first.
+	longestCatchUp time.Duration
 	// commits counts them all, to pick the load samples.
 	commits uint64
 	// warmth keeps the reads of warmLocked from being optimized away.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
+	"github.com/fairfeed/fairfeed/internal/capture/poll"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -20,21 +20,6 @@ const (
 	crowdOfPolls = keyspace.MaxLeafEntries / 2
 )
 
-// poll advances a shard for which a registration is of no use: it has unfed keys, or writes
-// to its neighbouring unfed keys end its registrations. See journal/r-keys.md.
-type poll struct {
-	route    tikv.Route
-	failures int
-	// It asks the shard to resolve up to now, and reads the changes above from and at or below to.
-	from, to, now uint64
-
-	rows  []tikv.Row
-	bytes int64
-	// overflowed says that the rows did not fit in memory.
-	overflowed bool
-	safepoint  uint64
-}
-
 // polls reports whether s is to be polled rather than registered.
 func (s *shard) polls() bool { return s.route.Unfed() || time.Now().Before(s.attempt.pollUntil) }
 
@@ -43,86 +28,69 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	f := n.feed
 	ctx, stop := context.WithCancel(f.life)
 	s.attempt.stopPoll = stop
-	p := &poll{route: s.route, failures: s.attempt.failures, from: s.checkpoint(), now: f.Now()}
+	request := poll.Request{
+		Route: s.route, From: s.checkpoint(), Now: f.Now(), Memory: f.pollMemory,
+		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.catchUpPatienceLocked(s.attempt.failures),
+	}
 	f.workers.Go(func() {
 		defer stop()
-		err := p.read(ctx, f)
+		result, err := poll.Read(ctx, f.store, request)
 		if refusal, ok := errors.AsType[*tikv.ShardError](err); ok && refusal.Reason == tikv.Busy {
 			ticket.Refused()
 		}
 		ticket.Release()
-		if err == nil && p.to > p.from {
-			p.safepoint, err = f.store.Safepoint(ctx)
+		var safepoint uint64
+		if err == nil && result.To > request.From {
+			safepoint, err = f.store.Safepoint(ctx)
 		}
 		n.lock()
-		if ctx.Err() == nil { // or else s has been interrupted
-			n.endPollLocked(s, p, err)
+		refusal, refused := errors.AsType[*tikv.ShardError](err)
+		switch {
+		case ctx.Err() != nil: // s has been interrupted
+		case refused:
+			f.rejectedLocked(s, refusal)
+		case err != nil:
+			f.metrics.retries.WithLabelValues("poll_failed").Inc()
+			f.failLocked(s, err.Error())
+		default:
+			n.logPollLocked(s, result, safepoint)
+			n.restLocked(s, result, request.Now)
 		}
 		n.mu.Unlock()
 		f.awaitLogLocked()
 		f.mu.Unlock()
-		f.pollMemory.Add(-p.bytes)
+		f.pollMemory.Add(-result.Bytes)
 	})
 }
 
-func (p *poll) read(ctx context.Context, f *Feed) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(locks.Timeout.Delay(p.failures+1), cancel)
-	defer silence.Stop()
-	p.to, err = f.store.Resolve(ctx, p.route, p.from, p.now)
-	if err != nil || p.to == p.from {
-		return err
+// logPollLocked publishes what a poll has read. The caller holds both mutexes.
+func (n *node) logPollLocked(s *shard, result poll.Result, safepoint uint64) {
+	if result.To <= s.checkpoint() {
+		return
 	}
-	heard := func() { silence.Reset(catchUpPatience(p.failures)) }
-	heard()
-	request := tikv.HistoryRequest{Route: p.route, Span: p.route.Range, From: p.from, To: p.to, Heard: heard}
-	return f.store.History(ctx, request, func(row *tikv.Row) bool {
-		p.overflowed = !f.pollMemory.TryTake(assembly.RowBytes(row))
-		if !p.overflowed {
-			p.rows, p.bytes = append(p.rows, row.Clone()), p.bytes+assembly.RowBytes(row)
-		}
-		return !p.overflowed
-	})
+	n.noteSafepointLocked(s, safepoint)
+	if result.Overflowed {
+		n.gapLocked(s, result.To, "out_of_memory")
+	}
+	n.finishCatchUpLocked(s, result.Rows)
+	n.raiseLocked(s, result.To)
+	n.publishLocked()
+	n.feed.showResolvedLocked(s)
 }
 
-// endPollLocked logs what p has read, and schedules the next poll. The caller holds both mutexes.
-func (n *node) endPollLocked(s *shard, p *poll, err error) {
-	f, a := n.feed, s.attempt
-	if refusal, ok := errors.AsType[*tikv.ShardError](err); ok {
-		f.rejectedLocked(s, refusal)
-		return
-	}
-	if err != nil {
-		f.metrics.retries.WithLabelValues("poll_failed").Inc()
-		f.failLocked(s, err.Error())
-		return
-	}
-	if p.to > p.from {
-		n.logPollLocked(s, p)
-	}
-	rest := pollInterval
-	if len(p.rows) == 0 && p.to == p.now {
+// restLocked schedules the poll after one that was asked to resolve up to now.
+func (n *node) restLocked(s *shard, result poll.Result, now uint64) {
+	f, a, rest := n.feed, s.attempt, pollInterval
+	if len(result.Rows) == 0 && result.To == now {
 		// An idle shard is kept as fresh as its node's others, unless it is one of so many that the polls would be a load.
 		crowd := min(time.Duration(f.table.Around(s).States[polled])*time.Second/crowdOfPolls, time.Second)
 		rest = max(rest, crowd, time.Duration(n.pulse.roundTicks)*tickInterval)
 	}
 	*a = attempt{began: time.Now().Add(rest), hinted: true, pollUntil: a.pollUntil}
-	if p.to < p.now && tso.Sub(p.now, p.to) >= locks.Lifetime {
+	if result.To < now && tso.Sub(now, result.To) >= locks.Lifetime {
 		a.cause = heldByTransaction
-		f.resolver.Report(s.route, p.to)
+		f.resolver.Report(s.route, result.To)
 	}
 	s.SetState(polled)
 	f.wakeAtLocked(s, a.began)
-}
-
-func (n *node) logPollLocked(s *shard, p *poll) {
-	n.noteSafepointLocked(s, p.safepoint)
-	if p.overflowed {
-		n.gapLocked(s, p.to, "out_of_memory")
-	}
-	n.finishCatchUpLocked(s, p.rows)
-	n.raiseLocked(s, p.to)
-	n.publishLocked()
-	n.feed.showResolvedLocked(s)
 }

@@ -16,7 +16,7 @@ const (
 
 	// silentRounds is how many resolved intervals a shard or a node may miss.
 	silentRounds = 5
-	// quietCatchUp is how long a catch-up may bring nothing while its node is not known to have failed.
+	// quietCatchUp is how long a catch-up may bring nothing, unless its node has shown that they are quick.
 	// It may be waiting in the node's own queue, or stepping over a whole shard's old versions.
 	quietCatchUp = time.Minute
 
@@ -25,7 +25,22 @@ const (
 	samplePeriod = 5 * time.Second
 )
 
-func catchUpPatience(stalls int) time.Duration { return quietCatchUp << min(stalls, 3) }
+// noteCatchUpLocked keeps the longest of the node's recent catch-ups.
+func (n *node) noteCatchUpLocked(took time.Duration) {
+	n.longestCatchUp = max(took, n.longestCatchUp-n.longestCatchUp/8, 1)
+}
+
+// catchUpPatienceLocked returns how long a shard's catch-up may bring nothing, after so many that stalled.
+//
+// One that outlasts the node's others many times over, while the stream is flowing, has probably been lost.
+// It may instead be a slow shard among quick ones, so that is concluded only once.
+func (n *node) catchUpPatienceLocked(stalls int) time.Duration {
+	if stalls > 0 || n.longestCatchUp == 0 || n.pulse.highTS == 0 {
+		return quietCatchUp << min(stalls, 3)
+	}
+	behind := max(tso.Sub(n.feed.Now(), n.pulse.highTS), 0)
+	return min(silentRounds*max(n.longestCatchUp, time.Second)+behind, quietCatchUp)
+}
 
 // guard notices the failures that raise no error.
 func (f *Feed) guard(ctx context.Context) {
@@ -96,7 +111,7 @@ func (n *node) sweepLocked() {
 		switch s := m.wake(); {
 		case !s.initialized:
 			s.attempt.quietTicks += ticksPerSweep
-			if time.Duration(s.attempt.quietTicks)*tickInterval > catchUpPatience(s.attempt.stalls) {
+			if time.Duration(s.attempt.quietTicks)*tickInterval > n.catchUpPatienceLocked(s.attempt.stalls) {
 				stalled = append(stalled, s)
 			}
 		case s.checkpoint() >= behind:

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -74,6 +76,48 @@ func TestStalledCatchUpGivesBackItsSlotWithGrowingPatience(t *testing.T) {
 			r.reroute()
 		}
 	})
+}
+
+func TestQuietCatchUpIsJudgedByItsNodesOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		othersTake, streamIsBehind time.Duration
+		// restarts is how often it is registered again in 50 s.
+		restarts int
+	}{
+		"they are quick":       {10 * time.Millisecond, 0, 1},
+		"they are slow":        {22 * time.Second, 0, 0},
+		"its stream is behind": {10 * time.Millisecond, time.Minute, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.start(right)
+				r.pass(test.othersTake)
+				r.initializeAll()
+				r.directory = []tikv.Route{left, right}
+				r.Follow(keys.Set{left.Range}, 100)
+				r.routerTurn(tikv.MaxLookup)
+				r.wantRegistrations(1, "1 from 100")
+				restarts := 0
+				for began := time.Now(); time.Since(began) < 50*time.Second; {
+					r.pass(ticksPerSweep * tickInterval)
+					r.resolve(tso.Add(r.Now(), -test.streamIsBehind), right)
+					r.watchdogTurn()
+					r.routerTurn(tikv.MaxLookup)
+					for _, request := range r.requests(1) {
+						if request.Route == left && request.Deregister {
+							restarts++
+							if time.Since(began) > 6*time.Second {
+								t.Errorf("it was given up after %s", time.Since(began))
+							}
+						}
+					}
+				}
+				if restarts != test.restarts {
+					t.Errorf("it was given up %d times, want %d", restarts, test.restarts)
+				}
+			})
+		})
+	}
 }
 
 func TestLongTransactionIsSetApartOnceAndReported(t *testing.T) {

@@ -1,0 +1,63 @@
+// Package poll reads a shard's changes without keeping a registration. That is for the shards with unfed keys,
+// of which a registration is told nothing, and for their neighbours, whose registrations a write to those ends.
+//
+// journal/r-keys.md has the reasons.
+package poll
+
+import (
+	"context"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/capture/assembly"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// Store is the part of tikv.Store that a poll uses.
+type Store interface {
+	Resolve(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error)
+	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
+}
+
+// Request asks a shard to resolve up to Now, and for its changes above From and as far as that got.
+type Request struct {
+	Route     tikv.Route
+	From, Now uint64
+	// The node has ResolveTimeout to resolve, and may then be quiet for Patience at a time.
+	ResolveTimeout, Patience time.Duration
+	Memory                   *budget.Bytes
+}
+
+// Result is the changes at or below To, in no order. The caller must check the GC safepoint afterwards.
+type Result struct {
+	To   uint64
+	Rows []tikv.Row
+	// Overflowed says that Rows lacks some, for want of memory.
+	Overflowed bool
+	// Bytes is what the caller must give back to Memory, even after an error.
+	Bytes int64
+}
+
+// Read is one poll. The caller holds a scan slot.
+func Read(ctx context.Context, store Store, r Request) (result Result, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(r.ResolveTimeout, cancel)
+	defer silence.Stop()
+	result.To, err = store.Resolve(ctx, r.Route, r.From, r.Now)
+	if err != nil || result.To == r.From {
+		return result, err
+	}
+	heard := func() { silence.Reset(r.Patience) }
+	heard()
+	history := tikv.HistoryRequest{Route: r.Route, Span: r.Route.Range, From: r.From, To: result.To, Heard: heard}
+	err = store.History(ctx, history, func(row *tikv.Row) bool {
+		bytes := assembly.RowBytes(row)
+		result.Overflowed = !r.Memory.TryTake(bytes)
+		if !result.Overflowed {
+			result.Rows, result.Bytes = append(result.Rows, row.Clone()), result.Bytes+bytes
+		}
+		return !result.Overflowed
+	})
+	return result, err
+}
