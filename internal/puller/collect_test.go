@@ -1,6 +1,11 @@
 package puller
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+)
 
 func TestACollectionIsDueSoonerOnceABacklogIsGone(t *testing.T) {
 	last := collection{live: 100, log: 70}
@@ -18,4 +23,16 @@ func TestACollectionIsDueSoonerOnceABacklogIsGone(t *testing.T) {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
+}
+
+func TestTheLeastMemoryLimitLeavesRoomAboveWhatIsLive(t *testing.T) {
+	backlog := make([]byte, 4*minGarbageBytes)
+	debug.FreeOSMemory() // the runtime takes free pages over the limit from the room, until it has given them back
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(leastMemoryLimit()))
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(heap)
+	if room := int64(heap[1].Value.Uint64() - heap[0].Value.Uint64()); room < minGarbageBytes/2 || room > 2*minGarbageBytes {
+		t.Errorf("%d bytes may be allocated before the next collection", room)
+	}
+	runtime.KeepAlive(backlog)
 }
