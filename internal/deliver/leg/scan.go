@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -44,7 +45,7 @@ func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
 	part := sub.Parts[l.request.Leg.Reader.Part].Ranges.Span()
 	before := sub.Census.Count(keys.Set{{Start: part.Start, End: unscanned[0].Start}})
 	perShard := scanWindow / time.Duration(max(sub.Census.Count(keys.Set{part}), 1))
-	began := sub.StartTime.Add(sub.FirstConsumerWait())
+	began := l.service.scanBegan(sub)
 	waitingSince := began
 	if time.Since(began) > scanWindow { // it is paced, or its consumer has been away
 		waitingSince = time.Now()
@@ -59,6 +60,14 @@ func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
 		}
 		return waitingSince.Add(l.status.excused()), due
 	}
+}
+
+// scanBegan returns when a snapshot could first have been read, by this puller's clock. The store's may be minutes off.
+func (s *Service) scanBegan(sub *catalog.Subscription) time.Time {
+	if wait := sub.FirstConsumerWait(); wait > 0 { // that ends at a puller's time
+		return sub.StartTime.Add(wait)
+	}
+	return time.Now().Add(sub.StartTime.Sub(tso.Time(s.config.Feed.Now())))
 }
 
 func (s *Service) paced(sub *catalog.Subscription) bool {
