@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -36,6 +35,8 @@ type PageRequest struct {
 	MaxRows, MaxBytes int
 	// Bypass is what ResolveForRead learned of earlier pages' locks.
 	Bypass Bypass
+	// Answering, if set, is called once the node has stopped reading. Most of the page has then yet to arrive.
+	Answering func()
 }
 
 // Page is the rows from the start of the span up to End.
@@ -80,7 +81,7 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	s.giveWayToTransactions(request.Context)
 	codec := new(pageCodec)
-	response, err := tikvpb.NewTikvClient(conn).KvScan(ctx, request, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
+	response, err := scan(ctx, conn, request, r.Answering, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
 	switch size := overReceiveLimit(err); {
 	case size > 0:
 		return Page{}, &PageTooLargeError{Bytes: size}
@@ -102,6 +103,23 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		page.End = keys.Next(string(pairs[len(pairs)-1].Key))
 	}
 	return page, nil
+}
+
+// scan calls KvScan as a stream, which shows when the reply's headers come. A node sends them with the finished page.
+func scan(ctx context.Context, conn *grpc.ClientConn, request *kvrpcpb.ScanRequest, answering func(), options ...grpc.CallOption) (*kvrpcpb.ScanResponse, error) {
+	stream, err := conn.NewStream(ctx, new(grpc.StreamDesc), "/tikvpb.Tikv/KvScan", options...)
+	if err == nil {
+		err = stream.SendMsg(request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	headers, _ := stream.Header() // RecvMsg gives any error
+	if headers != nil && answering != nil {
+		answering()
+	}
+	response := new(kvrpcpb.ScanResponse)
+	return response, stream.RecvMsg(response)
 }
 
 // giveWayToTransactions marks a read as bulk work, which the database's own reads go before.

@@ -33,8 +33,10 @@ func TestReadPage(t *testing.T) {
 				}
 				return test.response
 			}})
-			page, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), TS: 100, MaxRows: 3, MaxBytes: 1 << 10})
-			if (err != nil) != test.fails || len(page.Rows) != test.rows || len(page.Locks) != test.locks || page.End != test.end {
+			answers := 0
+			request := PageRequest{Route: wholeRoute, Span: span("a", "z"), TS: 100, MaxRows: 3, MaxBytes: 1 << 10, Answering: func() { answers++ }}
+			page, err := store.ReadPage(t.Context(), request)
+			if (err != nil) != test.fails || answers != 1 || len(page.Rows) != test.rows || len(page.Locks) != test.locks || page.End != test.end {
 				t.Fatalf("got %+v and error %v", page, err)
 			}
 		})
