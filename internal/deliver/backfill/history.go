@@ -2,19 +2,18 @@ package backfill
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
-	// firstBufferBytes holds most shards' history.
-	firstBufferBytes = 8 << 10
 	// extendAfter is how often later shards are given a later end. Each makes a step in the job's progress.
 	extendAfter = 2 * time.Second
 	// A catch-up has no bound, so one that is no longer wanted is soon cancelled.
@@ -41,8 +40,11 @@ type historyState struct {
 	newest uint64
 	// partial is how far one of its keys is delivered, if that takes several pages.
 	partial keys.Step
-	// long says that its last page ended before a key that has too much for one.
-	long bool
+}
+
+// longKey returns the progress of t's first key, if a read has ended in its midst.
+func (t *task) longKey() (_ keys.Step, ok bool) {
+	return t.history.partial, t.history.partial.Contains(t.span.Start)
 }
 
 func (*History) maxPiledUp() int { return 4 * maxTasks }
@@ -55,19 +57,35 @@ func (h *History) adopt(t *task) {
 }
 
 func (h *History) plan(r *read, mostBytes int) {
-	t := r.task
-	r.oldest = max(h.From, h.Ahead.Clip(t.span).Min(r.job.request.Ranges.Clip(t.span)))
+	r.oldest = max(h.From, h.Ahead.Clip(r.task.span).Min(r.wanted))
 	r.maxBytes = min(max(4*int(r.job.meanBytes), minPageBytes), mostBytes, maxPageBytes)
 }
 
 func (*History) needs(r *read) uint64 { return r.oldest }
 
-func (*History) advance(t *task, done keys.Step) {
-	if done.TS < t.history.newest || done.Start > t.span.Start {
-		t.history.partial = done
-	} else {
-		t.span.Start = done.End
+// owes reports whether r's task has yet to deliver a key's change at ts.
+func (h *History) owes(r *read, key []byte, ts uint64) bool {
+	state := &r.task.history
+	delivered := ts <= max(r.oldest, h.Ahead.At(key)) || ts <= state.partial.TS && string(key) == state.partial.Start
+	return !delivered && ts <= state.newest && (h.Ceiling == nil || ts <= h.Ceiling.Load()) && r.wanted.Contains(string(key))
+}
+
+func (h *History) advance(r *read, page Page) Page {
+	t := r.task
+	page.Range, page.TS = page.Intersect(t.span), min(page.TS, t.history.newest)
+	if page.Empty() {
+		return Page{}
 	}
+	if page.shared {
+		page.Changes = change.Filter(page.Changes, func(c *change.Change) bool { return h.owes(r, c.Key, c.CommitTS) })
+	}
+	switch partial, long := t.longKey(); {
+	case page.TS == t.history.newest:
+		t.span.Start = page.End
+	case !long || page.TS > partial.TS:
+		t.history.partial = page.Step
+	}
+	return page
 }
 
 // read waits for a slot, or for another job's read of the same shard to take it along.
@@ -87,103 +105,68 @@ func (h *History) read(ctx context.Context, r *read) error {
 	default:
 		readTogether(ctx, ticket, append([]*historyReader{own}, sharing.takeAlong(own)...))
 	}
-	err = <-own.served
-	r.paid.Memory += own.grownBytes
-	return err
+	return <-own.served
 }
 
-// readTogether makes each reader a page from one catch-up, which the store does not page:
-// a page stops at the first key after its limit, and the next registers again from there.
+// historyReader is a read of history that waits to be served, by its own slot or another's.
+type historyReader struct {
+	*read
+	source      *History
+	stopWaiting func()
+	// served gets the outcome. Until then, the read's result belongs to whoever has the slot.
+	served chan error
+}
+
+// span is the keys that r would read. A key that is partly delivered is finished on its own.
+func (r *historyReader) span() (_ keys.Range, long bool) {
+	if partial, long := r.task.longKey(); long {
+		return partial.Range, true
+	}
+	return r.task.span, false
+}
+
+// readTogether makes one result for all readers from one catch-up, which the store does not
+// page: a result stops at the first key after its limit, and the next registers again from there.
 func readTogether(ctx context.Context, ticket *slots.Ticket, readers []*historyReader) {
 	first := readers[0]
-	request := historyRequest(readers)
-	for _, r := range readers {
-		r.begin(request)
-	}
+	request, maxBytes := historyRequest(readers)
+	pages := newHistoryPages(first.job.pool, request, maxBytes)
 	err := first.inSlot(ctx, ticket, historyGrace, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stalled := time.AfterFunc(first.task.patience(), cancel)
 		defer stalled.Stop()
 		request.Heard = func() { stalled.Reset(first.task.patience()) }
-		open := slices.Clone(readers)
 		return first.job.pool.Store.History(ctx, request, func(row *tikv.Row) bool {
 			first.linkBytes += int64(len(row.Key) + len(row.Value) + len(row.OldValue) + 2*changeOverheadBytes)
-			open = slices.DeleteFunc(open, func(r *historyReader) bool { return !r.take(row) })
-			return len(open) > 0
+			if !slices.ContainsFunc(readers, func(r *historyReader) bool { return r.source.owes(r.read, row.Key, row.CommitTS) }) {
+				return true
+			}
+			c := row.Change(first.source.PreviousValues)
+			return pages.add(&c)
 		})
 	})
+	result := pages.finish(len(readers))
 	for _, r := range readers {
-		r.served <- r.finish(err)
+		r.result = result
+		if err != nil {
+			r.served <- r.task.setback(err)
+		} else {
+			r.served <- nil
+		}
 	}
 }
 
-// historyRequest covers what the readers are owed. A key that is partly delivered is finished on its own, from there.
-func historyRequest(readers []*historyReader) tikv.HistoryRequest {
-	t, state := readers[0].task, &readers[0].task.history
-	request := tikv.HistoryRequest{Route: t.route, Span: t.span, From: readers[0].oldest, To: state.newest, Long: state.long}
-	for _, r := range readers[1:] {
-		request.From, request.To = min(request.From, r.oldest), max(request.To, r.task.history.newest)
+// historyRequest covers what the readers are owed in the first one's span. Their result may take the memory of them all.
+func historyRequest(readers []*historyReader) (request tikv.HistoryRequest, maxBytes int) {
+	request = tikv.HistoryRequest{Route: readers[0].task.route, From: math.MaxUint64}
+	request.Span, request.Long = readers[0].span()
+	for _, r := range readers {
+		from := r.oldest
+		if partial, long := r.task.longKey(); long && request.Long {
+			from = max(from, partial.TS)
+		}
+		request.From, request.To, maxBytes = min(request.From, from), max(request.To, r.task.history.newest), maxBytes+r.maxBytes
 	}
-	if len(readers) == 1 && state.partial.TS != 0 && state.partial.Start == t.span.Start {
-		request.Span, request.From = state.partial.Range, max(request.From, state.partial.TS)
-	}
-	return request
-}
-
-// historyReader picks what one read is owed from a catch-up.
-type historyReader struct {
-	*read
-	source      *History
-	stopWaiting func()
-	// served gets the outcome. Until then, the fields below belong to whoever has the slot.
-	served chan error
-
-	wanted     keys.Set
-	building   historyPage
-	grownBytes int64
-}
-
-func (r *historyReader) begin(request tikv.HistoryRequest) {
-	r.wanted = r.job.request.Ranges.Clip(r.task.span)
-	r.building = historyPage{
-		disk: r.job.pool.Disk, maxBytes: r.maxBytes / 2, long: request.Long, end: request.Span.End, newest: bufpool.Get(firstBufferBytes),
-	}
-}
-
-// take reports false once the page is whole.
-func (r *historyReader) take(row *tikv.Row) bool {
-	state := &r.task.history
-	delivered := row.CommitTS <= max(r.oldest, r.source.Ahead.At(row.Key)) || row.CommitTS <= state.partial.TS && string(row.Key) == state.partial.Start
-	if delivered || row.CommitTS > state.newest || !r.wanted.Contains(string(row.Key)) {
-		return true
-	}
-	if ceiling := r.source.Ceiling; ceiling != nil && row.CommitTS > ceiling.Load() {
-		return true
-	}
-	if r.building.full() && r.building.spill == nil {
-		r.grow()
-	}
-	c := row.Change(r.source.PreviousValues)
-	return r.building.add(&c)
-}
-
-// grow doubles the page's memory if there is some, since ending it early wastes what the store has sent on.
-func (r *historyReader) grow() {
-	more := 2 * int64(r.building.maxBytes)
-	if 2*more <= maxPageBytes && r.job.pool.Gate.TryTakeMemory(more) {
-		r.grownBytes += more
-		r.building.maxBytes *= 2
-	}
-}
-
-func (r *historyReader) finish(err error) error {
-	page, spill := r.building.finish(r.task.span.Start, r.task.history.newest)
-	if err != nil {
-		spill.remove()
-		return r.task.setback(err)
-	}
-	r.page, r.spill = page, spill
-	r.task.history.long = r.building.beforeLongKey || spill != nil && spill.lossy
-	return nil
+	return request, maxBytes
 }

@@ -19,7 +19,8 @@ func TestHistoryPageGrowsOnlyIntoPlentyOfMemory(t *testing.T) {
 		store.valueBytes = func(int) int { return 1 << 10 }
 		run(t, store, func(f *fixture) {
 			f.Gate = newGate(memory)
-			if f.read(history(keys.Everything)); once != (store.historyReads == 1) {
+			f.read(history(keys.Everything))
+			if once != (store.historyReads == 1) {
 				t.Errorf("with %d bytes of memory, one shard took %d reads", memory, store.historyReads)
 			}
 		})
@@ -50,7 +51,8 @@ func TestLaterPagesOfHistoryGoFurther(t *testing.T) {
 			t.Fatalf("the pages claim %v: %v", claimed, job.Err())
 		}
 		for k := range got {
-			if request.TS = claimed.At([]byte(key(k))); !bytes.Equal(got[k], f.want(request, k)) {
+			request.TS = claimed.At([]byte(key(k)))
+			if !bytes.Equal(got[k], f.want(request, k)) {
 				t.Errorf("%s did not get exactly its changes up to %d", key(k), request.TS)
 			}
 		}
@@ -87,4 +89,10 @@ func TestKeyThatOutgrowsTheDiskIsReadAgainOnlyInPart(t *testing.T) {
 			t.Errorf("of %d versions, the store sent %d in long reads and %d in others", versions, long, short)
 		}
 	})
+}
+
+func TestALargeRowThatEndsAReadIsInItsPagesRange(t *testing.T) {
+	store := newFakeStore(1, 1)
+	store.valueBytes = func(int) int { return maxPageBytes }
+	run(t, store, func(f *fixture) { f.read(history(keyRange(0, 3))) })
 }

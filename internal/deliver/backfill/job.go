@@ -3,20 +3,19 @@
 // its memory and its share of the link first, and a scan slot last. So a slow
 // consumer holds no slot, and every page is progress that is never lost.
 //
-// A Job finds the shards (route.go) and hands out their pages (job.go). Each page is
-// one read (read.go) of a Source: a Snapshot or a History.
+// A Job's router finds the shards, and keeps a task for each on the node that leads it. The job
+// starts a read of its Source, a Snapshot or a History, for one task after another. The
+// results wait in its outbox for the receiver, and what is left of each task goes back to the router.
 package backfill
 
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -24,14 +23,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-const (
-	// maxUnsentBytes is how far a job reads ahead of its consumer.
-	maxUnsentBytes = 16 << 20
-	// Pages that are ready together are handed over together, up to batchPages or the size of a batch from the log.
-	batchPages = 128
-	// pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
-	pollInterval = 100 * time.Millisecond
-)
+// pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
+const pollInterval = 100 * time.Millisecond
 
 // Store is the part of tikv.Store that jobs use.
 type Store interface {
@@ -71,41 +64,26 @@ type Request struct {
 	Clock func(n int) (since, due time.Time)
 }
 
-// Page is encoded changes that bring the job's keys within Range up to TS.
-type Page struct {
-	keys.Step
-	Changes []byte
-}
-
 // Job runs one request. Its own goroutine owns the tasks, and lends each to another for a read.
 type Job struct {
 	pool    *Pool
 	request Request
-	pages   chan []Page
-	done    chan struct{}
-	results chan *read
-	workers sync.WaitGroup
+	routes  router
+	outbox  outbox
+	status  status
 	err     error
 
-	routes router
-	// unsent is the finished reads, of which the first len(batch) are on offer. handed is those that the receiver has.
-	unsent, handed []*read
-	batch          []Page
-	// heldBytes is the memory of all its reads, and unsentBytes that of the finished ones.
-	heldBytes, unsentBytes int64
-	// meanBytes is what its recent reads took of the link.
-	meanBytes int64
-
-	status status
+	readers  sync.WaitGroup
+	finished chan *read
+	// reservedBytes is the memory of its unfinished reads, and meanBytes what its recent ones took of the link.
+	reservedBytes, meanBytes int64
 }
 
 // NewJob returns a job that has not started.
 func (p *Pool) NewJob(request Request) *Job {
-	j := &Job{
-		pool: p, request: request, meanBytes: minPageBytes,
-		pages: make(chan []Page), done: make(chan struct{}, 1), results: make(chan *read, batchPages),
-	}
-	j.routes = router{job: j, fresh: request.Ranges}
+	j := &Job{pool: p, request: request, meanBytes: minPageBytes, finished: make(chan *read, batchPages)}
+	j.routes = router{pool: p, request: &j.request, status: &j.status, fresh: request.Ranges}
+	j.outbox = outbox{pool: p, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start
 	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)
 	return j
@@ -116,7 +94,7 @@ func (j *Job) Start(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	j.pool.jobs.Add(1)
 	go func() {
-		defer close(j.pages)
+		defer close(j.outbox.pages)
 		defer j.pool.jobs.Add(-1)
 		j.err = j.run(ctx)
 		cancel()
@@ -125,11 +103,11 @@ func (j *Job) Start(ctx context.Context) {
 }
 
 // Pages is closed once the job has ended and freed everything. Any one key's pages are in order.
-// The receiver owns their bytes, and must call Done before it gets more.
-func (j *Job) Pages() <-chan []Page { return j.pages }
+// The receiver may keep their bytes, and must call Done before it gets more.
+func (j *Job) Pages() <-chan []Page { return j.outbox.pages }
 
 // Done says that the pages last received are out of the puller's memory.
-func (j *Job) Done() { j.done <- struct{}{} }
+func (j *Job) Done() { j.outbox.done <- struct{}{} }
 
 // Err says, after Pages is closed, why the job did not finish.
 func (j *Job) Err() error { return j.err }
@@ -137,54 +115,61 @@ func (j *Job) Err() error { return j.err }
 func (j *Job) run(ctx context.Context) error {
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	for j.routes.refill(ctx); !j.routes.finished() || len(j.handed) > 0; {
+	j.routes.lookAhead(ctx)
+	for {
+		offer := j.outbox.offer()
+		if j.routes.finished() && j.outbox.empty() {
+			return nil
+		}
 		j.dispatch(ctx)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case j.offer() <- j.batch:
-			j.handOver(ctx)
-		case <-j.done:
-			j.free(j.handed)
-			j.handed = j.handed[:0]
-		case r := <-j.results:
+		case offer <- j.outbox.batch:
+			j.outbox.handed = true
+			j.routes.lookAhead(ctx)
+		case <-j.outbox.done:
+			j.outbox.endBatch()
+		case r := <-j.finished:
 			if err := j.collect(r); err != nil {
 				return err
 			}
 		case <-poll.C:
-			j.shrink()
+			j.outbox.shrink()
 			j.routes.poll(ctx)
 		}
 	}
-	return nil
 }
 
 // dispatch starts reads while the job has memory for them. Its first always has.
 func (j *Job) dispatch(ctx context.Context) {
 	share := j.pool.share()
-	for j.heldBytes < share && j.unsentBytes < min(share/4, maxUnsentBytes) {
+	for j.reservedBytes+j.outbox.bytes < share && j.outbox.hasRoom() {
 		t := j.routes.next()
 		if t == nil {
 			return
 		}
-		r := &read{job: j, task: t}
+		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), result: new(result)}
 		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
 		r.cost = queue.Cost{Bytes: min(j.meanBytes, int64(r.maxBytes)), Memory: int64(r.maxBytes)}
-		j.heldBytes += r.cost.Memory
-		j.workers.Go(func() { r.perform(ctx) })
+		j.reservedBytes += r.cost.Memory
+		j.readers.Go(func() {
+			r.perform(ctx)
+			j.finished <- r
+		})
 	}
 }
 
+// collect takes a finished read, and returns its error if that ends the job.
 func (j *Job) collect(r *read) error {
 	j.routes.returned(r.task)
-	j.heldBytes += r.paid.Memory - r.cost.Memory
-	j.unsentBytes += r.paid.Memory
+	j.reservedBytes -= r.cost.Memory
 	if r.err == nil {
-		j.meanBytes += (r.paid.Bytes - j.meanBytes) / 8
-		j.unsent = append(j.unsent, r)
+		j.meanBytes += (r.linkBytes - j.meanBytes) / 8
+		j.outbox.add(r)
 		return nil
 	}
-	j.free([]*read{r})
+	r.discard()
 	if setback, ok := errors.AsType[setback](r.err); ok {
 		j.routes.retry(r.task, string(setback))
 		return nil
@@ -192,70 +177,13 @@ func (j *Job) collect(r *read) error {
 	return r.err
 }
 
-// offer returns the channel on which to send the batch, or nil. A batch stops after a page from a spill, whose place the next one takes.
-func (j *Job) offer() chan<- []Page {
-	if len(j.handed) > 0 || len(j.unsent) == 0 {
-		return nil
-	}
-	j.batch = nil
-	for bytes, n := 0, 0; n < min(len(j.unsent), batchPages) && bytes < changelog.BatchBytes && (n == 0 || j.unsent[n-1].spill == nil); n++ {
-		j.batch = append(j.batch, j.unsent[n].page)
-		bytes += len(j.unsent[n].page.Changes)
-	}
-	return j.pages
-}
-
-// handOver follows the delivery of a batch. Only now is the rest of each shard asked for, which keeps pages in order.
-func (j *Job) handOver(ctx context.Context) {
-	for range j.batch {
-		r := j.unsent[0]
-		if r.nextFromSpill() {
-			j.handed = append(j.handed, new(read))
-			continue
-		}
-		j.unsent, j.handed = j.unsent[1:], append(j.handed, r)
-		j.routes.advance(r.task, r.page.Step)
-		r.page.Changes = nil
-	}
-	j.routes.refill(ctx)
-}
-
-// shrink gives up pages that were read ahead when memory had fewer takers, once it is short. A stalled consumer would keep them for ever.
-func (j *Job) shrink() {
-	_, short := j.pool.Gate.Shortage()
-	for short && j.unsentBytes > j.pool.share()/2 && len(j.unsent) > 1 {
-		last := len(j.unsent) - 1
-		j.routes.enqueue(j.unsent[last].task)
-		j.free(j.unsent[last:])
-		j.unsent = slices.Delete(j.unsent, last, last+1)
-	}
-}
-
-// free ends reads that the job has collected.
-func (j *Job) free(reads []*read) {
-	j.status.forget(reads)
-	j.release(reads)
-}
-
-func (j *Job) release(reads []*read) {
-	var bytes int64
-	for _, r := range reads {
-		bytes += r.paid.Memory
-		r.spill.remove()
-	}
-	j.heldBytes -= bytes
-	j.unsentBytes -= bytes
-	j.pool.Gate.Settle(queue.Cost{Memory: -bytes})
-}
-
 func (j *Job) stop() {
 	go func() {
-		j.workers.Wait()
-		close(j.results)
+		j.readers.Wait()
+		close(j.finished)
 	}()
-	j.free(j.unsent)
-	j.release(j.handed) // their receiver may yet send them, so OldestTS still counts them
-	for r := range j.results {
-		j.free([]*read{r})
+	j.outbox.close()
+	for r := range j.finished {
+		r.discard()
 	}
 }

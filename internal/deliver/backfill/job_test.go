@@ -161,7 +161,8 @@ func (f *fixture) read(request order) (largestPage int) {
 		for c := range change.All(page.Changes) {
 			k, _ := strconv.Atoi(string(c.Key[1:]))
 			var next bool
-			if owed[k], next = bytes.CutPrefix(owed[k], change.Append(nil, &c)); !next || !page.Contains(key(k)) || c.CommitTS > page.TS {
+			owed[k], next = bytes.CutPrefix(owed[k], change.Append(nil, &c))
+			if !next || !page.Contains(key(k)) || c.CommitTS > page.TS {
 				f.t.Fatalf("the page for %v holds %s at %d, which is not next", page.Range, c.Key, c.CommitTS)
 			}
 		}
@@ -242,7 +243,8 @@ type slowStore struct {
 }
 
 func (s *slowStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page, error) {
-	if time.Sleep(time.Second); ctx.Err() != nil {
+	time.Sleep(time.Second)
+	if ctx.Err() != nil {
 		s.cancelled.Add(1)
 	}
 	return s.fakeStore.ReadPage(ctx, r)
@@ -256,7 +258,8 @@ func TestAnUnwantedPageIsLeftToFinish(t *testing.T) {
 		job, stop := f.start(snapshot(keys.Everything))
 		<-job.Pages()
 		time.Sleep(time.Second / 2) // the next pages are now being read
-		if stop(); store.cancelled.Load() > 0 {
+		stop()
+		if store.cancelled.Load() > 0 {
 			t.Errorf("%d pages were cancelled", store.cancelled.Load())
 		}
 	})
@@ -372,7 +375,7 @@ func TestHotKeyIsTurnedInBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestSpillIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
+func TestAKeyOnDiskIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
 	store := newHotStore()
 	store.split(hotKey + 1)
 	store.split(hotKey + 2)
@@ -383,7 +386,7 @@ func TestSpillIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
 	})
 }
 
-func TestDamagedSpillIsReadAgain(t *testing.T) {
+func TestDamagedPagesOnDiskAreReadAgain(t *testing.T) {
 	run(t, newHotStore(), func(f *fixture) {
 		var damaged int
 		job, stop := f.start(history(keyRange(hotKey, hotKey+1)))

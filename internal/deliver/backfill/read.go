@@ -32,12 +32,12 @@ type Source interface {
 	adopt(t *task)
 	// plan sets r.maxBytes for the next page of r's task, to more than mostBytes only if one row needs it.
 	plan(r *read, mostBytes int)
-	// read calls r.acquire and sets r.page. An error is final unless it is a setback.
+	// read calls r.acquire, and replaces r.result if it has pages. An error is final unless it is a setback.
 	read(ctx context.Context, r *read) error
 	// needs returns the timestamp as of which the store must have r's keys, were they read now.
 	needs(r *read) uint64
-	// advance moves t past a page that is delivered.
-	advance(t *task, done keys.Step)
+	// advance returns what r's task is owed of a page of r's result, and moves the task past that.
+	advance(r *read, page Page) Page
 }
 
 // setback is an error that says what a task must wait for before another try.
@@ -52,36 +52,53 @@ func (e *GoneError) Error() string {
 	return fmt.Sprintf("history at %d is gone; the oldest usable timestamp is %d", e.Needed, e.Safepoint)
 }
 
-// read is one page of a task, from its wait for memory until it is sent.
+// read is one call to a task's node, from its wait for memory until its pages are sent.
 type read struct {
-	job      *Job
-	task     *task
+	job  *Job
+	task *task
+	// wanted is the job's keys in the task's span.
+	wanted   keys.Set
 	maxBytes int
 	// cost is what it asks of the gate, and paid what it has taken from there.
 	cost, paid queue.Cost
 	// oldest is the timestamp as of which the store must still have its keys.
 	oldest uint64
 
-	page Page
-	// spill, if not nil, holds more pages of the same key.
-	spill     *spill
+	result    *result
 	linkBytes int64
 	err       error
+	// taken counts the result's pages that the outbox has.
+	taken int
 }
 
 func (r *read) perform(ctx context.Context) {
 	r.err = r.job.request.Source.read(ctx, r)
-	r.pay(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: int64(cap(r.page.Changes)) - r.paid.Memory})
+	r.job.pool.Gate.Settle(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: -r.paid.Memory})
 	if r.err == nil {
 		r.err = r.checkSafepoint(ctx)
 	}
-	r.job.results <- r
 }
 
-func (r *read) pay(extra queue.Cost) {
-	r.paid.Bytes += extra.Bytes
-	r.paid.Memory += extra.Memory
-	r.job.pool.Gate.Settle(extra)
+// nextPage reports false after the last page. So it does for one that the disk has lost, from which the task is then read again.
+func (r *read) nextPage() (_ Page, ok bool) {
+	if r.taken == len(r.result.pages) {
+		return Page{}, false
+	}
+	page, err := r.result.pages[r.taken].load()
+	if err != nil {
+		return Page{}, false
+	}
+	r.taken++
+	request := &r.job.request
+	page = request.Source.advance(r, page)
+	r.task.span = request.Ranges.Clip(r.task.span).Span()
+	return page, true
+}
+
+// discard ends a read whose pages will not be sent.
+func (r *read) discard() {
+	r.result.release()
+	r.job.status.forget(r)
 }
 
 // acquire waits for the puller's gate, and then for a slot on the task's node.

@@ -131,3 +131,44 @@ func TestARollingPageWaitsForALockAndJudgesItAnew(t *testing.T) {
 		}
 	})
 }
+
+// distantStore takes ten seconds to send each page that it has read, or refuses it.
+type distantStore struct {
+	*fakeStore
+	refusing atomic.Bool
+}
+
+func (s *distantStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page, error) {
+	r.MaxRows = 1
+	page, err := s.fakeStore.ReadPage(ctx, r)
+	if r.Answering != nil {
+		r.Answering()
+	}
+	if s.refusing.Load() {
+		return tikv.Page{}, &tikv.ShardError{Reason: tikv.Busy}
+	}
+	wait.Sleep(ctx, 10*time.Second)
+	return page, err
+}
+
+func TestAPageOnItsWayHoldsNoSlotButARefusalStillClosesOne(t *testing.T) {
+	store := &distantStore{fakeStore: newFakeStore(1, 1)}
+	run(t, store.fakeStore, func(f *fixture) {
+		f.Store = store
+		job, stop := f.start(snapshot(keys.Everything))
+		defer stop()
+		held := func() uint32 {
+			_, nodes := f.Slots.Stats()
+			return nodes[0].ScansRunning
+		}
+		pages := drain(job, 15*time.Second)
+		if pages != 1 || job.Progress().Reading != 1 || held() != 0 {
+			t.Errorf("after %d pages, the progress is %+v, and %d slots are held", pages, job.Progress(), held())
+		}
+		store.refusing.Store(true)
+		drain(job, 5900*time.Millisecond)
+		if held() == 0 {
+			t.Error("no slot is closed")
+		}
+	})
+}

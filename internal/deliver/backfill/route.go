@@ -52,7 +52,10 @@ type node struct {
 
 // router turns a job's ranges into tasks, and keeps them on the nodes that lead their shards.
 type router struct {
-	job *Job
+	pool    *Pool
+	request *Request
+	status  *status
+
 	// fresh is the keys that no task covers yet.
 	fresh   keys.Set
 	nodes   []*node
@@ -71,14 +74,14 @@ func (r *router) next() *task {
 			idlest = n
 		}
 	}
-	if idlest == nil || len(idlest.reads) >= readsPerSlot*r.job.pool.Slots.Cap() {
+	if idlest == nil || len(idlest.reads) >= readsPerSlot*r.pool.Slots.Cap() {
 		return nil
 	}
 	t := idlest.ready[0]
 	idlest.ready = idlest.ready[1:]
 	idlest.reads[t] = struct{}{}
 	if t.due.IsZero() {
-		t.since, t.due = r.job.request.Clock(t.number)
+		t.since, t.due = r.request.Clock(t.number)
 	}
 	return t
 }
@@ -92,17 +95,14 @@ func (r *router) enqueue(t *task) {
 	t.node.ready = slices.Insert(t.node.ready, i, t)
 }
 
-// advance notes that a page of t is delivered.
-func (r *router) advance(t *task, done keys.Step) {
-	j := r.job
+// advance follows a read of t whose pages are on their way to the receiver.
+func (r *router) advance(t *task) {
 	t.failures, t.since = 0, time.Now()
-	j.request.Source.advance(t, done)
-	t.span = j.request.Ranges.Clip(t.span).Span()
-	j.status.track(t, t.span)
-	j.status.delivered(t.span.Empty())
+	r.status.track(t, t.span)
+	r.status.delivered(t.span.Empty())
 	if t.span.Empty() {
 		r.inHand--
-		j.pool.Costs.record(t)
+		r.pool.Costs.record(t)
 	} else {
 		r.enqueue(t)
 	}
@@ -113,30 +113,29 @@ func (r *router) retry(t *task, waitingFor string) {
 	t.failures++
 	t.retryAt = time.Now().Add(backoff.Delay(t.failures))
 	r.retries = append(r.retries, t)
-	r.job.status.setTrouble(waitingFor)
+	r.status.setTrouble(waitingFor)
 }
 
 func (r *router) poll(ctx context.Context) {
 	r.leaveSilentNodes(ctx)
 	r.routeRetries(ctx)
-	r.refill(ctx)
+	r.lookAhead(ctx)
 }
 
-// refill finds routes for new shards, once a quarter of the window is free.
-func (r *router) refill(ctx context.Context) {
-	j := r.job
-	perNode, piledUp := tasksPerSlot*j.pool.Slots.Cap(), 0
+// lookAhead finds routes for new shards, once a quarter of the window is free.
+func (r *router) lookAhead(ctx context.Context) {
+	perNode, piledUp := tasksPerSlot*r.pool.Slots.Cap(), 0
 	for _, n := range r.nodes {
 		piledUp += max(len(n.ready)-perNode, 0)
 	}
 	window := min(max(perNode*len(r.nodes), minTasks), maxTasks)
-	room := window + min(piledUp, j.request.Source.maxPiledUp()) - r.inHand
+	room := window + min(piledUp, r.request.Source.maxPiledUp()) - r.inHand
 	if room < window/4 || len(r.fresh) == 0 {
 		return
 	}
-	routes, rest, err := j.pool.Store.Lookup(ctx, r.fresh, min(room, tikv.MaxLookup))
+	routes, rest, err := r.pool.Store.Lookup(ctx, r.fresh, min(room, tikv.MaxLookup))
 	if err != nil {
-		j.status.setTrouble("the placement server")
+		r.status.setTrouble("the placement server")
 		return
 	}
 	batch := &task{span: r.fresh.Span()}
@@ -155,16 +154,16 @@ func (r *router) routeRetries(ctx context.Context) {
 		if t.retryAt.After(now) || len(due) == tikv.MaxLookup {
 			return false
 		}
-		due, ranges = append(due, t), append(ranges, r.job.request.Ranges.Clip(t.span)...)
+		due, ranges = append(due, t), append(ranges, r.request.Ranges.Clip(t.span)...)
 		return true
 	})
 	if len(due) == 0 {
 		return
 	}
-	routes, _, _ := r.job.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
+	routes, _, _ := r.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
 	for _, t := range due {
 		r.divide(t, routes)
-		r.job.status.track(t, keys.Range{})
+		r.status.track(t, keys.Range{})
 		r.inHand--
 	}
 }
@@ -173,17 +172,17 @@ func (r *router) routeRetries(ctx context.Context) {
 func (r *router) divide(parent *task, routes []tikv.Route) {
 	child := func(span keys.Range) *task {
 		t := new(*parent)
-		t.span = r.job.request.Ranges.Clip(span.Intersect(parent.span)).Span()
+		t.span = r.request.Ranges.Clip(span.Intersect(parent.span)).Span()
 		if t.span.Empty() {
 			return nil
 		}
 		if t.number == 0 {
 			r.numbered++
 			t.number = r.numbered
-			r.job.request.Source.adopt(t)
+			r.request.Source.adopt(t)
 		}
 		r.inHand++
-		r.job.status.track(t, t.span)
+		r.status.track(t, t.span)
 		return t
 	}
 	hole := func(span keys.Range) {
@@ -225,7 +224,7 @@ func (r *router) node(id uint64) *node {
 func (r *router) leaveSilentNodes(ctx context.Context) {
 	samples := make(map[uint64]string)
 	var ranges []keys.Range
-	for _, id := range r.job.pool.Slots.Unanswered() {
+	for _, id := range r.pool.Slots.Unanswered() {
 		for t := range r.node(id).reads {
 			samples[id], ranges = t.span.Start, append(ranges, keys.Range{Start: t.span.Start, End: keys.Next(t.span.Start)})
 			break
@@ -234,7 +233,7 @@ func (r *router) leaveSilentNodes(ctx context.Context) {
 	if len(samples) == 0 {
 		return
 	}
-	routes, _, _ := r.job.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
+	routes, _, _ := r.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
 	r.nodes = slices.DeleteFunc(r.nodes, func(n *node) bool {
 		key, sampled := samples[n.id]
 		moved := func(route tikv.Route) bool { return route.Range.Contains(key) && route.Node != 0 && route.Node != n.id }

@@ -75,7 +75,8 @@ func TestSnapshotsThatOutlastHistoryAllFinish(t *testing.T) {
 					for range pagesOf(job) {
 						store.locked(func() { store.safepoint = tso.Add(now(), -history) })
 					}
-					if stop(); job.Err() == nil {
+					stop()
+					if job.Err() == nil {
 						return
 					}
 				}

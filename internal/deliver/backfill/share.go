@@ -3,8 +3,6 @@ package backfill
 import (
 	"slices"
 	"sync"
-
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // sharedReads finds the reads of history that can share a slot. What puts one subscription
@@ -14,46 +12,52 @@ import (
 // has the slots takes along every other whose queue it passes, from there on.
 type sharedReads struct {
 	mu      sync.Mutex
-	waiting map[keys.Range][]*historyReader
+	waiting map[uint64][]*historyReader // by shard
 }
 
 func (s *sharedReads) add(r *historyReader) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting == nil {
-		s.waiting = make(map[keys.Range][]*historyReader)
+		s.waiting = make(map[uint64][]*historyReader)
 	}
-	s.waiting[r.task.span] = append(s.waiting[r.task.span], r)
+	s.waiting[r.task.route.Shard] = append(s.waiting[r.task.route.Shard], r)
 }
 
 // remove reports false if r has been taken along.
 func (s *sharedReads) remove(r *historyReader) bool {
-	return len(s.take(r.task.span, func(other *historyReader) bool { return other == r })) > 0
+	return len(s.take(r.task.route.Shard, func(other *historyReader) bool { return other == r })) > 0
 }
 
 // takeAlong returns the readers that can share first's slot, and ends their own waits.
 func (s *sharedReads) takeAlong(first *historyReader) []*historyReader {
+	route := first.task.route
+	span, _ := first.span()
 	// Another may at most double what first has to wait for.
 	floor := first.oldest - min(first.task.history.newest-first.oldest, first.oldest)
-	others := s.take(first.task.span, func(r *historyReader) bool { return r.task.route == first.task.route && r.oldest >= floor })
+	others := s.take(route.Shard, func(r *historyReader) bool {
+		// A fragile shard's read resumes after its last row, which could be a live one if a reader of other keys raised its end.
+		onTheWay := span.Contains(r.task.span.Start) && (!route.Fragile() || r.task.span == first.task.span)
+		return onTheWay && r.task.route == route && r.oldest >= floor && r.source.PreviousValues == first.source.PreviousValues
+	})
 	for _, r := range others {
 		r.stopWaiting()
 	}
 	return others
 }
 
-func (s *sharedReads) take(span keys.Range, wanted func(*historyReader) bool) (taken []*historyReader) {
+func (s *sharedReads) take(shard uint64, wanted func(*historyReader) bool) (taken []*historyReader) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.waiting[span] = slices.DeleteFunc(s.waiting[span], func(r *historyReader) bool {
+	s.waiting[shard] = slices.DeleteFunc(s.waiting[shard], func(r *historyReader) bool {
 		if !wanted(r) {
 			return false
 		}
 		taken = append(taken, r)
 		return true
 	})
-	if len(s.waiting[span]) == 0 {
-		delete(s.waiting, span)
+	if len(s.waiting[shard]) == 0 {
+		delete(s.waiting, shard)
 	}
 	return taken
 }

@@ -2,11 +2,16 @@ package backfill
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 )
 
 func TestJobsShareTheirReadsOfHistory(t *testing.T) {
@@ -24,15 +29,18 @@ func TestJobsShareTheirReadsOfHistory(t *testing.T) {
 	}
 }
 
-// The jobs differ in keys, timestamps and previous values, some keys take many pages, and one job gives up.
+// The jobs differ in keys, timestamps and previous values, some keys take many pages, some rows are larger than one, and one job gives up.
 func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			store := newFakeStore(seed, 30)
 			store.troubleEvery = 15
-			store.valueBytes = func(int) int { return 1000 }
+			store.valueBytes = func(k int) int { return map[bool]int{true: minPageBytes, false: 1000}[k%20 == 1] }
 			store.versions = func(k int) int { return k%8 + 600*(k%100/99) }
 			run(t, store, func(f *fixture) {
+				if seed%2 == 0 {
+					f.Gate, f.Disk = newGate(2<<20), scratch.Open(f.dir, 300<<10)
+				}
 				_, stop := f.start(history(keys.Everything))
 				var readers sync.WaitGroup
 				for i, ranges := range []keys.Set{{keys.Everything}, scattered, {keys.Everything}, {keyRange(90, 310)}, scattered} {
@@ -50,10 +58,45 @@ func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 	}
 }
 
+// Each job begins at another key, and has memory for a small part of the row that they all want.
+func TestJobsShareOneCopyOfALargeRow(t *testing.T) {
+	const jobs, largeKey = 8, 21
+	store := newFakeStore(1, 2)
+	store.valueBytes = func(k int) int { return map[bool]int{true: 5 << 20, false: 10}[k == largeKey] }
+	run(t, store, func(f *fixture) {
+		f.Gate = newGate(8 << 20)
+		var taken [2]*slots.Ticket // all of the node's slots, until every job waits
+		for i := range taken {
+			taken[i], _ = f.Slots.Acquire(f.t.Context(), slots.Task{Node: 1, Class: queue.Page})
+		}
+		var started []*Job
+		for i := range jobs {
+			job, stop := f.start(history(keyRange(i, largeKey+1)))
+			defer stop()
+			started = append(started, job)
+			time.Sleep(time.Millisecond)
+		}
+		taken[0].Release()
+		defer taken[1].Release()
+
+		copies := make(map[*byte]int)
+		for _, job := range started {
+			for page := range pagesOf(job) {
+				if len(page.Changes) > 5<<20 {
+					copies[&page.Changes[0]]++
+				}
+			}
+		}
+		if counts := slices.Collect(maps.Values(copies)); !slices.Equal(counts, []int{jobs}) || store.historyReads != 1 {
+			t.Errorf("after %d reads, the copies of the row went to %v jobs", store.historyReads, counts)
+		}
+	})
+}
+
 func TestAShortReadTakesNoFarLongerOneAlong(t *testing.T) {
 	var shared sharedReads
 	reader := func(from uint64) *historyReader {
-		return &historyReader{read: &read{oldest: from, task: &task{history: historyState{newest: 1000}}}, stopWaiting: func() {}}
+		return &historyReader{read: &read{oldest: from, task: &task{span: keys.Everything, history: historyState{newest: 1000}}}, source: new(History), stopWaiting: func() {}}
 	}
 	alike, far := reader(985), reader(1)
 	shared.add(alike)

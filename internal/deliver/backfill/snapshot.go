@@ -57,15 +57,15 @@ func (*Snapshot) adopt(t *task) { t.snapshot.maxRows = firstPageRows }
 
 func (s *Snapshot) plan(r *read, mostBytes int) {
 	state := &r.task.snapshot
-	rowBytes, pageBytes := s.expect(state)
+	rowBytes, pageBytes := s.estimate(state)
 	r.maxBytes = min(mostBytes, growth*maxPageBytes) // a page that does not fit wastes its slot, so a blind guess is generous
 	if rowBytes > 0 {
 		r.maxBytes = int(max(min(slack*pageBytes, float64(min(mostBytes, maxPageBytes))), min(slack*rowBytes, MaxRowBytes+minPageBytes), minPageBytes))
 	}
 }
 
-// expect guesses the size of a task's next rows, and of its next page if only rows limited that. Both are 0 until a page has been read.
-func (s *Snapshot) expect(state *snapshotState) (rowBytes, pageBytes float64) {
+// estimate returns the size of a task's next rows, and of its next page if only rows limited that. Both are 0 until a page has been read.
+func (s *Snapshot) estimate(state *snapshotState) (rowBytes, pageBytes float64) {
 	if state.rowBytes > 0 {
 		return state.rowBytes, state.rowBytes * float64(state.maxRows)
 	}
@@ -77,7 +77,7 @@ func (s *Snapshot) expect(state *snapshotState) (rowBytes, pageBytes float64) {
 // maxRows is decided last, since much may have been learned while the read waited for its slot.
 func (s *Snapshot) maxRows(r *read) int {
 	state := &r.task.snapshot
-	rowBytes, pageBytes := s.expect(state)
+	rowBytes, pageBytes := s.estimate(state)
 	if room := min(float64(r.maxBytes)/slack, float64(r.job.pool.Gate.Quantum())); pageBytes > room {
 		return min(max(int(room/rowBytes), 1), state.maxRows)
 	}
@@ -86,7 +86,10 @@ func (s *Snapshot) maxRows(r *read) int {
 
 func (s *Snapshot) needs(*read) uint64 { return s.TS() }
 
-func (*Snapshot) advance(t *task, done keys.Step) { t.span.Start = done.End }
+func (*Snapshot) advance(r *read, page Page) Page {
+	r.task.span.Start = page.End
+	return page
+}
 
 func (s *Snapshot) read(ctx context.Context, r *read) error {
 	ticket, err := r.acquire(ctx)
@@ -100,18 +103,23 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 	}
 	var page tikv.Page
 	began, maxRows := time.Now(), s.maxRows(r)
+	// A large page takes a while to arrive, and its slot is freed meanwhile. But a refusal must
+	// close the slot, so a shard keeps it to the end unless the node served its last page.
+	var answering func()
+	if t.failures == 0 && state.rowBytes > 0 {
+		answering = ticket.Release
+	}
 	err = r.inSlot(ctx, ticket, pageGrace, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, t.patience())
 		defer cancel()
 		page, err = store.ReadPage(ctx, tikv.PageRequest{
-			Route: t.route, Span: t.span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes, Bypass: state.bypass,
+			Route: t.route, Span: t.span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes, Bypass: state.bypass, Answering: answering,
 		})
 		return err
 	})
 	defer page.Recycle()
 	switch large, tooLarge := errors.AsType[*tikv.PageTooLargeError](err); {
 	case tooLarge:
-		r.page.Range = keys.Range{Start: t.span.Start, End: t.span.Start}
 		return s.askForLess(t, maxRows, large.Bytes)
 	case err != nil:
 		return t.setback(err)
@@ -127,7 +135,8 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 			return setback(fmt.Sprintf("transaction %d, open in shard %d", page.Locks[0].LockVersion, t.route.Shard))
 		}
 	}
-	r.page = Page{Step: keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: r.oldest}, Changes: s.encode(r, page.Rows)}
+	done := keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: r.oldest}
+	r.result = newResult(r.job.pool.Gate, 1, []storedPage{{Page: Page{Step: done, Changes: s.encode(r, page.Rows)}}})
 	return nil
 }
 
@@ -153,9 +162,8 @@ func (s *Snapshot) encode(r *read, rows []*tikv.Pair) []byte {
 	s.learn(&r.task.snapshot, len(rows), size)
 
 	encoded := bufpool.Get(size)
-	wanted := r.job.request.Ranges.Clip(r.task.span)
 	for _, row := range rows {
-		if len(wanted) == 1 || wanted.Contains(string(row.Key)) {
+		if len(r.wanted) == 1 || r.wanted.Contains(string(row.Key)) {
 			encoded = change.Append(encoded, &change.Change{Key: row.Key, Value: row.Value, CommitTS: r.oldest, Op: fairfeedv1.Change_SNAPSHOT})
 		}
 	}

@@ -100,7 +100,7 @@ func (s *status) begin(r *read, ts func() uint64) {
 	s.mu.reads[r], s.mu.frontier = r.oldest, max(s.mu.frontier, r.task.span.End)
 }
 
-func (s *status) forget(reads []*read) {
+func (s *status) forget(reads ...*read) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range reads {

@@ -11,7 +11,8 @@ func TestPagesHandedOverStayTheOldestAfterTheJobEnds(t *testing.T) {
 	run(t, newFakeStore(1, 20), func(f *fixture) {
 		job, stop := f.start(snapshot(keys.Everything))
 		<-job.Pages()
-		if stop(); job.OldestTS() != snapshotTS {
+		stop()
+		if job.OldestTS() != snapshotTS {
 			t.Errorf("the oldest page is given as of %d", job.OldestTS())
 		}
 	})

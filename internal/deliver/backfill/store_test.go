@@ -128,7 +128,8 @@ func (s *fakeStore) Lookup(_ context.Context, set keys.Set, limit int) (routes [
 func (s *fakeStore) probe(ctx context.Context, node uint64) {
 	for {
 		var frozen bool
-		if s.locked(func() { frozen = s.frozen == node }); !frozen || !wait.Sleep(ctx, 10*time.Millisecond) {
+		s.locked(func() { frozen = s.frozen == node })
+		if !frozen || !wait.Sleep(ctx, 10*time.Millisecond) {
 			return
 		}
 	}
@@ -184,7 +185,8 @@ func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 
 func (s *fakeStore) refuses() (busy bool) {
 	s.locked(func() {
-		if busy = time.Now().Before(s.busyUntil); busy {
+		busy = time.Now().Before(s.busyUntil)
+		if busy {
 			s.refusals++
 		}
 	})
@@ -221,12 +223,14 @@ func (s *fakeStore) History(ctx context.Context, request tikv.HistoryRequest, vi
 	}
 	for k := range keyCount {
 		for ts := min(to, snapshotTS+uint64(s.versions(k))); ts > max(from, snapshotTS) && span.Contains(key(k)); ts-- {
-			if failAfter--; failAfter == -1 {
+			failAfter--
+			if failAfter == -1 {
 				return errInjected
 			}
 			row := s.version(k, ts)
 			s.locked(func() { s.rowsSent[request.Long]++ })
-			if request.Heard(); !visit(row) {
+			request.Heard()
+			if !visit(row) {
 				return nil
 			}
 			// The real store reuses a row's memory, too.

@@ -44,7 +44,7 @@ func (l *leg) sendPages(ctx context.Context, request *backfill.Request, pages []
 		return err
 	}
 	for _, page := range pages {
-		bufpool.Put(page.Changes)
+		page.Recycle()
 	}
 	return nil
 }

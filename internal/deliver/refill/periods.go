@@ -55,7 +55,7 @@ func (r *Refill) add(pages []backfill.Page, maxBytes int64) (buffers int64) {
 			r.bufferLocked(c.CommitTS, rest[:n])
 			rest = rest[n:]
 		}
-		bufpool.Put(page.Changes)
+		page.Recycle()
 	}
 	var index int64
 	for i := range r.periods {

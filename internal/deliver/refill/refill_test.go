@@ -199,10 +199,12 @@ func TestAFailedRefillKeepsNothingAndIsTriedAgainLater(t *testing.T) {
 			run(t, 1, plenty, func(f *fixture) {
 				fail(f)
 				r := f.Claim(Reader{}, order("a", "i", from))
-				if <-r.Ready(); r.After(from) != nil || r.Gain() != 0 || f.Claim(Reader{}, order("a", "i", from)) != r {
+				<-r.Ready()
+				if r.After(from) != nil || r.Gain() != 0 || f.Claim(Reader{}, order("a", "i", from)) != r {
 					f.t.Errorf("it keeps up to %d, and gains %v", r.To(), r.Gain())
 				}
-				if time.Sleep(linger); f.Claim(Reader{}, order("a", "i", from)) == r {
+				time.Sleep(linger)
+				if f.Claim(Reader{}, order("a", "i", from)) == r {
 					f.t.Error("it is not tried again")
 				}
 			})

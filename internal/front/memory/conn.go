@@ -129,7 +129,8 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 
 // giveBackLocked does nothing once the connection is closed, since that gave back everything.
 func (c *conn) giveBackLocked(bytes int64) {
-	if bytes = min(bytes, c.held); bytes > 0 {
+	bytes = min(bytes, c.held)
+	if bytes > 0 {
 		c.held -= bytes
 		c.guard.transit.Release(bytes)
 	}
@@ -188,7 +189,8 @@ func (c *conn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		var n int
 		n, err = c.Conn.Write(p[written:min(written+writeStep, len(p))])
-		if written += n; n >= chatterBytes {
+		written += n
+		if n >= chatterBytes {
 			c.movedAt.set()
 		}
 	}

@@ -171,7 +171,8 @@ func (c *call) promise(size, cost Size) error {
 // prepare waits until a large message fits in the transit budget, and returns what to give gRPC.
 func (c *call) prepare(message any) (any, error) {
 	m := &outgoing{message: message.(proto.Message), call: c}
-	if m.size = proto.Size(m.message); m.size <= smallBytes {
+	m.size = proto.Size(m.message)
+	if m.size <= smallBytes {
 		return message, nil
 	}
 	charge, queueBytes := int64(m.size), c.guard.transitBytes

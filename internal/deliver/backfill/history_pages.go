@@ -1,0 +1,143 @@
+package backfill
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// historyPages cuts a catch-up into pages of minPageBytes, or of one larger row. It
+// turns each key's changes round, as the store sends them newest first.
+type historyPages struct {
+	pool    *Pool
+	request tikv.HistoryRequest
+	// left is the keys that come after pages.
+	pages []storedPage
+	left  keys.Range
+	// ordered is the changes of the keys from there to key. Key's own are in
+	// oldest, where they begin at starts, and before those came the ones in newer.
+	ordered, key, oldest []byte
+	starts               []int
+	newer                pageStack
+
+	// bytes counts the changes so far, and grownBytes the memory that it has added to maxBytes.
+	bytes, maxBytes, grownBytes, largestRow int
+}
+
+func newHistoryPages(pool *Pool, request tikv.HistoryRequest, maxBytes int) *historyPages {
+	return &historyPages{pool: pool, request: request, left: request.Span, maxBytes: maxBytes}
+}
+
+// add reports false if c is left for another read.
+func (p *historyPages) add(c *change.Change) bool {
+	if !bytes.Equal(c.Key, p.key) {
+		p.endKey()
+		if p.left.Empty() || p.full() {
+			p.left.End = min(p.left.End, string(c.Key))
+			return false
+		}
+		p.key = append(p.key[:0], c.Key...)
+	}
+	size := len(c.Key) + len(c.Value) + len(c.PreviousValue) + changeOverheadBytes
+	if len(p.oldest) > 0 && len(p.oldest)+size > minPageBytes {
+		if !p.request.Long && len(p.newer.pages) >= maxPageBytes/minPageBytes {
+			p.postponeKey()
+			return false
+		}
+		p.newer.pages = append(p.newer.pages, keyPage(p.turn(nil)))
+		if p.full() { // a large value comes again as the next change's previous one, and each reader would load its own from the disk
+			p.bytes -= p.newer.moveToDisk(p.pool.Disk, p.bytes-p.maxBytes-2*p.largestRow)
+		}
+	}
+	p.bytes, p.largestRow = p.bytes+size, max(p.largestRow, size)
+	p.starts = append(p.starts, len(p.oldest))
+	p.oldest = change.Append(bufpool.Grow(p.oldest, size), c)
+	return true
+}
+
+// full first doubles the memory if there is plenty, since stopping early wastes what the store has sent on.
+func (p *historyPages) full() bool {
+	for p.bytes >= p.maxBytes && 2*p.maxBytes <= maxPageBytes && p.pool.Gate.TryTakeMemory(int64(p.maxBytes)) {
+		p.grownBytes, p.maxBytes = p.grownBytes+p.maxBytes, 2*p.maxBytes
+	}
+	return p.bytes >= p.maxBytes
+}
+
+// turn moves the changes in oldest to the end of dst, in the order of time.
+func (p *historyPages) turn(dst []byte) []byte {
+	if dst == nil && len(p.starts) == 1 { // it may be a large row
+		dst, p.oldest, p.starts = p.oldest, nil, p.starts[:0]
+		return dst
+	}
+	end := len(p.oldest)
+	dst = bufpool.Grow(dst, end)
+	for _, start := range slices.Backward(p.starts) {
+		dst, end = append(dst, p.oldest[start:end]...), start
+	}
+	p.oldest, p.starts = p.oldest[:0], p.starts[:0]
+	return dst
+}
+
+// endKey puts the key's changes after those of the keys before it. If some are lost, no key can follow.
+func (p *historyPages) endKey() {
+	if len(p.oldest) == 0 {
+		return
+	}
+	whole := len(p.newer.pages) == 0 && !p.newer.lossy
+	if !whole || len(p.ordered) > 0 && len(p.ordered)+len(p.oldest) > minPageBytes {
+		p.endPage(string(p.key))
+	}
+	if whole {
+		p.ordered = p.turn(p.ordered)
+		return
+	}
+	slices.Reverse(p.newer.pages)
+	p.pages = append(append(p.pages, keyPage(p.turn(nil))), p.newer.pages...)
+	if p.newer.lossy {
+		p.left.End = p.left.Start
+	}
+	p.newer = pageStack{}
+}
+
+// postponeKey leaves a key with a long history for a read of its own, which an empty page of it calls for.
+func (p *historyPages) postponeKey() {
+	removeFiles(p.newer.pages)
+	p.newer, p.oldest, p.starts = pageStack{}, p.oldest[:0], nil
+	p.endPage(string(p.key))
+	p.left.End = p.left.Start
+	p.pages = append(p.pages, storedPage{Page: Page{Step: keyStep(p.key, p.request.From)}})
+}
+
+// endPage makes a page of ordered, which has the keys before end.
+func (p *historyPages) endPage(end string) {
+	if p.left.Start < end {
+		done := keys.Step{Range: keys.Range{Start: p.left.Start, End: end}, TS: p.request.To}
+		p.pages = append(p.pages, storedPage{Page: Page{Step: done, Changes: p.ordered}})
+		p.left.Start, p.ordered = end, nil
+	}
+}
+
+func (p *historyPages) finish(readers int) *result {
+	p.endKey()
+	p.endPage(p.left.End)
+	bufpool.Put(p.oldest)
+	defer p.pool.Gate.Settle(queue.Cost{Memory: -int64(p.grownBytes)})
+	return newResult(p.pool.Gate, readers, p.pages)
+}
+
+// keyPage is some changes of one key, in order.
+func keyPage(changes []byte) storedPage {
+	var last change.Change
+	for last = range change.All(changes) {
+	}
+	return storedPage{Page: Page{Step: keyStep(last.Key, last.CommitTS), Changes: changes}}
+}
+
+func keyStep(key []byte, ts uint64) keys.Step {
+	return keys.Step{Range: keys.Range{Start: string(key), End: keys.Next(string(key))}, TS: ts}
+}

@@ -1,0 +1,123 @@
+package backfill
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+const (
+	// maxUnsentBytes is how far a job reads ahead of its consumer.
+	maxUnsentBytes = 16 << 20
+	// Pages that are ready together are handed over together, up to batchPages or the size of a batch from the log.
+	batchPages = 128
+	// stalledAfter is how long a receiver may keep a batch before its job stops reading ahead.
+	stalledAfter = time.Second
+)
+
+// outbox holds a job's finished reads, and hands their pages to its receiver a batch at a time.
+type outbox struct {
+	pool   *Pool
+	routes *router
+	status *status
+	pages  chan []Page
+	done   chan struct{}
+
+	reads []*read
+	// batch has been ready since readyAt, and has the last pages of the reads in batched. Once handed over, it is the receiver's until done.
+	batch   []Page
+	batched []*read
+	readyAt time.Time
+	handed  bool
+	// bytes is the memory of the reads' results, and batchBytes more.
+	bytes, batchBytes int64
+}
+
+func (o *outbox) empty() bool { return len(o.reads) == 0 && len(o.batch) == 0 }
+
+func (o *outbox) stalled() bool { return len(o.batch) > 0 && time.Since(o.readyAt) > stalledAfter }
+
+func (o *outbox) maxBytes() int64 { return min(o.pool.share()/4, maxUnsentBytes) }
+
+func (o *outbox) hasRoom() bool { return o.bytes < o.maxBytes() && !o.stalled() }
+
+func (o *outbox) add(r *read) {
+	o.reads, o.bytes = append(o.reads, r), o.bytes+r.result.memory
+}
+
+// offer returns the channel on which to send the batch, or nil.
+func (o *outbox) offer() chan<- []Page {
+	if o.handed {
+		return nil
+	}
+	if len(o.batch) == 0 {
+		o.readyAt = time.Now()
+	}
+	o.fillBatch()
+	if len(o.batch) == 0 {
+		o.endBatch()
+		return nil
+	}
+	return o.pages
+}
+
+// fillBatch gives each task back to the router only once its pages are in a batch, which keeps them in order.
+func (o *outbox) fillBatch() {
+	for maxBytes := min(changelog.BatchBytes, o.maxBytes()); len(o.reads) > 0; {
+		r := o.reads[0]
+		if r.taken < len(r.result.pages) && (o.batchBytes >= maxBytes || len(o.batch) >= batchPages) {
+			return
+		}
+		page, ok := r.nextPage()
+		switch {
+		case !ok:
+			o.batched = append(o.batched, o.remove(0))
+			o.routes.advance(r.task)
+		case !page.Empty():
+			o.batch = append(o.batch, page)
+			o.chargeBatch(int64(cap(page.Changes)))
+		}
+	}
+}
+
+func (o *outbox) endBatch() {
+	o.chargeBatch(-o.batchBytes)
+	o.status.forget(o.batched...)
+	o.batch, o.batched, o.handed = nil, nil, false
+}
+
+func (o *outbox) chargeBatch(bytes int64) {
+	if bytes != 0 {
+		o.bytes, o.batchBytes = o.bytes+bytes, o.batchBytes+bytes
+		o.pool.Gate.Settle(queue.Cost{Memory: bytes})
+	}
+}
+
+// remove takes out the ith read, and releases its result.
+func (o *outbox) remove(i int) *read {
+	r := o.reads[i]
+	o.reads, o.bytes = slices.Delete(o.reads, i, i+1), o.bytes-r.result.memory
+	r.result.release()
+	r.result = nil
+	return r
+}
+
+// shrink gives up what was read ahead for a stalled receiver, which could keep it for ever, once memory is short.
+func (o *outbox) shrink() {
+	_, short := o.pool.Gate.Shortage()
+	for short && o.stalled() && o.bytes > o.pool.share()/2 && len(o.reads) > 0 {
+		r := o.remove(len(o.reads) - 1)
+		o.status.forget(r)
+		o.routes.advance(r.task)
+	}
+}
+
+// close frees everything. The receiver may yet send its batch, so OldestTS still counts that.
+func (o *outbox) close() {
+	for len(o.reads) > 0 {
+		o.status.forget(o.remove(len(o.reads) - 1))
+	}
+	o.chargeBatch(-o.batchBytes)
+}

@@ -1,0 +1,78 @@
+package backfill
+
+import (
+	"sync/atomic"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// Page is encoded changes that bring the job's keys within Range up to TS.
+type Page struct {
+	keys.Step
+	// Changes must not be written to.
+	Changes []byte
+	// shared says that other jobs have the same bytes.
+	shared bool
+}
+
+// Recycle says that the receiver keeps nothing of Changes. It is optional.
+func (p Page) Recycle() {
+	if !p.shared {
+		bufpool.Put(p.Changes)
+	}
+}
+
+// storedPage has its changes in memory, or else in a file.
+type storedPage struct {
+	Page
+	file   *scratch.File
+	extent scratch.Extent
+}
+
+func (s storedPage) load() (_ Page, err error) {
+	if s.file != nil {
+		s.Changes, err = s.file.Read(nil, s.extent)
+	}
+	return s.Page, err
+}
+
+// result is the pages that one call to a node brought. It is held once, however many reads share it.
+type result struct {
+	pages []storedPage
+	// memory is what it holds of gate's until its last reader has released it.
+	gate    *headroom.Gate
+	memory  int64
+	readers atomic.Int32
+}
+
+func newResult(gate *headroom.Gate, readers int, pages []storedPage) *result {
+	r := &result{pages: pages, gate: gate}
+	r.readers.Store(int32(readers))
+	for i := range pages {
+		pages[i].shared = readers > 1
+		r.memory += int64(cap(pages[i].Changes))
+	}
+	gate.Settle(queue.Cost{Memory: r.memory})
+	return r
+}
+
+// release does nothing to the zero result.
+func (r *result) release() {
+	if r.readers.Add(-1) == 0 {
+		r.gate.Settle(queue.Cost{Memory: -r.memory})
+		removeFiles(r.pages)
+	}
+}
+
+// removeFiles takes pages in which those of one file are together.
+func removeFiles(pages []storedPage) {
+	for i, page := range pages {
+		if page.file != nil && (i == 0 || page.file != pages[i-1].file) {
+			page.file.Remove()
+		}
+	}
+}
