@@ -371,3 +371,22 @@ func FuzzBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeBlockOfManyPartsKeepsEachKeysOrder(t *testing.T) {
+	const keyCount, parts = 101, 7
+	value := make([]byte, 8*parallelBytes/keyCount/parts)
+	encode := func(encoded []byte, k, part int) []byte {
+		value[0] = byte(k)
+		return change.Append(encoded, &change.Change{Key: []byte(key(k)), Value: value, CommitTS: uint64(parts - part)})
+	}
+	unsorted := make([][]byte, parts)
+	var want []byte
+	for k := range keyCount {
+		for part := range parts {
+			unsorted[part], want = encode(unsorted[part], keyCount-1-k, part), encode(want, k, part)
+		}
+	}
+	if got := new(sorter).newBlock(unsorted).rows.data; !bytes.Equal(got, want) {
+		t.Fatalf("the block's %d bytes differ from the %d wanted", len(got), len(want))
+	}
+}

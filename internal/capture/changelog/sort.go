@@ -5,56 +5,82 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
+// parallelBytes is a huge page, which only one core can fault in.
+const parallelBytes = 2 << 20
+
 // sorter makes blocks, reusing its work space.
 type sorter struct {
 	parts        [][]byte
+	unsorted     []place
 	items, other []sortItem
 }
 
-// sortItem is the change at parts[part][offset].
+// place is where a change is in parts. It has no pointer, since storing one is slow during a garbage collection.
+type place struct{ part, offset, size uint32 }
+
 type sortItem struct {
 	abbreviation uint64
-	part, offset uint32
+	row          int
 }
 
-func (s *sorter) from(item sortItem) []byte { return s.parts[item.part][item.offset:] }
+func (s *sorter) row(i int) []byte {
+	p := s.unsorted[i]
+	return s.parts[p.part][p.offset : p.offset+p.size]
+}
 
 // newBlock sorts encoded changes by key, keeping the order of each key's.
 func (s *sorter) newBlock(parts [][]byte) *block {
-	s.parts, s.items = parts, s.items[:0]
+	s.parts, s.unsorted, s.items = parts, s.unsorted[:0], s.items[:0]
 	defer func() { s.parts = nil }()
 	b := &block{lowTS: math.MaxUint64}
 	var prefix []byte
 	var c change.Change
 	for i, part := range parts {
 		for at, n := 0, change.Next(part, &c); n > 0; n = change.Next(part[at:], &c) {
-			if len(s.items) == 0 {
+			if len(s.unsorted) == 0 {
 				prefix = c.Key
 			}
 			prefix = sharedPrefix(prefix, c.Key)
 			b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
 			b.hasPrevious = b.hasPrevious || len(c.PreviousValue) > 0
-			s.items = append(s.items, sortItem{part: uint32(i), offset: uint32(at)})
+			s.unsorted = append(s.unsorted, place{uint32(i), uint32(at), uint32(n)})
 			at += n
 		}
-		b.size += len(part)
 	}
-	for i, item := range s.items {
-		s.items[i].abbreviation = abbreviate(change.Key(s.from(item))[len(prefix):])
+	for i := range s.unsorted {
+		s.items = append(s.items, sortItem{abbreviate(change.Key(s.row(i))[len(prefix):]), i})
 	}
 	s.sort()
 
 	to := &b.rows
-	*to = rows{data: make([]byte, 0, b.size), starts: make([]uint32, len(s.items)+1), prefix: string(prefix), abbreviations: make([]uint64, len(s.items))}
+	*to = rows{starts: make([]uint32, len(s.items)+1), prefix: string(prefix), abbreviations: make([]uint64, len(s.items))}
 	for i, item := range s.items {
-		to.data = append(to.data, change.First(s.from(item))...)
-		to.starts[i+1], to.abbreviations[i] = uint32(len(to.data)), item.abbreviation
+		to.starts[i+1], to.abbreviations[i] = to.starts[i]+s.unsorted[item.row].size, item.abbreviation
 	}
+	b.size = int(to.starts[len(s.items)])
+	to.data = make([]byte, b.size)
+	s.fill(to, 0, len(s.items))
 	return b
+}
+
+// fill copies the rows from first up to end, on several cores if they are large: one can
+// write only about 600 MB a second to memory that a virtual machine has not touched before.
+func (s *sorter) fill(to *rows, first, end int) {
+	if end-first > 1 && to.starts[end]-to.starts[first] > parallelBytes {
+		var half sync.WaitGroup
+		half.Go(func() { s.fill(to, first, (first+end)/2) })
+		s.fill(to, (first+end)/2, end)
+		half.Wait()
+		return
+	}
+	for i := first; i < end; i++ {
+		copy(to.data[to.starts[i]:], s.row(s.items[i].row))
+	}
 }
 
 // sort orders the items by key, stably. A radix sort of the abbreviations does most of it.
@@ -84,7 +110,7 @@ func (s *sorter) sort() {
 	}
 
 	byKey := func(x, y sortItem) int {
-		return cmp.Or(bytes.Compare(change.Key(s.from(x)), change.Key(s.from(y))), cmp.Compare(x.part, y.part), cmp.Compare(x.offset, y.offset))
+		return cmp.Or(bytes.Compare(change.Key(s.row(x.row)), change.Key(s.row(y.row))), x.row-y.row)
 	}
 	for from, to := 0, 1; from < len(s.items); from, to = to, to+1 {
 		for to < len(s.items) && s.items[to].abbreviation == s.items[from].abbreviation {
