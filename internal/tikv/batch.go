@@ -30,12 +30,16 @@ type Row struct {
 	Key, Value, OldValue []byte
 }
 
-// Clone returns a copy that outlives the row's batch.
-func (r *Row) Clone() Row {
-	clone := *r
-	data, keyEnd, valueEnd := slices.Concat(r.Key, r.Value, r.OldValue), len(r.Key), len(r.Key)+len(r.Value)
+// Size returns the bytes of its key and values.
+func (r *Row) Size() int { return len(r.Key) + len(r.Value) + len(r.OldValue) }
+
+// CloneInto returns a copy that outlives the row's batch, whose bytes it appends to buffer.
+func (r *Row) CloneInto(buffer []byte) (clone Row, longer []byte) {
+	longer = append(append(append(slices.Grow(buffer, r.Size()), r.Key...), r.Value...), r.OldValue...)
+	data, keyEnd, valueEnd := longer[len(buffer):], len(r.Key), len(r.Key)+len(r.Value)
+	clone = *r
 	clone.Key, clone.Value, clone.OldValue = data[:keyEnd], data[keyEnd:valueEnd], data[valueEnd:]
-	return clone
+	return clone, longer
 }
 
 // Change returns the change that a committed row with its values makes.

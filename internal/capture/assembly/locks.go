@@ -75,7 +75,7 @@ func (t *Locks) Prewrite(s *Shard, row *tikv.Row, now uint64, caughtUp bool) {
 		l.ambiguous = (!caughtUp || blank) && (l.ambiguous || differs)
 		s.rowBytes -= l.bytes()
 	}
-	size := len(row.Key) + len(row.Value) + len(row.OldValue)
+	size := row.Size()
 	if cap(l.data) < size {
 		l.data = make([]byte, 0, size)
 	}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -21,7 +22,7 @@ const rowOverheadBytes = 160
 
 // RowBytes returns the memory that a copy of row takes.
 func RowBytes(row *tikv.Row) int64 {
-	return rowOverheadBytes + int64(len(row.Key)+len(row.Value)+len(row.OldValue))
+	return rowOverheadBytes + int64(row.Size())
 }
 
 // InCommitOrder yields rows as they are to be given to Finish. Those of one timestamp keep their order.
@@ -54,6 +55,8 @@ type Shard struct {
 type rarities struct {
 	// held is the commits and rollbacks that arrived during the catch-up.
 	held []tikv.Row
+	// heldData is the buffers, from bufpool, that those point into.
+	heldData [][]byte
 	// floors says where changes above the checkpoint are to be dropped all the same.
 	floors keys.Timeline
 	// A shard that is shedding drops every change until shedLockTS, the latest transaction
@@ -95,7 +98,13 @@ func (s *Shard) Hold(row *tikv.Row) {
 			return
 		}
 	}
-	r.held = append(r.held, row.Clone())
+	last := len(r.heldData) - 1
+	if last < 0 || len(r.heldData[last])+row.Size() > cap(r.heldData[last]) {
+		// Each is a quarter of what is held, so little of the last goes uncounted.
+		r.heldData, last = append(r.heldData, bufpool.Get(max(row.Size(), int(s.rowBytes/4)))), last+1
+	}
+	clone, longer := row.CloneInto(r.heldData[last])
+	r.held, r.heldData[last] = append(r.held, clone), longer
 	s.rowBytes += RowBytes(row)
 }
 
@@ -104,15 +113,22 @@ func (s *Shard) HoldsInsert() bool {
 	return s.rare != nil && slices.ContainsFunc(s.rare.held, func(row tikv.Row) bool { return row.Kind == tikv.Committed && len(row.OldValue) == 0 })
 }
 
-// TakeHeld returns the held rows, in no order, and holds them no longer.
-func (s *Shard) TakeHeld() (held []tikv.Row) {
-	if s.rare != nil {
-		held, s.rare.held = s.rare.held, nil
+// TakeHeld holds its rows no longer. They are in no order, and valid only during use, which may be nil.
+func (s *Shard) TakeHeld(use func([]tikv.Row)) {
+	if s.rare == nil {
+		return
 	}
+	held, buffers := s.rare.held, s.rare.heldData
+	s.rare.held, s.rare.heldData = nil, nil
 	for i := range held {
 		s.rowBytes -= RowBytes(&held[i])
 	}
-	return held
+	if use != nil {
+		use(held)
+	}
+	for _, buffer := range buffers {
+		bufpool.Put(buffer)
+	}
 }
 
 // Skip drops the changes of r at or below ts from now on: they are in a gap, or in the further half of a merge.

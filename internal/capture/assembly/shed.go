@@ -13,12 +13,13 @@ func (s *Shard) Shed(locks *Locks) {
 	for l := s.locks; l != nil; l = l.next {
 		r.shedLockTS = max(r.shedLockTS, l.id.startTS)
 	}
-	for _, row := range s.TakeHeld() {
+	for _, row := range r.held {
 		r.shedCommitTS = max(r.shedCommitTS, row.CommitTS)
 		if row.Kind != tikv.Committed { // its prewrite may be still to come, and nothing would end it
 			r.shedLockTS = max(r.shedLockTS, row.StartTS)
 		}
 	}
+	s.TakeHeld(nil)
 	locks.Drop(s)
 	s.seen = seen.Set{}
 }

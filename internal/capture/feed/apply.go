@@ -109,7 +109,7 @@ func (n *node) initializeLocked(s *shard) {
 	n.shards.find(s.route.Name()).round = n.pulse.round - 1 // its first listing may still be in this round
 	n.effects.initialized = append(n.effects.initialized, s)
 
-	n.finishCatchUpLocked(s, s.rows.TakeHeld())
+	s.rows.TakeHeld(func(held []tikv.Row) { n.finishCatchUpLocked(s, held) })
 }
 
 func (n *node) finishCatchUpLocked(s *shard, rows []tikv.Row) {

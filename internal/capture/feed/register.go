@@ -120,7 +120,7 @@ func (n *node) deregisterLocked(s *shard) {
 	}
 	n.registrations--
 	n.locks.Drop(&s.rows)
-	s.rows.TakeHeld()
+	s.rows.TakeHeld(nil)
 	s.initialized = false
 }
 

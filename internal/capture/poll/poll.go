@@ -55,7 +55,8 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 		bytes := assembly.RowBytes(row)
 		result.Overflowed = !r.Memory.TryTake(bytes)
 		if !result.Overflowed {
-			result.Rows, result.Bytes = append(result.Rows, row.Clone()), result.Bytes+bytes
+			clone, _ := row.CloneInto(nil)
+			result.Rows, result.Bytes = append(result.Rows, clone), result.Bytes+bytes
 		}
 		return !result.Overflowed
 	})
