@@ -377,7 +377,7 @@ func TestLargeBlockOfManyPartsKeepsEachKeysOrder(t *testing.T) {
 	value := make([]byte, 8*parallelBytes/keyCount/parts)
 	encode := func(encoded []byte, k, part int) []byte {
 		value[0] = byte(k)
-		return change.Append(encoded, &change.Change{Key: []byte(key(k)), Value: value, CommitTS: uint64(parts - part)})
+		return change.Append(encoded, &change.Change{Key: fmt.Appendf(nil, "k%03d", k), Value: value, CommitTS: uint64(parts - part)})
 	}
 	unsorted := make([][]byte, parts)
 	var want []byte
