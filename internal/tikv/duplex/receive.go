@@ -107,6 +107,7 @@ func (s *Stream) readFrame() error {
 		if !f.IsAck() {
 			return s.write(func() error { return s.settleLocked(f) })
 		}
+		s.in.credit.unanswered--
 	case *http2.WindowUpdateFrame:
 		s.widen(f)
 	case *http2.PingFrame:
@@ -167,15 +168,22 @@ func (s *Stream) widen(f *http2.WindowUpdateFrame) {
 
 // replenish lets the server send more, if it is time to.
 func (s *Stream) replenish() error {
-	bytes, rest := s.in.credit.renew(s.call.Pacer.Rest(), s.sinceSend)
-	if bytes == 0 {
+	pace := s.call.Pacer.Rest()
+	g := s.in.credit.renew(pace > 0)
+	if g == (grant{}) {
 		return nil
 	}
-	if rest > 0 {
-		s.rest(rest)
+	if g.rest {
+		s.rest(pace)
 	}
-	return s.write(func() error {
-		return errors.Join(s.framer.WriteWindowUpdate(0, uint32(bytes)), s.framer.WriteWindowUpdate(streamID, uint32(bytes)))
+	return s.write(func() (err error) {
+		if g.resize {
+			err = s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: s.in.credit.initialWindow()})
+		}
+		if g.bytes > 0 {
+			err = errors.Join(err, s.framer.WriteWindowUpdate(0, uint32(g.bytes)), s.framer.WriteWindowUpdate(streamID, uint32(g.bytes)))
+		}
+		return err
 	})
 }
 
@@ -206,7 +214,7 @@ func (s socket) Read(p []byte) (int, error) {
 		n, err := s.conn.Read(p)
 		if n > 0 {
 			s.in.quietTicks = 0
-			if n < denseBytes/8 && s.sinceSend() > maxRest { // a rest saves nothing on large reads, or on answers
+			if n < smallBytes {
 				s.call.Pacer.count()
 			}
 			return n, nil

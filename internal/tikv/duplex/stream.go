@@ -68,7 +68,7 @@ func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 	s := &Stream{call: call, conn: conn, sent: wait.NewSignal(), widened: wait.NewSignal()}
 	s.life, s.end = context.WithCancelCause(ctx)
 	context.AfterFunc(s.life, func() { _ = conn.Close() })
-	s.in.buffer, s.in.credit = bufio.NewReaderSize(socket{s}, 2*frameBytes), credit{left: windowBytes}
+	s.in.buffer, s.in.credit = bufio.NewReaderSize(socket{s}, 2*frameBytes), credit{left: windowBytes, unanswered: 1}
 	s.out.buffer = bufio.NewWriter(conn)
 	s.out.connWindow, s.out.streamWindow, s.out.initialWindow = initialWindowBytes, initialWindowBytes, initialWindowBytes
 	s.framer = http2.NewFramer(s.out.buffer, s.in.buffer)
@@ -114,6 +114,7 @@ func (s *Stream) greetLocked() error {
 // Send sends one encoded message.
 func (s *Stream) Send(message []byte) error {
 	rest := append(binary.BigEndian.AppendUint32(make([]byte, 1, prefixBytes+len(message)), uint32(len(message))), message...)
+	s.call.Pacer.requests.Add(1)
 	for len(rest) > 0 {
 		var size int
 		err := s.write(func() error {

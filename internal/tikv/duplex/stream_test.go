@@ -202,10 +202,7 @@ func TestPacingTradesABoundedDelayForPackets(t *testing.T) {
 			const count = 1000
 			s, w := open(t, restingPacer(maxRest), trickle(size))
 			var delays []time.Duration
-			for i := -windowBytes / size; i < count; i++ {
-				if i == 0 { // the opening window is used up
-					w.reads.Store(0)
-				}
+			for range count {
 				message, err := s.Recv()
 				var due time.Time
 				if err != nil || due.UnmarshalBinary(message[:15]) != nil {
