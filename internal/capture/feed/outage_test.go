@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -35,6 +36,24 @@ func TestQuietStreamIsGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its own full link or processors would otherwise have it probe hundreds of sound nodes, and cut off their reads.
+func TestAPullerThatHearsEveryNodeLateIsPatientWithEach(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		n := &silentNode{rig: r}
+		usual := r.nodes[1].pulse.patience()
+		r.inboundDelay.Store(int64(time.Second))
+		n.ticks(usual + ticksPerSecond)
+		if r.nodes[1].doubted {
+			t.Fatal("the node is doubted for the puller's own delay")
+		}
+		n.ticks(silentRounds * ticksPerSecond)
+		if !r.nodes[1].doubted {
+			t.Fatal("the node is never doubted")
+		}
+	})
 }
 
 // silentNode has many shards on node 1, which has just fallen under doubt.

@@ -16,6 +16,8 @@ type pulse struct {
 	timed bool
 	// roundTicks is the longest recent round; ticksInRound is the current one so far.
 	roundTicks, ticksInRound int
+	// lateTicks is how late this puller hears the median node.
+	lateTicks int
 	// The ticks since any message, and since a resolved timestamp.
 	quietTicks, unresolvedTicks int
 	highTS                      uint64
@@ -80,5 +82,5 @@ func (p *pulse) tick(messages, rounds bool) {
 
 func (p *pulse) silent() bool { return max(p.quietTicks, p.unresolvedTicks) > p.patience() }
 
-// patience is how many ticks a sound stream may be silent for.
-func (p *pulse) patience() int { return max(silentRounds*p.roundTicks, ticksPerSecond) }
+// patience is how many ticks a sound stream may be silent for. A puller that hears every node late is itself the cause.
+func (p *pulse) patience() int { return max(silentRounds*(p.roundTicks+p.lateTicks), ticksPerSecond) }

@@ -78,6 +78,7 @@ func (f *Feed) readClock(ctx context.Context, up *atomic.Bool) {
 func (n *node) check(placementUp, sweep bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.pulse.lateTicks = int(n.feed.InboundDelay() / tickInterval)
 	n.pulse.tick(placementUp && n.shards.count() > 0, placementUp && n.anyInitializedLocked() != nil)
 	if n.down || n.doubted || n.pulse.silent() || n.probing {
 		n.lockFeed()
