@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 const (
@@ -11,9 +13,12 @@ const (
 	// a packet, half an acknowledgement and a wake-up, and as much again at the server, whatever it carries.
 	readsPerSecond = 15_000
 	maxRest        = 125 * time.Millisecond
+	// A rest costs about as many packets as restMessages would. A stream that gathers denseBytes in one has large packets anyway.
+	restMessages, denseBytes = 4, 48 << 10
+	smallReadBytes           = denseBytes / 8
 )
 
-// Pacer bounds the packets of many streams together. Each lets its server's window run out, and rests before
+// Pacer bounds the packets of many streams together. Each closes its server's window, and rests before
 // it opens the window again. What the server has queued meanwhile then comes in one piece. The zero value is ready.
 type Pacer struct {
 	// Each request excuses one read, for its answer.
@@ -33,7 +38,7 @@ func (p *Pacer) count() {
 	}
 }
 
-// adjust scales the rest by how far the reads are from their budget.
+// adjust scales the rest by how far the reads are from their budget, but by no more than two.
 func (p *Pacer) adjust(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -42,8 +47,58 @@ func (p *Pacer) adjust(now time.Time) {
 		return
 	}
 	p.adjusted = now
-	excess := min(float64(p.reads.Swap(0)-p.requests.Swap(0))/period.Seconds()/readsPerSecond, 2)
-	rest := time.Duration(float64(p.Rest()+time.Millisecond)*excess) - time.Millisecond
+	excess := float64(p.reads.Swap(0)-p.requests.Swap(0)) / period.Seconds() / readsPerSecond
+	rest := time.Duration(float64(p.Rest()+time.Millisecond)*min(max(excess, 0.5), 2)) - time.Millisecond
 	p.rest.Store(int64(min(max(rest, 0), maxRest)))
 }
 
+// cycle is what a stream has received since its last rest began, or since it last had no use for one.
+type cycle struct {
+	began           time.Time
+	messages, bytes int
+}
+
+// closeIfTrickling is called when all that has come is whole messages, and has been read. HTTP/2
+// lets a window shrink only by a change of its initial size, which the server acknowledges.
+func (s *Stream) closeIfTrickling() error {
+	c, rest := &s.in.cycle, s.call.Pacer.Rest()
+	switch {
+	case rest == 0 || s.in.unacknowledged > 0:
+	case time.Since(c.began) > 2*rest:
+		*c = cycle{began: time.Now()}
+	case c.messages >= restMessages && c.bytes < denseBytes && !s.awaitsAnswer():
+		s.in.closed = true
+		return s.setWindow(0)
+	}
+	return nil
+}
+
+// restAndOpen is called once the server has stopped sending. A Send ends the rest.
+func (s *Stream) restAndOpen() error {
+	s.in.cycle, s.in.closed = cycle{began: time.Now()}, false
+	over := time.After(s.call.Pacer.Rest())
+	for resting := true; resting && !s.awaitsAnswer(); {
+		select {
+		case <-s.sent:
+		case <-over:
+			resting = false
+		case <-s.life.Done():
+			resting = false
+		}
+	}
+	return s.setWindow(windowBytes)
+}
+
+// awaitsAnswer is not true for long: an answer that is late is so for want of capacity, and can wait for a rest.
+func (s *Stream) awaitsAnswer() bool {
+	s.out.Lock()
+	defer s.out.Unlock()
+	return time.Since(s.out.lastSend) < maxRest/8
+}
+
+func (s *Stream) setWindow(bytes uint32) error {
+	s.in.unacknowledged++
+	return s.write(func() error {
+		return s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: bytes})
+	})
+}

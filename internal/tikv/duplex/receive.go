@@ -30,12 +30,18 @@ var errUnanswered = errors.New("the server does not answer pings")
 // inbound belongs to the goroutine that receives.
 type inbound struct {
 	buffer *bufio.Reader
-	credit credit
 	// data is what is left of the last frame, and joined the last message, or prefix, that spanned several.
 	data, joined []byte
 	// between says that nothing of the next message has come.
 	between    bool
 	quietTicks int
+
+	// consumed is the part of the window that has not been given back.
+	consumed uint32
+	// closed says that the window has been set to 0. unacknowledged counts such settings that are on their way.
+	closed         bool
+	unacknowledged int
+	cycle          cycle
 }
 
 // Recv returns the next message, which is valid until the next call. It returns io.EOF if the server ends the call without an error.
@@ -52,6 +58,7 @@ func (s *Stream) Recv() ([]byte, error) {
 	case size > s.call.MaxMessageBytes:
 		return nil, s.fail(status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", size, s.call.MaxMessageBytes))
 	}
+	s.in.cycle.messages++
 	return s.take(size)
 }
 
@@ -82,11 +89,10 @@ func (s *Stream) take(size int) (taken []byte, _ error) {
 
 func (s *Stream) readFrame() error {
 	if s.in.between && s.in.buffer.Buffered() == 0 {
-		s.in.credit.drained()
-	}
-	err := s.replenish()
-	if err != nil {
-		return err
+		err := s.closeIfTrickling()
+		if err != nil {
+			return err
+		}
 	}
 	frame, err := s.framer.ReadFrame()
 	if errors.Is(err, io.EOF) {
@@ -97,17 +103,20 @@ func (s *Stream) readFrame() error {
 	switch f := frame.(type) {
 	case *http2.DataFrame:
 		s.in.data, s.in.between = f.Data(), false
-		s.in.credit.spend(int(f.Length))
 		if f.StreamEnded() {
 			return status.Error(codes.Internal, "the server ended the call without a status")
 		}
+		return s.consume(f.Length)
 	case *http2.MetaHeadersFrame:
 		return outcome(f)
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			return s.write(func() error { return s.settleLocked(f) })
 		}
-		s.in.credit.unanswered--
+		s.in.unacknowledged--
+		if s.in.closed {
+			return s.restAndOpen()
+		}
 	case *http2.WindowUpdateFrame:
 		s.widen(f)
 	case *http2.PingFrame:
@@ -166,44 +175,17 @@ func (s *Stream) widen(f *http2.WindowUpdateFrame) {
 	s.widened.Raise()
 }
 
-// replenish lets the server send more, if it is time to.
-func (s *Stream) replenish() error {
-	pace := s.call.Pacer.Rest()
-	g := s.in.credit.renew(pace > 0)
-	if g == (grant{}) {
+// consume gives the server back its window, a quarter at a time.
+func (s *Stream) consume(bytes uint32) error {
+	s.in.cycle.bytes += int(bytes)
+	s.in.consumed += bytes
+	if s.in.consumed < windowBytes/4 {
 		return nil
 	}
-	if g.rest {
-		s.rest(pace)
-	}
-	return s.write(func() (err error) {
-		if g.resize {
-			err = s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: s.in.credit.initialWindow()})
-		}
-		if g.bytes > 0 {
-			err = errors.Join(err, s.framer.WriteWindowUpdate(0, uint32(g.bytes)), s.framer.WriteWindowUpdate(streamID, uint32(g.bytes)))
-		}
-		return err
+	bytes, s.in.consumed = s.in.consumed, 0
+	return s.write(func() error {
+		return errors.Join(s.framer.WriteWindowUpdate(0, bytes), s.framer.WriteWindowUpdate(streamID, bytes))
 	})
-}
-
-// rest ends early at a Send, whose answer is awaited.
-func (s *Stream) rest(d time.Duration) {
-	for over := time.After(d); s.sinceSend() >= d; {
-		select {
-		case <-s.sent:
-		case <-over:
-			return
-		case <-s.life.Done():
-			return
-		}
-	}
-}
-
-func (s *Stream) sinceSend() time.Duration {
-	s.out.Lock()
-	defer s.out.Unlock()
-	return time.Since(s.out.lastSend)
 }
 
 // socket reads a stream's connection, and keeps it alive.
@@ -214,7 +196,7 @@ func (s socket) Read(p []byte) (int, error) {
 		n, err := s.conn.Read(p)
 		if n > 0 {
 			s.in.quietTicks = 0
-			if n < smallBytes {
+			if n < smallReadBytes {
 				s.call.Pacer.count()
 			}
 			return n, nil

@@ -29,6 +29,9 @@ const (
 	streamID                                         = 1
 )
 
+// windowBytes bounds what a stream has on the wire and unread.
+const windowBytes = 1 << 20
+
 // Call describes a stream.
 type Call struct {
 	// Method is a path, such as "/package.Service/Method".
@@ -68,7 +71,7 @@ func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 	s := &Stream{call: call, conn: conn, sent: wait.NewSignal(), widened: wait.NewSignal()}
 	s.life, s.end = context.WithCancelCause(ctx)
 	context.AfterFunc(s.life, func() { _ = conn.Close() })
-	s.in.buffer, s.in.credit = bufio.NewReaderSize(socket{s}, 2*frameBytes), credit{left: windowBytes, unanswered: 1}
+	s.in.buffer, s.in.unacknowledged = bufio.NewReaderSize(socket{s}, 2*frameBytes), 1
 	s.out.buffer = bufio.NewWriter(conn)
 	s.out.connWindow, s.out.streamWindow, s.out.initialWindow = initialWindowBytes, initialWindowBytes, initialWindowBytes
 	s.framer = http2.NewFramer(s.out.buffer, s.in.buffer)

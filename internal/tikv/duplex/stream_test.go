@@ -197,7 +197,7 @@ func trickle(size int) func(grpc.ServerStream) error {
 }
 
 func TestPacingTradesABoundedDelayForPackets(t *testing.T) {
-	for size, mostReads := range map[int]int64{1000: 500, 4000: 1500, 200_000: 1 << 20} {
+	for size, mostReads := range map[int]int64{1000: 400, 4000: 1500, 200_000: 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
 			const count = 1000
 			s, w := open(t, restingPacer(maxRest), trickle(size))
