@@ -137,7 +137,7 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 // hand-over, so that test is dropped after a while.
 func (c *coordinator) ready(p *pass, puller, owner string, succeeds bool) bool {
 	age := time.Since(c.revisionSeen)
-	if age < c.cfg.timing.settle {
+	if age < c.cfg.timing.settle || !p.next.plan.Equal(p.state.plan) { // A standby that has shed a slice must first hear that it is to own it.
 		return false
 	}
 	survey := p.survey()

@@ -23,7 +23,6 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -97,7 +96,8 @@ func (f *fixture) Routes(_ context.Context, set keys.Set) iter.Seq2[tikv.Route, 
 				return
 			}
 			if set.Overlaps(r) {
-				if sent++; !yield(tikv.Route{Range: r}, nil) {
+				sent++
+				if !yield(tikv.Route{Range: r}, nil) {
 					return
 				}
 			}
@@ -115,9 +115,11 @@ type puller struct {
 	stop func()
 
 	filling, lagging atomic.Bool
+	// coldStandby says that it follows only what it owns, and is filling while it awaits more.
+	coldStandby atomic.Bool
 	// capacity, unless 0, is how many shards it can own. Past that it is over capacity, and never fills.
 	capacity            atomic.Int64
-	shedding            atomic.Bool
+	shedding, scanning  atomic.Bool
 	inspections, gauged atomic.Int64 // calls of Inspect and Load
 
 	link struct {
@@ -129,12 +131,11 @@ type puller struct {
 
 // start runs a puller on a free port.
 func (f *fixture) start(prepare ...func(*puller)) *puller {
-	return f.startOn(testtool.Listen(f.t), prepare...)
+	return f.startAt("127.0.0.1:0", prepare...)
 }
 
-func (f *fixture) startAt(addr string) *puller { return f.startOn(must(net.Listen("tcp", addr))) }
-
-func (f *fixture) startOn(listener net.Listener, prepare ...func(*puller)) *puller {
+func (f *fixture) startAt(addr string, prepare ...func(*puller)) *puller {
+	listener := must(net.Listen("tcp", addr))
 	p := &puller{f: f, addr: listener.Addr().String()}
 	for _, do := range prepare {
 		do(p)
@@ -206,11 +207,11 @@ func (p *puller) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*puller
 func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {
 	p.inspections.Add(1)
 	status := &fairfeedv1.PullerStatus{Shards: &fairfeedv1.ShardCounts{Total: 1000, Live: 998}, ResolvedTs: tso.FromTime(time.Unix(1000, 0))}
-	link := &fairfeedv1.Headroom_Resource{Name: "CPU", Limit: float64(p.capacity.Load())}
-	if link.Limit > 0 {
-		link.LiveUse = float64(p.owns(shardCount))
-		link.OverCapacity = link.LiveUse > link.Limit
+	link := &fairfeedv1.Headroom_Resource{Name: "CPU", LiveUse: float64(p.owns(shardCount)), Limit: float64(p.capacity.Load())}
+	if p.scanning.Load() {
+		link.Scarce, link.BulkBytesPerSecond = true, 1
 	}
+	link.OverCapacity = link.Limit > 0 && link.LiveUse > link.Limit
 	status.Headroom = &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{link}}
 	if p.shedding.Load() {
 		status.Headroom.StandbysShed = 1
@@ -218,7 +219,7 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	switch {
 	case p.f.idle.Load():
 		status = nil
-	case p.filling.Load() || link.OverCapacity:
+	case p.filling.Load() || link.OverCapacity || p.coldStandby.Load() && len(p.View().Awaited(p.addr)) > 0:
 		status.Shards.Live = 500
 	case p.lagging.Load():
 		status.ResolvedTs = tso.Add(status.ResolvedTs, -time.Minute)

@@ -1,8 +1,8 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,76 +11,131 @@ import (
 )
 
 const (
-	// A puller is relieved once it has been over capacity at strainedChecks more checks than it has not.
+	// A recut is weighed once some puller has been strained at strainedChecks more checks than none has.
 	strainedChecks = 3
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
 )
 
-// costs says what uses up each resource. Any other is taken to follow all work.
-var costs = map[string]layout.Cost{"inbound link": layout.Receiving, "outbound link": layout.Sending}
+const inboundLink = "inbound link"
+
+// costs says what uses up each resource.
+var costs = map[string]layout.Cost{inboundLink: layout.Receiving, "outbound link": layout.Sending, "CPU": layout.AllWork}
 
 // shortage names one puller's resource.
 type shortage struct{ puller, resource string }
 
-// strain is what a coordinator has seen of pullers that are over capacity.
+// strain is what a coordinator has seen of pullers that are short of room.
 type strain struct {
-	checks map[shortage]int
-	// limits holds those that an overload has proved. A limit that a puller
-	// reports at other times may come from a passing queue, and be far too low.
+	// checks starts below zero after a move, since the figures settle only once the streams have followed it.
+	checks int
+	// limits holds those that work has pressed against. One that is reported at other times may come from a passing queue, and be far too low.
 	limits map[shortage]float64
-	// calmSince is the last overload, or the last restoring of shares.
+	// calmSince is the last strain, or the last restoring of shares.
 	calmSince time.Time
 }
 
-func newStrain() strain {
-	return strain{checks: map[shortage]int{}, limits: map[shortage]float64{}, calmSince: time.Now()}
+func newStrain() strain { return strain{limits: map[shortage]float64{}, calmSince: time.Now()} }
+
+func roomy(r *fairfeedv1.Headroom_Resource) bool {
+	return r.Limit == 0 || r.LiveUse < roomyBelow*r.Limit
 }
 
-// observe returns a resource that has been short for long enough, if there is one, and the pullers that lack it.
-func (s *strain) observe(serving []string, survey survey) (resource string, strained []string) {
-	for _, addr := range serving {
+// observe returns the pullers whose live work leaves too little of some resource, once that has lasted and another is better off.
+func (s *strain) observe(pullers []string, survey survey) (strained []string) {
+	var overloaded []string
+	for _, addr := range pullers {
 		for _, r := range survey[addr].room.GetResources() {
-			key := shortage{addr, r.Name}
+			key, pressed := shortage{addr, r.Name}, r.OverCapacity || r.Scarce && r.BulkBytesPerSecond > 0
+			switch {
+			case pressed:
+				s.limits[key] = r.Limit
+			case s.limits[key] > 0:
+				s.limits[key] = max(s.limits[key], r.Limit, r.Use)
+			}
 			if r.OverCapacity {
-				s.checks[key], s.limits[key], s.calmSince = s.checks[key]+1, r.Limit, time.Now()
-			} else {
-				s.checks[key] = max(min(s.checks[key], strainedChecks)-1, 0)
-			}
-			if s.checks[key] >= strainedChecks && cmp.Or(resource, r.Name) == r.Name {
-				resource, strained = r.Name, append(strained, addr)
+				overloaded = append(overloaded, addr)
+			} else if pressed && !roomy(r) {
+				strained = append(strained, addr)
 			}
 		}
 	}
-	return resource, strained
+	if len(overloaded) > 0 {
+		strained = overloaded
+	}
+	strained = slices.Compact(strained)
+	if len(strained) == 0 || len(strained) == len(pullers) {
+		s.checks = max(min(s.checks, strainedChecks)-1, min(s.checks+1, 0))
+		return nil
+	}
+	s.checks, s.calmSince = s.checks+1, time.Now()
+	if s.checks < strainedChecks {
+		return nil
+	}
+	return strained
 }
 
-// capacities compares the pullers' limits of a resource, and returns the largest. Any that is not proved counts as that.
-func (s *strain) capacities(resource string, survey survey) (_ layout.Shares, largest float64) {
-	for _, r := range survey {
-		largest = max(largest, r.resource(resource).GetLimit(), r.resource(resource).GetUse())
+// usage returns each puller's live use of a resource and its limit, or nil if none has been pressed against. Known says that no limit is a guess.
+func (s *strain) usage(resource string, pullers []string, survey survey) (_ map[string]layout.Usage, known bool) {
+	var largest float64
+	for _, addr := range pullers {
+		largest = max(largest, s.limits[shortage{addr, resource}])
 	}
-	shares := layout.Shares{}
-	for addr, r := range survey {
-		if proved := s.limits[shortage{addr, resource}]; proved > 0 && largest > 0 {
-			shares[addr] = min(max(proved, r.resource(resource).GetUse())/largest, 1)
+	if largest == 0 {
+		return nil, false
+	}
+	usage, known := map[string]layout.Usage{}, true
+	for _, addr := range pullers {
+		r := survey[addr].resource(resource)
+		u := layout.Usage{Use: r.GetLiveUse(), Limit: s.limits[shortage{addr, resource}]}
+		switch {
+		case r.GetOverCapacity(): // what passes does not show by how much
+			u.Use = max(u.Use, u.Limit/layout.ReliefShare)
+		case u.Limit == 0 && r.GetLimit() > 0:
+			u.Limit = max(largest, r.Limit)
+		case u.Limit == 0: // there is room until that is disproved
+			u.Limit, known = max(largest, u.Use/roomyBelow), false
 		}
+		usage[addr] = u
 	}
-	return shares, largest
+	return usage, known
 }
 
-// relieve moves work from pullers that are over capacity to the others, and reports whether it
-// did. It does not wait for an overloaded puller to be fresh, which may take this very relief.
+// measure returns the resources as the pullers use them under current, or none if one is too little for any layout.
+func (s *strain) measure(current layout.Layout, pullers []string, survey survey, weigh func(layout.Cost) *layout.Profile) (resources []layout.Resource) {
+	for _, name := range slices.Sorted(maps.Keys(costs)) {
+		usage, known := s.usage(name, pullers, survey)
+		if usage == nil {
+			continue
+		}
+		weights := weigh(costs[name])
+		if name == inboundLink { // standbys give way, so only the owned changes count
+			owned := current.Owned(weights)
+			for addr, u := range usage {
+				u.Use *= min(owned[addr]/max(survey[addr].changesPerSecond, 1), 1)
+				usage[addr] = u
+			}
+		}
+		resource := current.Measured(weights, usage)
+		if known && !resource.Suffices(pullers) {
+			return nil
+		}
+		resources = append(resources, resource)
+	}
+	return resources
+}
+
+// relieve evens out how full the pullers are while one is strained, and reports whether that moves
+// anything. It does not wait for an overloaded puller to be fresh, which may take this very relief.
 func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 	serving, survey := p.roster.Serving, p.survey()
 	current := layout.Target(p.state.live, p.state.plan, p.roster)
 	if !current.Equal(p.state.live) {
-		clear(c.strain.checks) // The hand-over may be the cure.
+		c.strain.checks = -strainedChecks // The hand-over may be the cure.
 		return false
 	}
-	resource, strained := c.strain.observe(serving, survey)
-	takers := slices.DeleteFunc(layout.Except(serving, strained), func(addr string) bool { return survey[addr].overloaded() })
-	if len(strained) == 0 || len(takers) == 0 {
+	strained := c.strain.observe(serving, survey)
+	if len(strained) == 0 {
 		c.restoreShares(p)
 		return false
 	}
@@ -89,25 +144,16 @@ func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 	if !measured || census == nil {
 		return false
 	}
-	// The plan evens out the use of what ran short, by each puller's limit of it.
-	use := census.WithCost(samples, current, cmp.Or(costs[resource], layout.AllWork))
-	capacities, largest := c.strain.capacities(resource, survey)
-	roomy := slices.DeleteFunc(slices.Clone(takers), func(addr string) bool {
-		return survey[addr].resource(resource).GetLiveUse() >= roomyBelow*largest*capacities.Of(addr)
-	})
-	plan := layout.Lighten(current, use, serving, capacities, strained, takers)
-	if plan.Equal(current) && len(roomy) > 0 {
-		// Neither the work nor the limits explain it, as with slower processors.
-		plan = layout.Lighten(current, use, serving, capacities.Lower(strained, current, use, serving), strained, roomy)
-	}
+	c.strain.checks = 0
+	weigh := func(cost layout.Cost) *layout.Profile { return census.WithCost(samples, current, cost) }
+	plan := layout.Even(current, serving, c.strain.measure(current, serving, survey, weigh)...)
 	if plan.Equal(current) {
 		return false
 	}
 	// The shares that are kept make that plan look even to the search for an even load.
-	p.next.seats, p.next.plan, p.next.shares = serving, plan, plan.Shares(census.WithLoad(samples, current), serving)
+	p.next.seats, p.next.plan, p.next.shares = serving, plan, plan.Shares(weigh(layout.AllWork), serving)
 	c.guessed = false
-	clear(c.strain.checks)
-	c.cfg.Logger.Warn("moving slices away from pullers that are over capacity", "pullers", strained, "resource", resource, "shares", p.next.shares)
+	c.cfg.Logger.Warn("moving slices away from pullers that are short of capacity", "pullers", strained, "shares", p.next.shares)
 	return true
 }
 
@@ -118,8 +164,6 @@ func (c *coordinator) restoreShares(p *pass) {
 	}
 	p.next.shares = p.next.shares.Restore(p.next.seats, func(addr string) bool {
 		r, answered := p.survey()[addr]
-		return answered && !slices.ContainsFunc(r.room.GetResources(), func(resource *fairfeedv1.Headroom_Resource) bool {
-			return resource.Limit > 0 && resource.LiveUse >= roomyBelow*resource.Limit
-		})
+		return answered && !slices.ContainsFunc(r.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return !roomy(r) })
 	})
 }

@@ -38,6 +38,20 @@ func TestAnOverloadIsRelievedBeforeAnyOtherLimitIsKnown(t *testing.T) {
 	f.await("its work fits", func() bool { return all[0].owns(shardCount) <= 1000 })
 }
 
+func TestAPullerThatLeavesAScanLittleRoomGetsLess(t *testing.T) {
+	f := newFixture(t)
+	f.timing.loadCheck = time.Nanosecond
+	all := f.startSettled(2)
+	all[0].capacity.Store(1250)
+	all[1].capacity.Store(2500)
+	f.awaitMore(&all[0].inspections)
+	if owns := all[0].owns(shardCount); owns != shardCount/2 {
+		t.Fatalf("with nothing waiting, it came to own %d shards", owns)
+	}
+	all[0].scanning.Store(true)
+	f.await("both are about as full", func() bool { return all[0].owns(shardCount) <= 900 })
+}
+
 func TestAPullerWithRoomAgainGetsItsShareBack(t *testing.T) {
 	f := newFixture(t)
 	f.timing.loadCheck, f.timing.forget = time.Nanosecond, 50*time.Millisecond
@@ -83,6 +97,22 @@ func TestSlicesOnTheirWayToAPullerAreToldFromItsStandbys(t *testing.T) {
 	if view := newcomer.View(); len(awaited) == 0 || !slices.Equal(awaited, view.Owned(newcomer.addr)) || len(view.Awaited(newcomer.addr)) > 0 {
 		t.Errorf("it awaited %v, and now owns %v", awaited, view.Owned(newcomer.addr))
 	}
+}
+
+func TestAStandbyThatHasShedASliceFollowsItBeforeOwningIt(t *testing.T) {
+	f := newFixture(t)
+	f.timing.loadCheck = time.Nanosecond
+	all := f.startSettled(2)
+	heir := all[1]
+	heir.coldStandby.Store(true)
+	all[0].capacity.Store(600)
+	f.await("it is to own more", func() bool { return len(heir.View().Awaited(heir.addr)) > 0 || heir.owns(shardCount) > shardCount/2 })
+	f.awaitMore(&heir.inspections)
+	if owns := heir.owns(shardCount); owns != shardCount/2 {
+		t.Fatalf("it owns %d shards before it has registered them", owns)
+	}
+	heir.coldStandby.Store(false)
+	f.await("the other's work fits", func() bool { return all[0].owns(shardCount) <= 600 })
 }
 
 func TestADrainDoesNotWaitForAStandbyThatHasNoRoom(t *testing.T) {

@@ -108,7 +108,7 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 	}
 	if weights := c.census.get(ctx); weights != nil {
 		c.guessed = false
-		p.next.plan = layout.Relieve(p.next.plan, weights.WithLoad(samples, p.next.plan), p.next.seats, p.next.shares)
+		p.next.plan = layout.Even(p.next.plan, p.next.seats, layout.Resource{Weights: weights.WithLoad(samples, p.next.plan), Shares: p.next.shares})
 	}
 }
 

@@ -28,6 +28,8 @@ type report struct {
 	shards, live  uint64
 	resolvedTS    uint64
 	room          *fairfeedv1.Headroom
+	// changesPerSecond includes those of its standby slices.
+	changesPerSecond float64
 }
 
 // resource returns nil if the puller reported none of that name.
@@ -56,7 +58,7 @@ func takeSurvey(ctx context.Context, cfg Config, addrs []string) survey {
 		}
 		response, err := peerv1.NewPeerClient(conn).Inspect(ctx, &peerv1.InspectRequest{})
 		status := response.GetPuller()
-		return report{seen.GetVersion(), status.GetShards().GetTotal(), status.GetShards().GetLive(), status.GetResolvedTs(), status.GetHeadroom()}, err
+		return report{seen.GetVersion(), status.GetShards().GetTotal(), status.GetShards().GetLive(), status.GetResolvedTs(), status.GetHeadroom(), status.GetChangesPerSecond()}, err
 	})
 }
 

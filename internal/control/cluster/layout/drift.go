@@ -1,9 +1,6 @@
 package layout
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 const (
 	// An owner is overloaded above this share of the mean, and by at least
@@ -17,9 +14,6 @@ const (
 	// While the number of followed shards moves faster than this between
 	// measurements, subscriptions are still filling or going.
 	maxShardDrift = 0.05
-	// A recut must bring the peak down to this share of what it was. No recut
-	// helps a hot spot that cannot be split, so none is made.
-	maxPeakAfter = 0.9
 )
 
 // Drift tells a large and lasting imbalance from a passing one. Set it to its
@@ -49,24 +43,4 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers []string, shares 
 	d.overloaded, d.shards = busiest, shards
 	d.checks++
 	return d.checks >= lastingChecks || guessed && d.checks >= guessChecks
-}
-
-// Relieve returns a rebalanced plan, or plan itself if that would gain little.
-func Relieve(plan Layout, weights *Profile, pullers []string, shares Shares) Layout {
-	next := Rebalance(plan, weights, pullers, shares)
-	_, before := plan.Peak(weights, shares)
-	if _, after := next.Peak(weights, shares); after > maxPeakAfter*before {
-		return plan
-	}
-	return next
-}
-
-// Lighten returns a plan in which takers own some of the strained pullers' work, or plan itself if none of those would gain much.
-func Lighten(plan Layout, weights *Profile, pullers []string, shares Shares, strained, takers []string) Layout {
-	next := rebalance(plan, weights, pullers, shares, takers)
-	before, after := plan.owned(weights), next.owned(weights)
-	if !slices.ContainsFunc(strained, func(puller string) bool { return after[puller] < maxPeakAfter*before[puller] }) {
-		return plan
-	}
-	return next
 }

@@ -73,12 +73,13 @@ func (l Layout) Replace(gone, heir string) Layout {
 
 // Peak returns the puller that owns the most weight for its share, and that weight over that share.
 func (l Layout) Peak(weights *Profile, shares Shares) (puller string, weight float64) {
-	owned := l.owned(weights)
+	owned := l.Owned(weights)
 	puller = least(l.Pullers(), func(p string) float64 { return -owned[p] / shares.Of(p) })
 	return puller, owned[puller] / shares.Of(puller)
 }
 
-func (l Layout) owned(weights *Profile) map[string]float64 {
+// Owned returns the weight of each owner's slices.
+func (l Layout) Owned(weights *Profile) map[string]float64 {
 	owned := map[string]float64{}
 	for i, s := range l {
 		owned[s.Pullers[0]] += weights.Weight(l.Range(i))

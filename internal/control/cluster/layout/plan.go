@@ -40,15 +40,10 @@ func Cut(weights *Profile, pullers []string) Layout {
 
 // Rebalance adapts a plan to new weights, pullers or shares, moving few keys.
 func Rebalance(plan Layout, weights *Profile, pullers []string, shares Shares) Layout {
-	return rebalance(plan, weights, pullers, shares, pullers)
-}
-
-// rebalance lets only takers come to own more.
-func rebalance(plan Layout, weights *Profile, pullers []string, shares Shares, takers []string) Layout {
 	d := draft{Layout: slices.Clone(plan), weights: weights, pullers: pullers, shares: shares}
 	d.dropStrangers()
 	d.mergeSlivers()
-	d.levelOwners(takers)
+	d.levelOwners()
 	d.splitHeavySlices()
 	d.spreadStandbys()
 	return d.Layout
@@ -110,17 +105,17 @@ func (d *draft) mergeSlivers() {
 	}
 }
 
-// levelOwners moves weight from the fullest owner to the emptiest taker until all
+// levelOwners moves weight from the fullest owner to the emptiest until all
 // are near their due. It ends because every move narrows the gap between the
 // two, and an owner that has nothing such to give is not asked again.
-func (d *draft) levelOwners(takers []string) {
+func (d *draft) levelOwners() {
 	mean, perShare := d.mean(), d.weights.Total()/d.shares.sum(d.pullers)
 	due := func(p string) float64 { return perShare * d.shares.Of(p) }
 	for donors := d.pullers; len(donors) > 0 && mean > 0; {
-		owned := d.owned(d.weights)
+		owned := d.Owned(d.weights)
 		fullness := func(p string) float64 { return owned[p] / due(p) }
 		donor := least(donors, func(p string) float64 { return -fullness(p) })
-		taker := least(takers, fullness)
+		taker := least(d.pullers, fullness)
 		if fullness(donor) <= 1 || fullness(taker) >= 1 || fullness(donor) <= highShare && fullness(taker) >= lowShare {
 			return
 		}
@@ -218,7 +213,7 @@ func (d *draft) spreadStandbys() {
 	if len(d.pullers) < copies {
 		return
 	}
-	follows, inherits := d.owned(d.weights), map[[copies]string]float64{}
+	follows, inherits := d.Owned(d.weights), map[[copies]string]float64{}
 	count := func(i int, sign float64) {
 		if list := d.Layout[i].Pullers; len(list) == copies {
 			follows[list[1]] += sign * d.weight(i)

@@ -216,7 +216,7 @@ func TestLoadIsRelievedAndThenLeftAlone(t *testing.T) {
 					if !drift.Observe(plan, samples, pullers, nil, recuts == 0) {
 						continue
 					}
-					if next := Relieve(plan, weights, pullers, nil); !next.Equal(plan) {
+					if next := Even(plan, pullers, Resource{Weights: weights}); !next.Equal(plan) {
 						plan, drift, recuts = next, Drift{}, recuts+1
 					}
 				}
@@ -240,7 +240,7 @@ func TestKeysWithManyReadersAreSpread(t *testing.T) {
 		}
 	}
 	weights := stored.WithLoad(samples, plan)
-	before, after := peakShare(plan, weights, keys.Everything, 1), peakShare(Relieve(plan, weights, pullers, nil), weights, keys.Everything, 1)
+	before, after := peakShare(plan, weights, keys.Everything, 1), peakShare(Even(plan, pullers, Resource{Weights: weights}), weights, keys.Everything, 1)
 	if before < overloadShare || after > highShare {
 		t.Errorf("the peak went from %.2f to %.2f", before, after)
 	}

@@ -1,10 +1,8 @@
 package layout
 
-import "maps"
-
 const (
-	// reliefShare is what a strained puller keeps of its work if nothing says how much too much it has.
-	reliefShare = 0.75
+	// ReliefShare is what a puller that is over capacity is taken to have room for, of the work that it owns.
+	ReliefShare = 0.75
 	// minShare is the least that any puller is given.
 	minShare = 0.1
 )
@@ -28,23 +26,9 @@ func (s Shares) sum(pullers []string) (sum float64) {
 	return sum
 }
 
-// Lower returns shares under which each strained puller owns a quarter less than it does under plan.
-func (s Shares) Lower(strained []string, plan Layout, weights *Profile, pullers []string) Shares {
-	owned, rest := plan.owned(weights), weights.Total()
-	for _, puller := range strained {
-		rest -= reliefShare * owned[puller]
-	}
-	lowered := Shares{}
-	maps.Copy(lowered, s)
-	for _, puller := range strained {
-		lowered[puller] = min(s.Of(puller), reliefShare*owned[puller]/rest*s.sum(Except(pullers, strained)))
-	}
-	return lowered
-}
-
 // Shares returns those under which l is balanced as it is.
 func (l Layout) Shares(weights *Profile, pullers []string) Shares {
-	owned := l.owned(weights)
+	owned := l.Owned(weights)
 	_, most := l.Peak(weights, nil)
 	shares := Shares{}
 	for _, puller := range pullers {
@@ -61,7 +45,7 @@ func (s Shares) Restore(pullers []string, hasRoom func(puller string) bool) Shar
 	for _, puller := range pullers {
 		share := s.Of(puller)
 		if hasRoom(puller) {
-			share /= reliefShare
+			share /= ReliefShare
 		}
 		if share < 1 {
 			restored[puller] = share
