@@ -84,8 +84,7 @@ func (p *piece) choose(ctx context.Context, current string, at func() place) str
 func (p *piece) probe(ctx context.Context, candidates []string, at place) []*pullerv1.ProbeResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	leg := p.leg()
-	leg.ProgressTs, leg.Scanning = at.ts, at.scanning
+	leg := p.leg(at)
 	answers := make([]*pullerv1.ProbeResponse, len(candidates))
 	var probes sync.WaitGroup
 	for i, candidate := range candidates {

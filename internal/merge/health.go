@@ -17,8 +17,8 @@ const maxUsualGap = time.Second
 
 // place is where a piece stands.
 type place struct {
-	ts       uint64
-	scanning bool
+	ts                    uint64
+	scanning, established bool
 	// replay is how long a new leg would take to send again what the piece has.
 	replay time.Duration
 	// silent is how long its leg has had nothing to deliver.
@@ -48,7 +48,7 @@ func (p *piece) place() place {
 	if p.delivered.lostTS > p.progress.ts {
 		replay = maxReplay
 	}
-	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, replay: replay}
+	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, established: p.progress.established, replay: replay}
 }
 
 func newLegHealth(at place) *legHealth {

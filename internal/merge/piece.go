@@ -153,14 +153,14 @@ func (p *piece) read(ctx context.Context) error {
 	return context.Cause(legCtx)
 }
 
-func (p *piece) leg() *pullerv1.Leg {
-	return &pullerv1.Leg{Reader: p.merger.Plan.Reader, Span: p.span.Proto()}
+func (p *piece) leg(at place) *pullerv1.Leg {
+	return &pullerv1.Leg{Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: at.ts, Scanning: at.scanning, Established: at.established}
 }
 
 func (p *piece) request() *pullerv1.ReadRequest {
 	request := &pullerv1.ReadRequest{
-		Leg: p.leg(), ResumeTs: p.progress.ts, Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
-		Rolling: p.merger.Plan.Rolling, MinPageTs: p.progress.highTS, Established: p.progress.established,
+		Leg: p.leg(p.place()), ResumeTs: p.progress.ts, Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
+		Rolling: p.merger.Plan.Rolling, MinPageTs: p.progress.highTS,
 		Remembers: len(p.progress.ahead) > 0 || p.delivered.count() > 0,
 	}
 	for _, step := range p.progress.ahead {

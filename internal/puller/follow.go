@@ -120,7 +120,14 @@ func (p *Puller) assigned(view *cluster.View, subscribed keys.Set) keys.Set {
 	return subscribed.Intersect(view.Owned(p.config.Advertise).Union(awaited).Union(kept))
 }
 
-func (p *Puller) shed() keys.Set { return *cmp.Or(p.shedKeys.Load(), new(keys.Set)) }
+// shed returns the keys of other pullers that this one has no room to follow.
+func (p *Puller) shed() keys.Set {
+	if p.headroom.Room().Full {
+		view := p.member.View()
+		return keys.Set{keys.Everything}.Subtract(view.Owned(p.config.Advertise).Union(view.Awaited(p.config.Advertise)))
+	}
+	return *cmp.Or(p.shedKeys.Load(), new(keys.Set))
+}
 
 // placementSilence returns for how long the placement server has given this puller no timestamp.
 func (p *Puller) placementSilence() time.Duration {

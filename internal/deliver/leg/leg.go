@@ -15,7 +15,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// maxFeedCatchUp is how far back a leg may start a shared feed. Older changes are its own to fetch.
+// maxFeedCatchUp is how far back an established leg may start a shared feed, whose catch-up waits for no spare capacity.
+// Older changes, and a newcomer's, are its own to fetch.
 const maxFeedCatchUp = 2 * time.Minute
 
 // watch is the part of feed.Watch that a leg uses.
@@ -63,7 +64,7 @@ func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), ts: request.ResumeTs}
 	l.out.send, l.out.lock = send, make(chan struct{}, 1)
 	l.sub.Store(sub)
-	l.established.Store(request.Established)
+	l.established.Store(request.Leg.Established)
 	for _, step := range request.Ahead {
 		l.ahead.Raise(keys.FromProto(step.Range), step.Ts)
 	}
@@ -74,8 +75,11 @@ func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest
 // run has the feed follow the leg's keys for as long as it serves them.
 func (l *leg) run(ctx context.Context) error {
 	config := &l.service.config
-	from := l.ts
-	if now := config.Feed.Now(); tso.Sub(now, from) > maxFeedCatchUp {
+	from, now, reach := l.ts, config.Feed.Now(), coldStart
+	if l.established.Load() {
+		reach = maxFeedCatchUp
+	}
+	if tso.Sub(now, from) > reach {
 		from = now
 	}
 	watch := config.Feed.Watch(l.ranges, from, l.sub.Load().PreviousValues)

@@ -29,7 +29,7 @@ type recorder struct {
 }
 
 func newRecorder(t *testing.T, sub *catalog.Subscription, request *pullerv1.ReadRequest) *recorder {
-	sub.Parts, request.Leg = []catalog.Part{{Ranges: subscribed}}, &pullerv1.Leg{Reader: new(pullerv1.Reader)}
+	sub.Parts, request.Leg = []catalog.Part{{Ranges: subscribed}}, &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: request.Leg.GetEstablished()}
 	r := new(recorder)
 	r.leg = newLeg(newService(emptyCatalog{}, nil), sub, request, func(message *pullerv1.ReadResponse) error {
 		r.sent = append(r.sent, message)

@@ -20,8 +20,11 @@ const (
 	coldStart = 3 * time.Second
 	// storeReadPerShard is about what a shard's history costs in slots when all streams want it at once.
 	storeReadPerShard = time.Millisecond
-	// A puller asks this much for work that is another's. One that is full would pass a brief lag on to all of its own streams.
-	calmDetour, crowdedDetour, fullDetour = 300 * time.Millisecond, 3 * time.Second, time.Minute
+	// A puller asks this much for work that is another's.
+	calmDetour, crowdedDetour = 300 * time.Millisecond, 3 * time.Second
+	// shedDelay and its backlog again are asked of every leg, a gateway's too, that would keep a puller following keys that it
+	// has no room for. That sends it to any other log with its changes, but not to the store for many of them.
+	shedDelay = 20 * time.Second
 	// These need only be right enough to compare pullers. A feed brings each change's prewrite, old value and commit.
 	nominalShardBytes, feedBytesPerByte = 16 << 10, 3
 	// hopeless is how many seconds each one behind is said to take where a leg's live changes do not fit.
@@ -39,52 +42,63 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	shards, ranges, ts := s.config.Feed, legRanges(sub, request), request.ProgressTs
 	s.keepLog(ts)
 
-	var delay time.Duration
 	since, resolved := shards.Coverage(ranges, sub.PreviousValues)
+	var delay time.Duration
 	switch {
 	case since == 0: // not followed
-		resolved, delay = tso.Add(shards.Now(), -coldStart), delay+coldStart
+		since, resolved, delay = shards.Now(), tso.Add(shards.Now(), -coldStart), coldStart
 	case resolved <= since:
-		resolved, delay = ts, delay+coldStart
+		resolved, delay = ts, coldStart
 	}
-	if since > ts {
-		delay += tso.Sub(since, ts) + time.Duration(shards.Count(ranges).Total)*storeReadPerShard
+	owed := backlog{behind: max(tso.Sub(resolved, ts), calmDetour)}
+	if since > ts { // however little the log lacks, a catch-up brings everything up to now
+		owed.fromStore = tso.Sub(max(since, resolved), ts)
+		delay += feedBytesPerByte*owed.fromStore + time.Duration(shards.Count(ranges).Total)*storeReadPerShard
 	}
-	if since > ts || since == 0 || request.Scanning {
+	if since > ts || request.Scanning {
 		delay += s.config.PlacementSilence()
 	}
-	detour := calmDetour
-	room := s.config.Room()
+	detour, room := calmDetour, s.config.Room()
 	if room.Crowded {
-		detour, delay = crowdedDetour, delay+s.timeOnSpareCapacity(room, request, ranges, max(tso.Sub(resolved, ts), calmDetour))
+		detour, delay = crowdedDetour, delay+s.timeOnSpareCapacity(room, request, ranges, owed)
 	}
-	if room.Full || s.config.Shed().Overlaps(ranges.Span()) {
-		detour = fullDetour
+	if s.config.Shed().Overlaps(ranges.Span()) {
+		delay += shedDelay + owed.behind
 	}
 	return &pullerv1.ProbeResponse{
 		ResolvedTs: resolved, DelayMs: uint64(delay.Milliseconds()), DetourMs: uint64(detour.Milliseconds()), LayoutVersion: s.config.Layout().Version,
 	}, nil
 }
 
-// timeOnSpareCapacity estimates how long a leg that is so far behind would take to be live here.
-func (s *Service) timeOnSpareCapacity(room headroom.Room, request *pullerv1.Leg, ranges keys.Set, behind time.Duration) time.Duration {
+// backlog is for how long a leg lacks changes, and for how long they would come from the store.
+type backlog struct{ behind, fromStore time.Duration }
+
+// timeOnSpareCapacity estimates how long a leg would take to be live here.
+func (s *Service) timeOnSpareCapacity(room headroom.Room, request *pullerv1.Leg, ranges keys.Set, owed backlog) time.Duration {
 	shards, rate, rivals := s.config.Feed, room.Sends, max(s.config.Sends.Waiting(queue.Page)+s.config.Sends.Waiting(queue.History), s.config.Backfill.Jobs())
 	switch here := s.find(request); {
 	case here == nil:
 		rivals++
-	case here.established.Load():
+	case request.Established:
 		return time.Duration(here.unreadBlocks.Load()) * feed.PublishInterval // it has its live share, and a move would send again what it has sent
 	}
 	var snapshotBytes, changes float64
 	if request.Scanning {
-		rate, snapshotBytes = min(rate, room.Reads), float64(shards.Count(ranges).Total)*nominalShardBytes
+		snapshotBytes = float64(shards.Count(ranges).Total) * nominalShardBytes
+	}
+	if request.Scanning || owed.fromStore > 0 {
+		rate = min(rate, room.Reads)
 	}
 	for _, sample := range shards.Load(ranges) {
 		changes += sample.ChangesPerSecond
 	}
 	live := room.Inbound / feedBytesPerByte * changes / max(shards.ChangesPerSecond(), 1)
 	gain := max(rate/float64(max(rivals, 1))-live, live/hopeless, 1)
-	return admission.Seconds((snapshotBytes + live*behind.Seconds()) / gain)
+	estimate := admission.Seconds((snapshotBytes + live*(owed.behind+feedBytesPerByte*owed.fromStore).Seconds()) / gain)
+	if request.Established { // it gets its live share anywhere, so want of room must not drive it to a copy that costs more
+		return min(estimate, owed.behind+hopeless*calmDetour)
+	}
+	return estimate
 }
 
 // find returns the open leg that a probe is about, or nil.

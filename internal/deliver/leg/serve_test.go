@@ -75,7 +75,8 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 		if mishapWasDue && r.mishap == nil {
 			r.mishapEnded = err
 		}
-		if ends[err]++; !slices.Contains([]error{errCaughtUp, errGap, errFellBehind, errOvertaken, errRefillSent, errRefillLost, errCrashed}, err) {
+		ends[err]++
+		if !slices.Contains([]error{errCaughtUp, errGap, errFellBehind, errOvertaken, errRefillSent, errRefillLost, errCrashed}, err) {
 			t.Fatalf("%v short of the end: %v", tso.Sub(until, r.ts), err)
 		}
 	}
@@ -133,7 +134,8 @@ func (r *reader) age() error {
 		return nil
 	}
 	time.Sleep(2 * time.Millisecond)
-	if r.lived++; r.lived < r.life {
+	r.lived++
+	if r.lived < r.life {
 		return nil
 	}
 	r.lived, r.ahead = 0, nil
@@ -152,7 +154,8 @@ func (r *reader) receiveRows(message *pullerv1.ReadResponse) error {
 		span := keys.FromProto(page.Range)
 		for _, letter := range subscribedLetters {
 			if key := string(letter); r.unscanned.Clip(span).Contains(key) {
-				if r.replaced++; r.latest[key] == 0 || page.Ts < r.latest[key] {
+				r.replaced++
+				if r.latest[key] == 0 || page.Ts < r.latest[key] {
 					return fmt.Errorf("%s: a page at %d has no row, and the last change was at %d", key, page.Ts, r.latest[key])
 				}
 			}
@@ -217,7 +220,8 @@ func TestRollingRowsNeverFollowANewerChange(t *testing.T) {
 			time.Sleep(time.Duration(seed%5) * time.Second)
 			r.readUntil(t, tso.Add(now(), 5*time.Second))
 			replaced += r.replaced
-			if time.Sleep(time.Minute); service.config.Backfill.Gate.Used().Memory != 0 {
+			time.Sleep(time.Minute)
+			if service.config.Backfill.Gate.Used().Memory != 0 {
 				t.Errorf("seed %d: %v is left", seed, service.config.Backfill.Gate.Used())
 			}
 		})
@@ -250,7 +254,7 @@ func TestOnlyEstablishedStreamsGoOnWithNothingToSpare(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
 			service.config.Sends = headroom.NewGate(1e-3, 0)
-			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: now(), Established: established}
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: established}, ResumeTs: now()}
 			defer m.log.Pin(0).Close()
 			time.Sleep(time.Minute)
 			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(*pullerv1.ReadResponse) error { return nil })
@@ -302,10 +306,12 @@ func TestTheLogIsKeptAWhileForALaggardThatAsks(t *testing.T) {
 			m.log.Keep(math.MaxUint64)
 			asked := now()
 			service.keepLog(tso.Add(asked, -lag))
-			if time.Sleep(keepLogFor - time.Second); kept != (m.log.Floor() <= asked) {
+			time.Sleep(keepLogFor - time.Second)
+			if kept != (m.log.Floor() <= asked) {
 				t.Errorf("for a stream %v behind, the log starts %v after its probe", lag, tso.Sub(m.log.Floor(), asked))
 			}
-			if time.Sleep(2 * time.Second); m.log.Floor() <= asked {
+			time.Sleep(2 * time.Second)
+			if m.log.Floor() <= asked {
 				t.Error("the log is still kept")
 			}
 		})

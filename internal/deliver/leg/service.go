@@ -71,7 +71,7 @@ type Config struct {
 	// Room says what the puller has to offer, and PlacementSilence for how long the placement server has not answered it.
 	Room             func() headroom.Room
 	PlacementSilence func() time.Duration
-	// Shed returns the keys that it has no room to stand by for.
+	// Shed returns the keys of other pullers that it has no room to follow.
 	Shed    func() keys.Set
 	Layout  func() *pullerv1.Layout
 	Metrics prometheus.Registerer

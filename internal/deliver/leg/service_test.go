@@ -240,8 +240,8 @@ func TestProbeSaysWhatALegWouldCost(t *testing.T) {
 	}{
 		"the log has it all":         {since: at(-9), resolved: at(2), wantResolved: at(2)},
 		"the feed has only begun":    {since: at(-9), wantResolved: at(0), wantDelay: coldStart},
-		"the keys are not followed":  {wantResolved: tso.Add(at(5), -coldStart), wantDelay: coldStart + cutOff},
-		"the log starts too late":    {since: at(1), resolved: at(2), wantResolved: at(2), wantDelay: time.Second + cutOff},
+		"the keys are not followed":  {wantResolved: tso.Add(at(5), -coldStart), wantDelay: coldStart + feedBytesPerByte*5*time.Second + cutOff},
+		"the log starts too late":    {since: at(1), resolved: at(2), wantResolved: at(2), wantDelay: feedBytesPerByte*2*time.Second + cutOff},
 		"a scan needs the placement": {since: at(-9), resolved: at(2), scanning: true, wantResolved: at(2), wantDelay: cutOff},
 	} {
 		f.config.Feed = covering{Feed: feed.New(feed.Config{Now: at(5)}), since: c.since, resolved: c.resolved}

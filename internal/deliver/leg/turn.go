@@ -106,8 +106,8 @@ type replayPace struct {
 	turns  rate.Sometimes
 	turn   turn
 	behind bool
-	// lastSent is when its last batch went, and firstAtEnd when it first had nothing more to send.
-	lastSent, firstAtEnd time.Time
+	// lastFree is when it last sent without a turn, and firstAtEnd when it first had nothing more to send.
+	lastFree, firstAtEnd time.Time
 }
 
 func newReplayPace(l *leg) *replayPace {
@@ -139,24 +139,34 @@ func (p *replayPace) send(ctx context.Context, batch *pullerv1.ReadResponse, blo
 	}
 }
 
-// await waits for a turn. An established leg has one anyway when freeAfter has passed since its last.
+// await waits for a turn. An established leg goes without when freeAfter has passed since it last did, so its turns are all gain.
 func (p *replayPace) await(ctx context.Context, bytes int, freeAfter time.Duration) error {
 	l := p.leg
-	var latest <-chan time.Time
-	switch {
-	case p.live():
+	if p.live() {
 		return nil
-	case l.established.Load():
-		latest = time.After(freeAfter - time.Since(p.lastSent))
+	}
+	var latest <-chan time.Time
+	if free := p.lastFree.Add(freeAfter); l.established.Load() {
+		defer p.spend(free)
+		if time.Until(free) <= 0 {
+			return nil
+		}
+		latest = time.After(time.Until(free))
 	}
 	p.turns.Do(func() { p.turn = l.changesTurn(l.ranges) })
-	defer func() { p.lastSent = time.Now() }()
 	// An exact snapshot's pages go first, since a slot that they leave idle is lost. A rolling one's wait for its changes.
 	var due time.Time
 	if !l.request.Rolling {
 		due = time.Now().Add(scanWindow)
 	}
 	return l.awaitTurn(ctx, p.turn, due, bytes, latest)
+}
+
+// spend notes a send that was free from then on. Time that it came late is made up, as far as one tick.
+func (p *replayPace) spend(free time.Time) {
+	if late := time.Since(free); late >= 0 {
+		p.lastFree = time.Now().Add(-min(late, feed.PublishInterval))
+	}
 }
 
 // note follows each batch.

@@ -49,7 +49,7 @@ func TestALegNamesAConsumerThatDoesNotRead(t *testing.T) {
 
 func TestARepairGoesBeforeANewcomersOldChanges(t *testing.T) {
 	for established, want := range map[bool]queue.Class{true: queue.History, false: queue.Page} {
-		r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{Established: established})
+		r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Established: established}})
 		if got := r.changesTurn(subscribed).lane.Class; got != want {
 			t.Errorf("established %t: its changes wait as %v", established, got)
 		}
@@ -113,15 +113,18 @@ func (s starting) Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.W
 
 // Everyone who shares the feed would wait for its catch-up.
 func TestALaggardDoesNotStartASharedFeedFarBack(t *testing.T) {
-	for lag, want := range map[time.Duration]time.Duration{10 * time.Second: 10 * time.Second, time.Hour: 0} {
+	for _, c := range []struct {
+		established bool
+		lag, want   time.Duration
+	}{{true, 10 * time.Second, 10 * time.Second}, {true, time.Hour, 0}, {false, time.Second, time.Second}, {false, 10 * time.Second, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			_, service := startModel(t, 1, 1<<30, 0, 0)
 			var from uint64
 			service.config.Feed = starting{service.config.Feed.(feedOf), &from}
-			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, ResumeTs: tso.Add(now(), -lag)}
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: c.established}, ResumeTs: tso.Add(now(), -c.lag)}
 			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(*pullerv1.ReadResponse) error { return context.Canceled })
-			if err := l.run(t.Context()); !errors.Is(err, context.Canceled) || tso.Sub(now(), from) != want {
-				t.Errorf("for a leg %v behind, the feed starts %v ago: %v", lag, tso.Sub(now(), from), err)
+			if err := l.run(t.Context()); !errors.Is(err, context.Canceled) || tso.Sub(now(), from) != c.want {
+				t.Errorf("for %+v, the feed starts %v ago: %v", c, tso.Sub(now(), from), err)
 			}
 		})
 	}
@@ -135,9 +138,11 @@ func TestAPullerAsksMoreForALegTheFullerItIs(t *testing.T) {
 		f.config.Room = func() headroom.Room { return room }
 		return catalogtest.Must(f.Probe(t.Context(), request))
 	}
-	calm, crowded, full := ask(headroom.Room{}), ask(headroom.Room{Crowded: true}), ask(headroom.Room{Crowded: true, Full: true})
-	if calm.DetourMs >= crowded.DetourMs || crowded.DetourMs >= full.DetourMs {
-		t.Errorf("calm, it answers %v; crowded, %v; and full, %v", calm, crowded, full)
+	calm, crowded := ask(headroom.Room{}), ask(headroom.Room{Crowded: true})
+	f.config.Shed = func() keys.Set { return keys.Set{keys.Everything} }
+	// A gateway pays no detour for its own copy, so a shed one must cost more besides.
+	if shed := ask(headroom.Room{Crowded: true}); calm.DetourMs >= crowded.DetourMs || shed.DelayMs <= crowded.DelayMs+crowded.DetourMs {
+		t.Errorf("calm, it answers %v; crowded, %v; and with the slice shed, %v", calm, crowded, shed)
 	}
 }
 

@@ -397,7 +397,9 @@ type Leg struct {
 	// In a probe: the stream's progress in span. If that is far behind, the puller keeps its log for a while.
 	ProgressTs uint64 `protobuf:"varint,3,opt,name=progress_ts,json=progressTs,proto3" json:"progress_ts,omitempty"`
 	// In a probe: whether some of its snapshot is still to be read.
-	Scanning      bool `protobuf:"varint,4,opt,name=scanning,proto3" json:"scanning,omitempty"`
+	Scanning bool `protobuf:"varint,4,opt,name=scanning,proto3" json:"scanning,omitempty"`
+	// The stream has been live, so its changes go before any newcomer's work.
+	Established   bool `protobuf:"varint,5,opt,name=established,proto3" json:"established,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *Leg) GetProgressTs() uint64 {
 func (x *Leg) GetScanning() bool {
 	if x != nil {
 		return x.Scanning
+	}
+	return false
+}
+
+func (x *Leg) GetEstablished() bool {
+	if x != nil {
+		return x.Established
 	}
 	return false
 }
@@ -524,8 +533,6 @@ type ReadRequest struct {
 	// Reads them beside the changes, each page as of the leg's progress, once that is min_page_ts or more.
 	Rolling   bool   `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	MinPageTs uint64 `protobuf:"varint,10,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
-	// The stream has been live, so its changes go before any newcomer's work.
-	Established bool `protobuf:"varint,11,opt,name=established,proto3" json:"established,omitempty"`
 	// The stream has had changes above resume_ts from an earlier leg. A consumer's new stream has not.
 	Remembers     bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -602,13 +609,6 @@ func (x *ReadRequest) GetMinPageTs() uint64 {
 		return x.MinPageTs
 	}
 	return 0
-}
-
-func (x *ReadRequest) GetEstablished() bool {
-	if x != nil {
-		return x.Established
-	}
-	return false
 }
 
 func (x *ReadRequest) GetRemembers() bool {
@@ -861,16 +861,17 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"\xa1\x01\n" +
+	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"\xc3\x01\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
 	"\vprogress_ts\x18\x03 \x01(\x04R\n" +
 	"progressTs\x12\x1a\n" +
-	"\bscanning\x18\x04 \x01(\bR\bscanning\"G\n" +
+	"\bscanning\x18\x04 \x01(\bR\bscanning\x12 \n" +
+	"\vestablished\x18\x05 \x01(\bR\vestablished\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xbe\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xa2\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x12\x1b\n" +
 	"\tresume_ts\x18\x02 \x01(\x04R\bresumeTs\x122\n" +
@@ -878,9 +879,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\n" +
-	" \x01(\x04R\tminPageTs\x12 \n" +
-	"\vestablished\x18\v \x01(\bR\vestablished\x12\x1c\n" +
-	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x05\x10\t\"\x82\x03\n" +
+	" \x01(\x04R\tminPageTs\x12\x1c\n" +
+	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\x82\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
