@@ -13,8 +13,8 @@ const (
 	openingRate = 16 << 20
 	// After a queue has formed, bulk work gets safeShare of what live work leaves.
 	safeShare = 0.8
-	// Each second the share's logarithm grows by creep, and by haste times its size.
-	// So it lingers at what was last left over, and crosses any other ground quickly.
+	// Each second the share's logarithm grows by haste times its size, so it lingers at what was last left over, and crosses any other
+	// ground quickly. The rate also grows by creep of the capacity, or a hiccup that made live work seem to be all would be hard to disprove.
 	creep, haste = 0.02, 0.7
 	// While it stands, bulk work also leaves drain of the capacity for each target that it is over.
 	drain = 0.04
@@ -27,6 +27,8 @@ const (
 	quantumTime, minQuantum = 30 * time.Millisecond, 4 << 10
 	// scarceFor is how many steps a resource counts as scarce after it was full.
 	scarceFor = 150
+	// Repairs that get less than repairShare of live work's bytes are starved. A consumer's restart is over within starvedFor steps.
+	repairShare, starvedFor = 0.25, 3 * window
 )
 
 // controller finds the rate of bulk work that one resource has room for. It is a pure state machine.
@@ -49,6 +51,8 @@ type controller struct {
 	stepsSinceFull int
 	// overloadedSteps counts those in which the queue stood, or the backlog grew, with bulk work at its floor.
 	overloadedSteps int
+	// starvedSteps is by how many those in which repairs were starved have lately outnumbered the others.
+	starvedSteps int
 }
 
 func newController(target time.Duration, least float64) *controller {
@@ -67,13 +71,14 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	delay, growing := max(queue, backlog/backlogTargets), backlog > c.backlog
 	wasQueued := c.delay > c.target
 	c.delay, c.backlog = delay, backlog
-	c.stepsSinceFull++
+	c.stepsSinceFull, c.starvedSteps = c.stepsSinceFull+1, max(c.starvedSteps-1, 0)
 	if delay <= c.target {
 		if c.capacity > 0 && slices.Min(c.totals[:])*safeShare > c.capacity { // the last queue had some other cause
 			c.capacity, c.share, c.stepsSinceFull = 0, openingRate/c.floor(), scarceFor
 		}
 		if !c.scarce() || 2*c.bulk > c.rate { // a rate that goes unused proves nothing
-			c.share *= math.Exp((creep + haste*math.Abs(math.Log(c.share))) * step.Seconds())
+			c.share *= math.Exp(haste * math.Abs(math.Log(c.share)) * step.Seconds())
+			c.share += creep * step.Seconds() * max(c.capacity/c.spare(), 1)
 		}
 		c.rate = max(min(c.share*c.spare(), c.proven), c.floor())
 		c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0
@@ -86,6 +91,13 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.rate = max(min(c.spare()*c.share, c.leftOf(c.peak()))-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor())
 	if c.rate == c.floor() && (queue > c.target || growing) {
 		c.overloadedSteps++
+	}
+}
+
+// heldRepairs follows a step after which repairs wait for the resource, at a gate whose link carries so much.
+func (c *controller) heldRepairs(bulk, live float64) {
+	if c.scarce() && bulk < live*repairShare {
+		c.starvedSteps = min(c.starvedSteps+2, starvedFor+window) // one is for the step's own decrement
 	}
 }
 
@@ -113,3 +125,8 @@ func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }
 
 // overloaded reports whether live work alone does not fit.
 func (c *controller) overloaded() bool { return c.overloadedSteps >= window }
+
+// crowdsOutEstablished reports whether established subscriptions suffer: live work does not fit, or leaves their repairs next to nothing.
+func (c *controller) crowdsOutEstablished() bool {
+	return c.overloaded() || c.starvedSteps >= starvedFor
+}

@@ -12,6 +12,8 @@ type link struct {
 	random         *rand.Rand
 	capacity, live float64
 	queuedBytes    float64
+	// hiccupEvery, unless 0, is the mean number of steps between delays of some other cause. hiccup is how many that has left.
+	hiccupEvery, hiccup int
 }
 
 func newLink(seed uint64, capacity, liveShare float64) *link {
@@ -27,7 +29,11 @@ func (l *link) run(length time.Duration) (share float64, longest time.Duration) 
 		passed := min(offered, l.capacity*step.Seconds())
 		l.queuedBytes, bulkBytes = offered-passed, bulkBytes+bulk*step.Seconds()
 		delay := time.Duration(l.queuedBytes / l.capacity * float64(time.Second))
-		l.step(delay, delay, passed/step.Seconds()-bulk, bulk)
+		l.hiccup--
+		if l.hiccupEvery > 0 && l.random.IntN(l.hiccupEvery) == 0 {
+			l.hiccup = 2
+		}
+		l.step(delay+time.Duration(max(min(l.hiccup, 1), 0))*2*linkTarget, delay, passed/step.Seconds()-bulk, bulk)
 		longest = max(longest, delay)
 	}
 	return bulkBytes / length.Seconds() / (l.capacity - l.live), longest
@@ -40,6 +46,19 @@ func TestBulkWorkTakesWhatIsLeftAndLittleMore(t *testing.T) {
 		l.run(20 * time.Second)
 		if share, longest := l.run(2 * time.Minute); share < 0.85 || longest > 100*time.Millisecond || l.overloaded() || !l.scarce() {
 			t.Fatalf("seed %d: beside %.0f of %.0f bytes a second, it took %.2f of the rest and queued for %v", seed, l.live, l.capacity, share, longest)
+		}
+	}
+}
+
+func TestHiccupsOfTheMachineLeaveBulkWorkMostOfWhatIsLeft(t *testing.T) {
+	for seed := range uint64(20) {
+		l := newLink(seed, 30e6, 0.8)
+		l.hiccupEvery = 20
+		for range 3 { // with nothing but live work, so that it seems to fill the link
+			l.step(2*linkTarget, 0, l.live, 0)
+		}
+		if share, _ := l.run(time.Minute); share < 0.6 {
+			t.Errorf("seed %d: it took %.2f of the rest", seed, share)
 		}
 	}
 }
@@ -62,7 +81,8 @@ func TestAQueueOfAnotherCauseIsForgottenOnceMoreHasPassed(t *testing.T) {
 		l.step(5*linkTarget, 0, l.live, 0)
 	}
 	l.live = 50e6
-	if l.run(1500 * time.Millisecond); l.rate < openingRate || l.scarce() {
+	l.run(1500 * time.Millisecond)
+	if l.rate < openingRate || l.scarce() {
 		t.Errorf("the rate is %.0f and scarce is %t", l.rate, l.scarce())
 	}
 }
@@ -72,7 +92,8 @@ func TestReadsThatArriveAfterTheyAreChargedCostNoRate(t *testing.T) {
 	for range 10 {
 		c.step(0, 0, -20e6, 20e6)
 		for range 5 {
-			if c.step(0, 0, 4e6, 0); c.rate < openingRate {
+			c.step(0, 0, 4e6, 0)
+			if c.rate < openingRate {
 				t.Fatalf("with no queue the rate fell to %.0f", c.rate)
 			}
 		}
@@ -81,12 +102,32 @@ func TestReadsThatArriveAfterTheyAreChargedCostNoRate(t *testing.T) {
 
 func TestOverloadIsSaidWhileLiveWorkAloneQueues(t *testing.T) {
 	l := newLink(1, 100e6, 1.2)
-	if l.run(5 * time.Second); !l.overloaded() || l.rate != l.floor() {
+	l.run(5 * time.Second)
+	if !l.overloaded() || l.rate != l.floor() {
 		t.Errorf("with too much live work, the rate is %.0f and overloaded is %t", l.rate, l.overloaded())
 	}
 	l.live = 80e6
-	if l.run(10 * time.Second); l.overloaded() {
+	l.run(10 * time.Second)
+	if l.overloaded() {
 		t.Error("the overload has not ended with the queue")
+	}
+}
+
+func TestRepairsThatAreLeftNextToNothingCountAsSuffering(t *testing.T) {
+	for liveShare, want := range map[float64]bool{0.5: false, 0.9: true} {
+		l := newLink(1, 100e6, liveShare)
+		l.run(20 * time.Second)
+		for range 2 * starvedFor {
+			l.run(step)
+			l.heldRepairs(l.bulk, l.controller.live)
+		}
+		if l.crowdsOutEstablished() != want || l.overloaded() {
+			t.Errorf("with live work at %.1f of the link, they suffer: %t; overloaded: %t", liveShare, l.crowdsOutEstablished(), l.overloaded())
+		}
+		l.run(2 * time.Second)
+		if l.crowdsOutEstablished() {
+			t.Error("that has not ended with the repairs")
+		}
 	}
 }
 
@@ -97,7 +138,8 @@ func TestStandbysAreShedUntilTheLoadFitsAndComeBack(t *testing.T) {
 	run := func(length time.Duration, room int) (overloads int) {
 		for range length / step {
 			overloaded := slices-s.shed > room
-			if s.step(overloaded, true, slices); overloaded {
+			s.step(overloaded, true, slices)
+			if overloaded {
 				overloads++
 			}
 		}
@@ -106,7 +148,8 @@ func TestStandbysAreShedUntilTheLoadFitsAndComeBack(t *testing.T) {
 	if overloads := run(30*time.Minute, 3); overloads > 20 || s.shed == slices {
 		t.Errorf("in half an hour it was overloaded %d times, and %d are shed", overloads, s.shed)
 	}
-	if run(maxCalm+slices*minCalm, slices); s.shed != 0 {
+	run(maxCalm+slices*minCalm, slices)
+	if s.shed != 0 {
 		t.Errorf("%d are still shed", s.shed)
 	}
 }

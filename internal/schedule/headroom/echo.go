@@ -63,6 +63,7 @@ func timeOneNode(ctx context.Context, echo Echo, trip *atomic.Pointer[roundTrip]
 	if err != nil {
 		return
 	}
+	var before time.Duration
 	for shortest := time.Duration(math.MaxInt64 / 2); wait.Sleep(ctx, step/2); {
 		limited, cancel := context.WithTimeout(ctx, echoPatience)
 		began := time.Now()
@@ -73,6 +74,8 @@ func timeOneNode(ctx context.Context, echo Echo, trip *atomic.Pointer[roundTrip]
 			return
 		}
 		shortest = min(shortest+step/2/forgetShortest, took)
-		trip.Store(&roundTrip{shortest: shortest, delay: took - shortest})
+		// Only a queue that both met is standing. A burst of live work, or a late wake-up, delays one.
+		trip.Store(&roundTrip{shortest: shortest, delay: max(min(took, before)-shortest, 0)})
+		before = took
 	}
 }

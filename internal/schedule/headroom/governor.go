@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,9 +52,7 @@ type Governor struct {
 	mu                            sync.Mutex
 	inbound, outbound, processors resource
 	standbys                      shedder
-	// repairWait is for how many steps on end established subscriptions have waited to read history.
-	repairWait int
-	last       totals
+	last                          totals
 }
 
 // resource is a controller with the figures that a status shows.
@@ -60,10 +60,10 @@ type resource struct {
 	*controller
 	name string
 	link bool
-	// use is a running mean of all that is used, live work included. limit is its highest since live work alone was last too much, or 0 if it has never been full.
+	// use is a running mean of all that is used, live work included. limit is its highest since live work alone was last too much, or 0 if no capacity is known.
 	use, limit float64
-	// usual is a long mean of the rate.
-	usual float64
+	// These are long means of the rate, and of live work.
+	usual, usualLive float64
 }
 
 // totals is the counters at one step.
@@ -100,7 +100,7 @@ func (g *Governor) Run(ctx context.Context) {
 func (g *Governor) step() {
 	now := totals{at: time.Now(), readBytes: g.Reads.Used().Bytes, sentBytes: g.Sends.Used().Bytes, processorTime: processorTime()}
 	in, out := g.config.Sockets.sense()
-	inDelay, outDelay, slices := g.config.InboundDelay(), out.backlog(), g.config.Standbys()
+	inDelay, outDelay, standbys := g.config.InboundDelay(), out.backlog(), g.config.Standbys()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -131,26 +131,27 @@ func (g *Governor) step() {
 	g.last = now
 	g.limitLocked(g.Reads, &g.inbound)
 	g.limitLocked(g.Sends, &g.outbound)
-	g.shedLocked(slices)
+	g.shedLocked(standbys)
 }
 
 // shedLocked answers a full outbound link too, since a tunnel or a virtual card may have one limit for both directions.
-func (g *Governor) shedLocked(slices int) {
+func (g *Governor) shedLocked(standbys int) {
 	before, in := g.standbys.shed, &g.inbound
-	g.repairWait = (g.repairWait + 1) * min(g.Reads.Waiting(queue.History), 1)
-	overloaded := g.overloadedLocked() || in.scarce() && g.repairWait > scarceFor/2
+	repairing := g.Reads.Waiting(queue.History)+g.Sends.Waiting(queue.History) > 0
 	// A puller owns about as many slices as it stands by for. One that comes back must leave as much again for bulk work.
-	fits := !in.scarce() || in.spare() > 2*in.live/float64(max(2*slices-before, 1))
-	g.standbys.step(overloaded, fits, slices)
+	fits := !in.scarce() || in.spare() > 2*in.live/float64(max(2*standbys-before, 1))
+	g.standbys.step(slices.ContainsFunc(g.resources(), (*resource).crowdsOutEstablished), fits && !repairing, standbys)
 	if g.standbys.shed != before {
-		in.overloadedSteps, g.outbound.overloadedSteps, g.processors.overloadedSteps, g.repairWait = 0, 0, 0, 0
-		g.config.Logger.Warn("changed how many standby slices are shed for want of capacity", "shed", g.standbys.shed, "of", slices)
+		for _, r := range g.resources() {
+			r.overloadedSteps, r.starvedSteps = 0, 0
+		}
+		g.config.Logger.Warn("changed how many standby slices are shed for want of capacity", "shed", g.standbys.shed, "of", standbys)
 		g.ShedChanged.Raise()
 	}
 }
 
-func (g *Governor) overloadedLocked() bool {
-	return g.inbound.overloaded() || g.outbound.overloaded() || g.processors.overloaded()
+func (g *Governor) resources() []*resource {
+	return []*resource{&g.inbound, &g.outbound, &g.processors}
 }
 
 // withLoss takes lost packets for a queue, since a policer or a small buffer drops what it would have delayed.
@@ -164,8 +165,12 @@ func (r *resource) withLoss(queue time.Duration, f flow) time.Duration {
 // note follows a step, in which so much was used in all.
 func (r *resource) note(use float64) {
 	r.usual += (r.rate - r.usual) / (4 * window)
+	r.usualLive += (r.live - r.usualLive) / (2 * window)
 	r.use += (use - r.use) / window
-	if r.overloaded() || (r.stepsSinceFull == 0 || r.limit != 0) && r.use > r.limit {
+	switch {
+	case r.capacity == 0:
+		r.limit = 0
+	case r.overloaded() || r.use > r.limit:
 		r.limit = r.use
 	}
 }
@@ -175,6 +180,9 @@ func (g *Governor) limitLocked(gate *Gate, link *resource) {
 	tightest := link
 	if g.processors.scarce() && (g.processors.rate < link.rate || !link.scarce()) {
 		tightest = &g.processors
+	}
+	if gate.Waiting(queue.History) > 0 {
+		tightest.heldRepairs(link.bulk, link.live)
 	}
 	var shortage string // a rate that is only growing is soon enough
 	switch {
@@ -209,8 +217,8 @@ func (g *Governor) Room() Room {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return Room{
-		Crowded: g.inbound.scarce() || g.outbound.scarce() || g.processors.scarce(),
-		Full:    g.overloadedLocked(),
+		Crowded: slices.ContainsFunc(g.resources(), (*resource).scarce),
+		Full:    slices.ContainsFunc(g.resources(), (*resource).overloaded),
 		Reads:   min(g.inbound.usual, g.processors.usual), Sends: min(g.outbound.usual, g.processors.usual), Inbound: g.inbound.live,
 	}
 }
@@ -230,11 +238,11 @@ func (g *Governor) Report() *fairfeedv1.Headroom {
 
 func (r *resource) report() *fairfeedv1.Headroom_Resource {
 	report := &fairfeedv1.Headroom_Resource{
-		Name: r.name, Use: r.use, LiveUse: r.use, Limit: r.limit, BulkBytesPerSecond: r.bulk,
+		Name: r.name, Use: r.use, LiveUse: r.use, Limit: r.limit, BulkBytesPerSecond: math.Floor(r.bulk),
 		DelaySeconds: r.delay.Seconds(), Scarce: r.scarce(), OverCapacity: r.overloaded(),
 	}
 	if r.link {
-		report.LiveUse = min(max(r.live, 0), r.use)
+		report.LiveUse = min(max(r.usualLive, 0), r.use)
 	}
 	return report
 }
