@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// readsPerSecond is how many small reads the streams of one pacer may take before they are paced. Each costs
-	// a packet, half an acknowledgement and a wake-up, and as much again at the server, whatever it carries.
-	readsPerSecond = 15_000
+	// packetsPerSecond is how many small reads, and changes of a window, the streams of one pacer may take. Each
+	// costs a system call and a wake-up, and as much again at the server, whatever it carries.
+	packetsPerSecond = 15_000
 	maxRest        = 125 * time.Millisecond
 	// A rest costs about as many packets as restMessages would. A stream that gathers denseBytes in one has large packets anyway.
 	restMessages, denseBytes = 4, 48 << 10
@@ -22,7 +22,7 @@ const (
 // it opens the window again. What the server has queued meanwhile then comes in one piece. The zero value is ready.
 type Pacer struct {
 	// Each request excuses one read, for its answer.
-	reads, requests, rest atomic.Int64
+	packets, requests, rest atomic.Int64
 
 	mu       sync.Mutex
 	adjusted time.Time
@@ -32,13 +32,13 @@ type Pacer struct {
 func (p *Pacer) Rest() time.Duration { return time.Duration(p.rest.Load()) }
 
 func (p *Pacer) count() {
-	const readsPerLook = 64
-	if p.reads.Add(1)%readsPerLook == 0 {
+	const packetsPerLook = 64
+	if p.packets.Add(1)%packetsPerLook == 0 {
 		p.adjust(time.Now())
 	}
 }
 
-// adjust scales the rest by how far the reads are from their budget, but by no more than two.
+// adjust scales the rest by how far the packets are from their budget, but by no more than two.
 func (p *Pacer) adjust(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -47,7 +47,7 @@ func (p *Pacer) adjust(now time.Time) {
 		return
 	}
 	p.adjusted = now
-	excess := float64(p.reads.Swap(0)-p.requests.Swap(0)) / period.Seconds() / readsPerSecond
+	excess := float64(p.packets.Swap(0)-p.requests.Swap(0)) / period.Seconds() / packetsPerSecond
 	rest := time.Duration(float64(p.Rest()+time.Millisecond)*min(max(excess, 0.5), 2)) - time.Millisecond
 	p.rest.Store(int64(min(max(rest, 0), maxRest)))
 }
@@ -98,6 +98,7 @@ func (s *Stream) awaitsAnswer() bool {
 
 func (s *Stream) setWindow(bytes uint32) error {
 	s.in.unacknowledged++
+	s.call.Pacer.count()
 	return s.write(func() error {
 		return s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: bytes})
 	})

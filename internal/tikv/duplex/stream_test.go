@@ -240,21 +240,21 @@ func TestAnAnswerIsNotHeldBack(t *testing.T) {
 	})
 }
 
-func TestTheRestFollowsTheReads(t *testing.T) {
+func TestTheRestFollowsThePackets(t *testing.T) {
 	var p Pacer
 	now := time.Now()
 	settle := func(streams float64) time.Duration {
 		for range 40 {
-			// A stream has a read every 8 ms, or about three in each cycle.
-			perSecond := streams / max(p.Rest()/3, 8*time.Millisecond).Seconds()
+			// A stream has a packet every 8 ms, or four in each cycle.
+			perSecond := streams / max(p.Rest()/4, 8*time.Millisecond).Seconds()
 			now = now.Add(time.Second)
-			p.reads.Store(int64(perSecond))
+			p.packets.Store(int64(perSecond))
 			p.adjust(now)
 		}
 		return p.Rest().Round(time.Millisecond)
 	}
 	got := []time.Duration{settle(60), settle(300), settle(5000), settle(100)}
-	if want := []time.Duration{0, 60 * time.Millisecond, maxRest, 0}; !slices.Equal(got, want) {
+	if want := []time.Duration{0, 80 * time.Millisecond, maxRest, 0}; !slices.Equal(got, want) {
 		t.Fatalf("the rests are %v, want %v", got, want)
 	}
 }
