@@ -11,6 +11,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/scenario"
@@ -168,7 +170,17 @@ func encode(key []byte) []byte { return codec.EncodeBytes(nil, key) }
 
 func (c *cluster) regions(start, end []byte) []*pdpb.Region {
 	request := &pdpb.BatchScanRegionsRequest{Header: c.header, Ranges: []*pdpb.KeyRange{{StartKey: start, EndKey: end}}}
-	return must(c.pd.BatchScanRegions(c.ctx, request)).Regions
+	return lookUp(c.ctx, c.pd.BatchScanRegions, request).Regions
+}
+
+// lookUp asks again if placement is stopped in the middle of the call.
+func lookUp[Q, A any](ctx context.Context, call func(context.Context, Q, ...grpc.CallOption) (A, error), request Q) A {
+	for {
+		answer, err := call(ctx, request)
+		if status.Code(err) != codes.Unavailable {
+			return must(answer, err)
+		}
+	}
 }
 
 // regionAt returns the region at a scenario position.
@@ -177,7 +189,7 @@ func (c *cluster) regionAt(position float64) *pdpb.Region {
 }
 
 func (c *cluster) leader(r *pdpb.Region) *grpc.ClientConn {
-	return c.dial(must(c.pd.GetStore(c.ctx, &pdpb.GetStoreRequest{Header: c.header, StoreId: r.Leader.StoreId})).Store.Address)
+	return c.dial(lookUp(c.ctx, c.pd.GetStore, &pdpb.GetStoreRequest{Header: c.header, StoreId: r.Leader.StoreId}).Store.Address)
 }
 
 func (c *cluster) kv(r *pdpb.Region) (tikvpb.TikvClient, *kvrpcpb.Context) {
