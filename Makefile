@@ -4,24 +4,27 @@ PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 STAMP = -X github.com/fairfeed/fairfeed/internal/base/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 
+# Debug information is an eighth of a first build, and only debuggers use it. Tests and the demo share what they compile.
+build test test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s
+
 .PHONY: build demo test test-release test-faults lint generate dist bench clean
 
 # Both programs, into bin/.
 build:
-	go build -ldflags '$(STAMP)' -o bin/ ./cmd/...
+	GOGC=400 go build -ldflags '$(STAMP)' -o bin/ ./cmd/...
 
 # A stand-in store, three pullers and a large scan, until Ctrl-C. File sinks write to bin/files.
 demo: build
 	rm -rf bin/files && mkdir bin/files
 	FAIRFEED_SINK_DIR=bin/files bin/fairfeed-lab up
 
-# Most of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
-# The tests mostly wait, so more run than there are cores. The long ones go first, but for
-# ./test, whose demo takes CPU for as long as it runs.
+# Half of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
+# The tests mostly wait, so more run than there are cores. The long ones go first.
 # They are uncached, since Go cannot see what their child processes depend on.
 test:
-	GOGC=400 go build -ldflags=-s ./...
-	go test -count=1 -timeout 20m -vet=off -p $$(($$(nproc) + 2)) ./cmd/... ./lab/... ./...
+	GOGC=400 go list -export ./... >/dev/null
+	GOGC=400 go test -exec 'env -u GOGC' -count=1 -timeout 20m -vet=off -p $$(($$(nproc) + 2)) -parallel $$(($$(nproc) + 2)) \
+		./cmd/... ./test/sinks ./lab/... ./test ./...
 
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:

@@ -18,6 +18,12 @@ import (
 // backgroundKeys are rows that the demo keeps changing, at both ends of the key space.
 const backgroundKeys = "--range k0000..k0060 --range k7940..k8000"
 
+// focusedWrites replace the demo's, which take a whole core. The background keys change more often under these.
+const focusedWrites = `--set=writes=[
+	{id: shop, range: [0, 8000], changes_per_s: 100, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01},
+	{id: low, range: [0, 60], changes_per_s: 40, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01},
+	{id: high, range: [7940, 8000], changes_per_s: 40, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01}]`
+
 var (
 	// demo is shared, so each test keeps to names and keys of its own.
 	demo      *lab
@@ -41,7 +47,7 @@ func runWithDemo(m *testing.M) error {
 	if out, err := exec.Command("go", "build", "-ldflags=-s", "-o", bin, module+"cmd/...", module+"examples/...").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, out)
 	}
-	if demo, err = startLab(bin); err != nil {
+	if demo, err = startLab(bin, focusedWrites); err != nil {
 		return err
 	}
 	defer demo.stop()

@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 	writer.Quiet()
 	bin = must(os.MkdirTemp("", "fairfeed-sinks-"))
 	defer os.RemoveAll(bin)
-	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/...").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-ldflags=-s", "-o", bin, "../../cmd/...").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("go build: %v\n%s", err, out))
 	}
 	m.Run()
