@@ -2,9 +2,10 @@ package admission
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // Ticket is a snapshot's place in the Line.
@@ -19,8 +20,8 @@ type Ticket struct {
 	Nodes        int
 }
 
-// lane mirrors the scheduler: snapshots within a factor of about eight in size go oldest first, and lanes take turns.
-func (t Ticket) lane() int { return bits.Len64(t.Shards) / 3 }
+// lane is the scheduler's: snapshots within a factor of about eight in size go oldest first, and lanes take turns.
+func (t Ticket) lane() queue.Lane { return queue.BySize(queue.Page, t.Shards) }
 
 func compareAge(a, b Ticket) int {
 	return cmp.Or(a.Accepted.Compare(b.Accepted), cmp.Compare(a.ID, b.ID))
@@ -28,7 +29,7 @@ func compareAge(a, b Ticket) int {
 
 // Line is the unfinished snapshots, in the order that the scheduler serves them. The zero value is empty.
 type Line struct {
-	lanes map[int][]place
+	lanes map[queue.Lane][]place
 	// nodes is about how many the snapshots are spread over.
 	nodes int
 }
@@ -42,7 +43,7 @@ type place struct {
 // NewLine sorts tickets in place.
 func NewLine(tickets []Ticket) Line {
 	slices.SortFunc(tickets, compareAge)
-	line, left := Line{lanes: map[int][]place{}}, map[int]uint64{}
+	line, left := Line{lanes: map[queue.Lane][]place{}}, map[queue.Lane]uint64{}
 	for _, ticket := range tickets {
 		lane := ticket.lane()
 		left[lane] += ticket.Left
