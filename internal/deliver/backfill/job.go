@@ -81,7 +81,7 @@ type Job struct {
 
 // NewJob returns a job that has not started.
 func (p *Pool) NewJob(request Request) *Job {
-	j := &Job{pool: p, request: request, meanBytes: minPageBytes, finished: make(chan *read, batchPages)}
+	j := &Job{pool: p, request: request, meanBytes: minPageBytes, finished: make(chan *read)}
 	j.routes = router{pool: p, request: &j.request, status: &j.status, fresh: request.Ranges}
 	j.outbox = outbox{pool: p, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start

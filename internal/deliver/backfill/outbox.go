@@ -11,8 +11,6 @@ import (
 const (
 	// maxUnsentBytes is how far a job reads ahead of its consumer.
 	maxUnsentBytes = 16 << 20
-	// Pages that are ready together are handed over together, up to batchPages or the size of a batch from the log.
-	batchPages = 128
 	// stalledAfter is how long a receiver may keep a batch before its job stops reading ahead.
 	stalledAfter = time.Second
 )
@@ -67,7 +65,7 @@ func (o *outbox) offer() chan<- []Page {
 func (o *outbox) fillBatch() {
 	for maxBytes := min(changelog.BatchBytes, o.maxBytes()); len(o.reads) > 0; {
 		r := o.reads[0]
-		if r.taken < len(r.result.pages) && (o.batchBytes >= maxBytes || len(o.batch) >= batchPages) {
+		if r.taken < len(r.result.pages) && o.batchBytes >= maxBytes {
 			return
 		}
 		page, ok := r.nextPage()

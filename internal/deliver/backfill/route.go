@@ -45,6 +45,8 @@ type node struct {
 	// ready is those that await their next read, in key order, and reads those that have one.
 	ready []*task
 	reads map[*task]struct{}
+	// lastDue is the latest that any of those has been due.
+	lastDue time.Time
 	// leading ends when the node has failed over, and with it the waits for its slots.
 	leading context.Context
 	depose  context.CancelCauseFunc
@@ -82,6 +84,13 @@ func (r *router) next() *task {
 	idlest.reads[t] = struct{}{}
 	if t.due.IsZero() {
 		t.since, t.due = r.request.Clock(t.number)
+	}
+	if t.due.After(idlest.lastDue) {
+		idlest.lastDue = t.due
+	}
+	// A node's last shards take turns, and so end together. In key order the very last would be read alone, beside idle slots.
+	if len(idlest.ready) == 0 && len(r.fresh) == 0 {
+		t.due = idlest.lastDue
 	}
 	return t
 }
