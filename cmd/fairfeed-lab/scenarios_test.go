@@ -14,14 +14,26 @@ import (
 var quickScenarios = []string{
 	"abandoned-transaction", "changing-replica", "crash-in-scan", "history-gone", "idle-leader-change", "large-rows",
 	"metadata-outage", "newcomers", "out-of-order", "over-capacity", "silent-shards",
-	"store/empty", "store/imports", "store/odd-routes", "store/pipelined", "store/r-keys",
+	"store/empty", "store/imports", "store/odd-routes", "store/pipelined", "store/r-keys", "store/r-keys-without-pause",
 }
 
-func TestQuickScenarios(t *testing.T) {
+func skipOnFewCores(t *testing.T) {
 	const minCores = 8
 	if testing.Short() || runtime.GOMAXPROCS(0) < minCores && os.Getenv("CI") != "true" {
 		t.Skipf("it takes minutes on fewer than %d cores; set CI=true to play it all the same", minCores)
 	}
+}
+
+// The member of PD that the pullers were started with leaves, and its etcd with it. A subscription is created afterwards.
+func TestPullersFollowPlacementsMembers(t *testing.T) {
+	skipOnFewCores(t)
+	t.Parallel()
+	lab(t, 0, "run", "../../scenarios/store/replaced-placement.yaml", "--only", "safety,live,drained",
+		"--set", "timeline.0.for_s=17", "--set", "timeline.1.at_s=19", "--set", "drain_s=120", "--set", "wall_limit_s=240")
+}
+
+func TestQuickScenarios(t *testing.T) {
+	skipOnFewCores(t)
 	for _, name := range quickScenarios {
 		t.Run(name, func(t *testing.T) {
 			// Its store keeps ten seconds of history, which a consumer that is short of CPU would outlive.

@@ -32,6 +32,38 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// TestSimulationOfShedLocks keeps one key busy with pipelined transactions on a shard that is mostly live, and often sheds that.
+func TestSimulationOfShedLocks(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simulate(t, 6*seed+5, func(s *simulation) {
+				for step := range 4000 {
+					if step%500 == 0 {
+						s.heal()
+					}
+					switch n, node := s.dice.IntN(100), s.store.anyNode(); {
+					case n < 30:
+						s.store.write(modelKey(0))
+					case n < 85:
+						s.store.publishResolved(node)
+					case n < 98:
+						limit := s.memoryLimit
+						s.memoryLimit = 0
+						s.shed()
+						s.memoryLimit = limit
+					default:
+						s.step()
+					}
+					for node := uint64(1); node <= modelNodes && s.dice.IntN(8) > 0; node++ {
+						s.exchange(node)
+					}
+					s.check()
+				}
+			})
+		})
+	}
+}
+
 // simulate plays a history and heals it. One seed in three has little memory, and one in two has pipelined transactions.
 func simulate(t *testing.T, seed uint64, play func(*simulation)) {
 	memoryBytes := int64(plentyOfMemory)
@@ -232,7 +264,7 @@ func (s *simulation) heal() {
 	for len(s.asked) > 0 {
 		s.routerStep()
 	}
-	s.directory = m.shards
+	s.directory = slices.Clone(m.shards)
 	for n := range modelKeys {
 		for key := modelKey(n); m.locks[key].StartTS != 0; {
 			m.write(key)
