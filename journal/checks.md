@@ -180,4 +180,4 @@ The campaign still leaves out `task_wait`: a 68 s run cannot break a bound of te
 `store/pipelined-in-faults.yaml` delivered a wrong value in 3 runs of 17. The stand-in could miss a flush; with that mended, 1 run of 20 did.
 A heartbeat could then still settle which flush came last (`03c8417`). Since that fix, 23 runs have been right, seed 191 among them.
 
-That is weak evidence. Conflicts hold the watermark for most of a run, so one checked only 12 rows. Three more runs never ended: the lab's writers stayed in `writer.Flush`, probably waiting for each other's locks.
+That was weak evidence, and there were two more wrong answers. See [pipelined.md](pipelined.md).

@@ -32,11 +32,11 @@ This was read in tikv/tikv `8e964719db0d`, and has not been run on a real TiKV.
   The pieces on either side are registered as usual, and are polled only for ten seconds after a write has ended their registration.
 
 A shard can then be registered twice on one stream, so the piece below `r` sets the top bit of its request id.
-`Store.History` resumes at the key where a write ended it. Without that a backlog that takes longer to send than the pause between two writes is never read.
+`Store.History` resumes at the key where a write ended it, and after three such ends [reads the versions as they are stored](#when-no-catch-up-can-finish).
 
 ## Results
 
-On a machine with a load of 60 to 200 on 32 cores, one run each, so the figures are rough.
+With catch-ups alone. On a machine with a load of 60 to 200 on 32 cores, one run each, so the figures are rough.
 
 | `r-keys-beside-a-heavy-writer.yaml`: a fatal write every 8 ms | Lag p99 from 10 s on |
 |---|---|
@@ -51,13 +51,27 @@ On a machine with a load of 60 to 200 on 32 cores, one run each, so the figures 
 | Idle shards rest for one resolved interval | 116 s | 1.1 s | 0.23 s |
 | Idle shards in a crowd rest for a second | 79 s | 1.8 s; 6.4 s in a run that got only 30 s of CPU | 0.23 s |
 
-## What no client can do
+## When no catch-up can finish
 
-A catch-up makes progress only between two writes to the shard's `r` keys. It must start in that time, and send one key's whole unread history,
-which comes newest first. Otherwise the shard's watermark stands still until the writes pause, and status says why. Nothing is lost.
-A real catch-up takes longer to start than the stand-in's, so expect that limit at tens of writes a second to one shard, not hundreds.
-`MvccGetByKey` could read a hot key without a registration. It was not built, since it cannot find which keys changed.
+A catch-up makes progress only between two writes to the shard's `r` keys. It must start in that time, and send one key's whole unread history.
+On a real TiKV that would fail at tens of writes a second to one shard, and the watermark stood still until they paused.
+
+| Way round it | Verdict |
+|---|---|
+| Compare two snapshots | No. It misses a put and a delete between them, and a value written twice |
+| `MvccGetByKey` | It cannot find which keys changed |
+| `RawScan` of the column family `write`, keys only, and then a scan for each changed key | Built first, and not committed. A round trip for each key fell behind: lag of 8.1 s |
+| **`RawScan` of `write` with its records, and `RawBatchGet` of long values** | Chosen: 0.57 s |
+
+The figures are lag p99 from 10 s on in `store/r-keys-without-pause.yaml` (1,000 writes a second, 600 of them to one key; a catch-up needs 200 ms to start), one run each on a shared machine.
+
+With API version 1 a raw read may name any column family (`rawkv_cf` in `src/storage/mod.rs`, at head and in 8.5.7), and a record's format is in `components/txn_types/src/write.rs`.
+That format is on disk, so it is stable, but it is no documented API, and the stand-in's side was written from the same reading. A record that cannot be decoded is an error, never a skipped change.
+
+The price is that such a poll fetches every version in the piece, where a catch-up filters by time in the node. For a full shard of short rows that is up to 256 MiB a poll, at low priority.
 
 ## What we got wrong
+
+This page said that no client could get past writes without pause. It had looked only at the transactional API.
 
 The first runs passed even with a 30 ms catch-up. A stand-in node with no registration applied its writes only every 50 ms, so catch-ups slipped between them.

@@ -55,5 +55,21 @@ what lets a quiet catch-up wait a minute.
 | `tombstone-catch-up.yaml`, live at | 23.2 to 23.4 s, over a floor of 23 |
 | `store/tikv-rounds.yaml`, lag added to the store's (one seed) | 0.02 s |
 
-The price: a connection that is silently lost costs 15 s rather than 1 to 11, and a registration that a node loses before its catch-up ends costs 60 s rather than 10.
+The price: a connection that is silently lost costs 15 s rather than 1 to 11.
 A shard that goes silent after its catch-up is noticed as before.
+
+## A catch-up that is lost
+
+A flat minute for a quiet catch-up froze a slice for that minute whenever a shard was silenced during a puller's restart, twice in one four-minute chaos run.
+
+- **A second catch-up beside the first** (not built). It needs a slot, and silence at a cold start can take all of the node's. It also doubles the work of a node that is merely slow.
+- **Restart each one once after 5 s** (not built). It needs no evidence, and costs every catch-up on a slow node 5 s.
+- **Judge it by the node's others.** Built. It may be quiet for five times the longest recent catch-up there, at least 5 s, plus however far the stream is behind.
+  With none to go by, or after one stall, it gets the minute or more.
+
+| `silence-in-catch-up.yaml`, one run each | A flat minute | By the node's others |
+|---|---|---|
+| A new subscription is live | Not by 59 s | At 8.8 s |
+| Lag 16 to 19 s after silence in a restart | 37 s | 0.21 s |
+
+The price: a shard full of tombstones among quick ones is restarted once, which costs it 5 s.

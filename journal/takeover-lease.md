@@ -27,10 +27,32 @@ A crashed client's connection closes, which releases them.
 
 Each head is written together with one fixed key. Twice a second a puller reads that key's revision, and checks that its watch has got that far.
 
-Without etcd it asks its peers. One that has etcd will do. If none has, all must answer, since a takeover is known to some puller before its consumer gets a row.
+Without etcd it asks its peers, which are then its witnesses. One that has etcd will do. If none has, each must say so.
 A silent peer is the hard case: "etcd is down and the peer is dead" looks the same as "I am cut off". The rule is to stop granting, unless the peer's last word was that it had lost etcd too.
-That gives a right answer under any one fault, and keeps the outage scenario's lag at 0.24 s. It can be wrong when both lose etcd, then each other, and one regains it.
-Always stopping would close that gap and fail the scenario. Never stopping would be wrong after a single partition.
+That keeps the outage scenario's lag at 0.23 s. Always stopping would fail the scenario, and never stopping would be wrong after a single partition.
+
+## Pullers that go on without etcd
+
+That rule alone gave wrong answers. Pullers lose etcd together and then each other, and one regains it; or a puller starts while the others have lost it.
+A takeover then succeeds on one side while the other goes on granting. Neither side can tell a dead puller from a hidden one, so one of them must wait. These were compared on paper.
+
+| Option | Why not |
+|---|---|
+| Grant only with etcd, on a long lease | The simplest. But after any crash of a puller, every takeover waits for that lease |
+| Grant with a majority, for ever | When most pullers die and come back at new addresses, no takeover ever finishes. Two pullers have no majority |
+| Grant for a minute, and wait that out only where no witness can say better | Chosen |
+
+Each puller that may grant has an entry in etcd, on a lease of a minute, and grants nothing a minute after it last renewed that. A successor asks every entry's puller.
+
+- The entry names the puller's witnesses, each by the id of its own entry. A witness that tells anyone that it has lost etcd takes a new id afterwards, and so does one that restarts.
+  So if a witness answers the successor under the id that the silent puller names, that puller cannot be granting behind its back, and 5 s are enough. That is every single crash, pause or partition.
+- The entry also has the revision whose takeovers the puller has known of for 5 s. Without it, a consumer that only reconnects after a restart would wait for a dead puller.
+- A puller that finds another's entry at its address has crashed. It counts its former leases as in use for 5 s.
+
+The price is time: rows stop after a minute without etcd, and a takeover can wait a minute when a lone puller has crashed and its successor has another address.
+It assumes that one address is one process at a time. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` plays five such partitions.
+
+A closed connection is still taken for a crash, or crashes would delay successors. A consumer that freezes as its connection is reset needs the check of timestamps, as it does for its row in hand.
 
 ## Stopping in the midst of an event
 
@@ -51,7 +73,7 @@ Three runs each, on a machine with several times more work than cores, so these 
 |---|---|---|
 | Renewing 50,000 leases at one puller | 39 to 61 ms a second | `go test ./internal/control/lease -bench Renew` |
 | Reading a row in the Go client | 61 to 64 ns, against 18 to 29 ns for a peek | `go test ./client -bench Changes` |
-| etcd | Two small reads a second for each puller | |
+| etcd | For each puller, four reads and two renewals a second, and a write at most every 5 s while there are takeovers | |
 
 `fairfeed consume NAME --ack --take-over --until now` on three pullers, once for each predecessor:
 
@@ -66,9 +88,8 @@ The clock is most of the cost of a row. A flag set by a timer would be cheaper, 
 - The history check caught a row handed out 1 ms after the successor's first. A puller had been sent SIGTERM and had left the membership with leases outstanding, so nobody asked it.
   It now sends its clients away before it leaves. A closed connection also releases only after 0.25 s, for the row in hand.
 - It caught the same after a 5 s pause of etcd (seed 1220). The pullers had gone on granting on each other's word, and their memberships lapsed as etcd woke, so again nobody was asked.
-  A puller that has vouched for a peer within a term now makes successors wait out the whole of it.
+  The first cure, to wait after vouching for a peer, was forgotten in a restart. The entries above replace it.
 - A puller that had lost touch ended the call. That released leases which a client beyond the same partition still relied on. It now answers with a lease of no length, and the client hangs up.
 - One second to answer a renewal was too little on a machine with several times more work than cores. It is two.
 - An acknowledgement could race a takeover's write to the catalog (seed 2111). A test now plays that race.
-
-A puller forgets on restart that it has vouched for a peer. No run has shown harm from it.
+- Sessions count from the physical part of a timestamp, which PD moves every 50 ms, so a delete and a create within one tick repeated them. A delete now waits for the next tick.
