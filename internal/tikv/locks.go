@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	locksPerScan     = 4096
+	// recordsPerScan is for locks and commit records, each a few hundred bytes at most.
+	recordsPerScan   = 4096
 	resolveBackoffMS = 5000
 )
 
@@ -61,7 +62,7 @@ func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []
 		return nil, rest, err
 	}
 	response, err := tikvpb.NewTikvClient(conn).KvScanLock(ctx, &kvrpcpb.ScanLockRequest{
-		Context: route.context(), MaxVersion: ts, Limit: locksPerScan,
+		Context: route.context(), MaxVersion: ts, Limit: recordsPerScan,
 		StartKey: []byte(route.Range.Start), EndKey: route.Range.EndBytes(),
 	})
 	switch {
@@ -73,7 +74,7 @@ func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []
 		return nil, rest, &writeInFlightError{response.Error.Locked.LockVersion}
 	case response.Error != nil:
 		return nil, rest, fmt.Errorf("the store refused a scan for locks: %v", response.Error)
-	case len(response.Locks) >= locksPerScan:
+	case len(response.Locks) >= recordsPerScan:
 		rest = keys.Range{Start: keys.Next(string(response.Locks[len(response.Locks)-1].Key)), End: route.Range.End}
 	}
 	return slices.DeleteFunc(response.Locks, func(l *Lock) bool { return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del }), rest, nil

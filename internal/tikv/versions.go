@@ -23,8 +23,8 @@ const (
 	putRecord, deleteRecord, shortValueIs = 'P', 'D', 'v'
 )
 
-// A record is a few hundred bytes at most, and a long value may be megabytes.
-const recordsPerScan, valuesPerGet = 4096, 8
+// valuesPerGet is few, since a long value may be megabytes.
+const valuesPerGet = 8
 
 var errBadRecord = errors.New("the store holds a version that cannot be decoded")
 

@@ -12,7 +12,7 @@ const (
 	// packetsPerSecond is how many small reads, and changes of a window, the streams of one pacer may take. Each
 	// costs a system call and a wake-up, and as much again at the server, whatever it carries.
 	packetsPerSecond = 15_000
-	maxRest        = 125 * time.Millisecond
+	maxRest          = 125 * time.Millisecond
 	// A rest costs about as many packets as restMessages would. A stream that gathers denseBytes in one has large packets anyway.
 	restMessages, denseBytes = 4, 48 << 10
 	smallReadBytes           = denseBytes / 8
