@@ -1,6 +1,8 @@
-// Package feed follows shards: one registration each, however many subscriptions
-// want it. It joins prewrites to commits, appends each change to the log once and
-// in its key's order, and knows for every key range how far the log is complete.
+// Package feed follows shards: one registration each, however many subscriptions want it. It appends each
+// change to the log once and in its key's order, and knows for every key range how far the log is complete.
+//
+// It keeps the registrations alive and owns the mutexes. Its neighbours do the rest: assembly makes changes of rows,
+// keyspace indexes the shards, poll reads those that cannot be registered, safepoint vouches for catch-ups, and locks clears dead transactions.
 //
 // A shard goes round these states:
 //
@@ -34,6 +36,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/capture/poll"
+	"github.com/fairfeed/fairfeed/internal/capture/safepoint"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -78,14 +81,14 @@ type Feed struct {
 	log         *changelog.Log
 	memoryLimit int64
 	resolver    lockResolver
+	safepoints  *safepoint.Checker
 	pollMemory  *budget.Bytes
 	lost        func(context.Context, keys.Range, uint64, string) error
 	logger      *slog.Logger
 	metrics     *metrics
 
 	// now is the store's time, at most a watchdog interval ago.
-	now     atomic.Uint64
-	history historyChecks
+	now atomic.Uint64
 	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
 	standby atomic.Pointer[keys.Set]
 	served  atomic.Pointer[keys.Timeline]
@@ -99,8 +102,8 @@ type Feed struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	wakeRouter, wakeVerifier wait.Signal
-	outdatedRoutes           chan tikv.Route
+	wakeRouter     wait.Signal
+	outdatedRoutes chan tikv.Route
 
 	mu      sync.Mutex
 	table   keyspace.Table[*shard]
@@ -122,7 +125,7 @@ func New(config Config) *Feed {
 		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
 		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, outdatedRoutes: make(chan tikv.Route),
 		logger: config.Logger, metrics: newMetrics(config.Metrics),
-		wakeRouter: wait.NewSignal(), wakeVerifier: wait.NewSignal(),
+		wakeRouter: wait.NewSignal(), safepoints: safepoint.NewChecker(),
 		resolver: locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, Logger: config.Logger}),
 		table:    keyspace.New(&shard{resolved: never, route: tikv.Route{Range: keys.Everything}}),
 		nodes:    make(map[uint64]*node),
@@ -135,13 +138,12 @@ func New(config Config) *Feed {
 	f.now.Store(config.Now)
 	f.standby.Store(new(keys.Set))
 	f.served.Store(new(keys.Timeline))
-	f.history.finished.Store(new(historyCheck))
 	return f
 }
 
 // Run works until ctx ends.
 func (f *Feed) Run(ctx context.Context) {
-	for _, loop := range []func(context.Context){f.route, f.guard, f.verifyHistory, f.resolver.Run, f.detectLoss, f.publish} {
+	for _, loop := range []func(context.Context){f.route, f.guard, f.checkSafepoints, f.resolver.Run, f.detectLoss, f.publish} {
 		f.workers.Go(func() { loop(f.life) })
 	}
 	<-ctx.Done()

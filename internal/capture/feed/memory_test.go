@@ -86,7 +86,8 @@ func TestResolvedTimestampsTakeNoMemory(t *testing.T) {
 			r.nodes[1].lock() // which publishes
 			r.nodes[1].unlock()
 		})
-		if r.wantCoverage(span("a", "q"), 100, batch.Resolved.TS); allocations != 0 {
+		r.wantCoverage(span("a", "q"), 100, batch.Resolved.TS)
+		if allocations != 0 {
 			r.t.Fatalf("a round allocates %v times", allocations)
 		}
 	})

@@ -47,7 +47,7 @@ type node struct {
 	pulse   pulse
 	transit transit
 	effects effects
-	// unverified lists the shards whose catch-ups await a history check; some may have moved on.
+	// unverified lists the shards whose catch-ups await a check of the safepoint; some may have moved on.
 	unverified []*shard
 	unlisted   []unlistedShard
 	// longestCatchUp is the longest that ended recently, or 0 before the first.

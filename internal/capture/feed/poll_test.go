@@ -89,7 +89,8 @@ func TestNeighbourOfUnfedKeysIsPolledOnlyAfterAWriteEndsItsRegistration(t *testi
 		store.rows = []tikv.Row{committed("order/1", "2", 120), committed("order/1", "1", 110)}
 		event(tikv.Event{Rows: []tikv.Row{initialized, store.rows[1]}})
 		r.readSafepoint(0)
-		if r.wantLogged("PUT order/1=1@110"); store.catchUps > 0 {
+		r.wantLogged("PUT order/1=1@110")
+		if store.catchUps > 0 {
 			t.Fatal("it polled although nobody follows an unfed key")
 		}
 

@@ -176,7 +176,7 @@ func (r *rig) receive(node uint64, batch tikv.Batch) {
 
 // readSafepoint is one turn of the verifier.
 func (r *rig) readSafepoint(ts uint64) {
-	r.history.finished.Store(&historyCheck{number: r.history.started.Add(1), safepoint: ts})
+	_ = r.safepoints.Read(r.t.Context(), func(context.Context) (uint64, error) { return ts, nil })
 }
 
 // published is one turn of the publisher. It returns what the log has gained since the last call.

@@ -38,7 +38,7 @@ type shard struct {
 	// start is where this feed chose to begin. A transaction may still commit below it.
 	start uint64
 	group uint64
-	// unverified is the history check that its catch-up awaits, if any.
+	// unverified is the check of the safepoint that its catch-up awaits, if any.
 	unverified  *awaitedCheck
 	initialized bool
 	// recovered says that the shard last went live, at liveAt, after an error.
@@ -79,7 +79,7 @@ type attempt struct {
 	// Until pollUntil it is polled rather than registered. stopPoll ends the poll that is under way.
 	pollUntil time.Time
 	stopPoll  context.CancelFunc
-	// inDoubt says that its catch-up is whole, and is held until its history check is over.
+	// inDoubt says that its catch-up is whole, and is held until the safepoint has been checked.
 	inDoubt bool
 }
 

@@ -23,7 +23,8 @@ func TestSimulation(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, seed, func(s *simulation) {
 				for range 4000 {
-					if s.step(); s.dice.IntN(4) == 0 {
+					s.step()
+					if s.dice.IntN(4) == 0 {
 						s.check()
 					}
 				}
@@ -144,7 +145,8 @@ func (s *simulation) step() {
 // exchange moves one message to or from a node, and reports whether there was one.
 func (s *simulation) exchange(node uint64) bool {
 	st := &s.store.nodes[node]
-	if st.inbox = append(st.inbox, s.requests(node)...); len(st.inbox) > 0 {
+	st.inbox = append(st.inbox, s.requests(node)...)
+	if len(st.inbox) > 0 {
 		s.store.serve(node)
 		return true
 	}

@@ -93,7 +93,7 @@ func (f *Feed) waitingForLocked(s *shard) string {
 		if startTS := s.rows.OldestLock(); startTS != never && tso.Sub(f.Now(), startTS) >= regroupAfter {
 			return fmt.Sprintf("transaction %d, open for %s", startTS, tso.Sub(f.Now(), startTS).Round(time.Second))
 		}
-		if s.unverified != nil && s.unverified.number > f.history.finished.Load().number {
+		if s.unverified != nil {
 			return "the placement server to confirm that its history was whole"
 		}
 		return "the node's next resolved timestamp"

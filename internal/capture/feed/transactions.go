@@ -12,7 +12,7 @@ const (
 	regroupAfter = time.Second
 	// hiddenLockAfter is how far a shard with no known lock may trail before one is looked for.
 	hiddenLockAfter = 30 * time.Second
-	// reregisterAfter is the least time between registrations behind a lock: five seconds, by a clock that is read ten times a second.
+	// reregisterAfter is the least time between registrations behind a lock: five seconds, and a margin for the feed's clock.
 	reregisterAfter = 5500 * time.Millisecond
 
 	heldByTransaction = "a long transaction holds it"
@@ -24,8 +24,8 @@ const (
 func (n *node) examineLocksLocked(s *shard) {
 	f, startTS := n.feed, s.rows.OldestLock()
 	if startTS == never {
-		// The store hides the prewrites of some transactions, but not their hold. A
-		// shard that has only just caught up is as far behind, and a slow start has millions.
+		// The store sends no prewrites for imports and some DDL, but their locks hold the shard all the same.
+		// A shard that has only just gone live is left out: after a slow start, millions are that far behind.
 		if n.heldForLocked(s.checkpoint()) >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= locks.Lifetime {
 			f.resolver.Report(s.route, s.checkpoint())
 		}
@@ -51,7 +51,7 @@ func (n *node) noteLocksLocked(s *shard) {
 }
 
 // reportLocksLocked tells the resolver of each transaction in s that may be dead, and returns the age of
-// the oldest lock. A frozen node strands many at once, and they must not wait for each other.
+// the oldest lock. A frozen node strands many transactions, and reporting only the oldest would clear them one by one.
 func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 	var last uint64
 	for startTS, seenTS := range s.rows.OpenLocks() {
@@ -65,8 +65,8 @@ func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 	return oldest
 }
 
-// heldForLocked returns the age of ts. A stream may itself be behind, so it goes
-// by the stream's own clock, unless a lock has stopped that.
+// heldForLocked returns the age of ts by the stream's highest resolved timestamp, since a stream that is behind
+// would make every lock look old. If locks hold all of the stream's shards, that stands still, and the store's clock is used.
 func (n *node) heldForLocked(ts uint64) time.Duration {
 	if age := tso.Sub(n.feed.Now(), ts); age >= locks.Lifetime && n.pulse.stopped() {
 		return age

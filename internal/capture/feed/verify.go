@@ -3,30 +3,20 @@ package feed
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
-	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/safepoint"
 )
 
-// historyChecks guards against the store's one silent loss: a catch-up from below
-// the GC safepoint just lacks the collected versions. So a shard that has caught
-// up advances only after a read of the safepoint that began later.
-type historyChecks struct {
-	started  atomic.Uint64
-	finished atomic.Pointer[historyCheck]
+// awaitedCheck is what a shard that has caught up waits for, and how far it may then advance, short of its oldest lock.
+type awaitedCheck struct {
+	check     safepoint.Check
+	pendingTS uint64
 }
 
-// historyCheck is one read of the safepoint. They are numbered from 1.
-type historyCheck struct{ number, safepoint uint64 }
-
-// awaitedCheck is the number of the check that a shard waits for, and how far it may then advance, short of its oldest lock.
-type awaitedCheck struct{ number, pendingTS uint64 }
-
-// awaitVerificationLocked asks for a check of the catch-up that s has just ended.
+// awaitVerificationLocked asks whether the store had collected any of the catch-up that s has just ended.
 func (n *node) awaitVerificationLocked(s *shard) {
-	s.unverified = &awaitedCheck{number: n.feed.history.started.Load() + 1, pendingTS: s.attempt.nodeTS}
+	s.unverified = &awaitedCheck{check: n.feed.safepoints.Ask(), pendingTS: s.attempt.nodeTS}
 	n.unverified = append(n.unverified, s)
-	n.feed.wakeVerifier.Raise()
 }
 
 // admitVerifiedLocked advances the shards whose checks are over, without waiting
@@ -58,30 +48,20 @@ func (n *node) admitVerifiedLocked() {
 
 // verifyLocked reports whether the check that s awaits is over, and gives up on what the store had collected.
 func (n *node) verifyLocked(s *shard) bool {
-	check := n.feed.history.finished.Load()
-	if check.number < s.unverified.number {
-		return false
+	collectedTS, done := n.feed.safepoints.Result(s.unverified.check)
+	if done {
+		s.unverified = nil
+		n.noteSafepointLocked(s, collectedTS)
 	}
-	s.unverified = nil
-	n.noteSafepointLocked(s, check.safepoint)
-	return true
+	return done
 }
 
-func (n *node) noteSafepointLocked(s *shard, safepoint uint64) {
-	if s.checkpoint() < safepoint {
-		n.gapLocked(s, safepoint, "history_collected")
+func (n *node) noteSafepointLocked(s *shard, collectedTS uint64) {
+	if s.checkpoint() < collectedTS {
+		n.gapLocked(s, collectedTS, "history_collected")
 	}
 }
 
-func (f *Feed) verifyHistory(ctx context.Context) {
-	for f.wakeVerifier.Wait(ctx) {
-		number := f.history.started.Add(1)
-		safepoint, err := f.store.Safepoint(ctx)
-		if err != nil {
-			wait.Sleep(ctx, tickInterval)
-			f.wakeVerifier.Raise()
-			continue
-		}
-		f.history.finished.Store(&historyCheck{number, safepoint})
-	}
+func (f *Feed) checkSafepoints(ctx context.Context) {
+	f.safepoints.Run(ctx, tickInterval, f.store.Safepoint)
 }

@@ -80,7 +80,8 @@ func (s *lockedStore) report(t *testing.T) {
 
 func TestLiveTransactionIsAskedAfterInOneShardOnceALifetime(t *testing.T) {
 	store := &lockedStore{alive: 20 * time.Second, scanTakes: time.Millisecond}
-	if store.report(t); store.scans < 10 || store.scans > int(time.Minute/Lifetime) {
+	store.report(t)
+	if store.scans < 10 || store.scans > int(time.Minute/Lifetime) {
 		t.Errorf("%d scans in a minute", store.scans)
 	}
 }
@@ -88,7 +89,8 @@ func TestLiveTransactionIsAskedAfterInOneShardOnceALifetime(t *testing.T) {
 func TestDeadTransactionIsClearedWithinTheScanCap(t *testing.T) {
 	for _, scanTakes := range []time.Duration{time.Millisecond, 2 * Timeout.First} {
 		store := &lockedStore{scanTakes: scanTakes}
-		if store.report(t); len(store.cleared) != shards || store.peak > slotsPerNode+1 { // with the puller's spare
+		store.report(t)
+		if len(store.cleared) != shards || store.peak > slotsPerNode+1 { // with the puller's spare
 			t.Errorf("with scans of %v, %d shards were cleared, and up to %d scanned at once", scanTakes, len(store.cleared), store.peak)
 		}
 	}
@@ -96,7 +98,8 @@ func TestDeadTransactionIsClearedWithinTheScanCap(t *testing.T) {
 
 func TestRefusedScanIsTriedAgain(t *testing.T) {
 	store := &lockedStore{scanTakes: time.Millisecond, refusals: 5}
-	if store.report(t); len(store.cleared) != shards || store.scans > 2*shards {
+	store.report(t)
+	if len(store.cleared) != shards || store.scans > 2*shards {
 		t.Errorf("%d shards were cleared in %d scans", len(store.cleared), store.scans)
 	}
 }
