@@ -141,7 +141,7 @@ func (j *Job) run(ctx context.Context) error {
 	}
 }
 
-// dispatch starts reads while the job has memory for them. Its first always has.
+// dispatch starts reads while the job is within its share of memory, which the last may pass.
 func (j *Job) dispatch(ctx context.Context) {
 	share := j.pool.share()
 	for j.reservedBytes+j.outbox.bytes < share && j.outbox.hasRoom() {

@@ -18,7 +18,7 @@ const (
 	// to keep every node busy, few enough that a position has few holes.
 	tasksPerSlot       = 8
 	minTasks, maxTasks = 64, 4096
-	// readsPerSlot of them have their memory: one to run, and one to follow it. So a hung node ties up little.
+	// Only readsPerSlot of a slot's shards hold memory: one to run, and one to follow it. So a hung node ties up little.
 	readsPerSlot = 2
 )
 
@@ -45,7 +45,7 @@ type node struct {
 	// ready is those that await their next read, in key order, and reads those that have one.
 	ready []*task
 	reads map[*task]struct{}
-	// lastDue is the latest that any of those has been due.
+	// lastDue is the latest due time among the tasks that have had a read.
 	lastDue time.Time
 	// leading ends when the node has failed over, and with it the waits for its slots.
 	leading context.Context

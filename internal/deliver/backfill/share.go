@@ -33,10 +33,10 @@ func (s *sharedReads) remove(r *historyReader) bool {
 func (s *sharedReads) takeAlong(first *historyReader) []*historyReader {
 	route := first.task.route
 	span, _ := first.span()
-	// Another may at most double what first has to wait for.
+	// A reader that is further behind may at most double the span of time that first has to wait for.
 	floor := first.oldest - min(first.task.history.newest-first.oldest, first.oldest)
 	others := s.take(route.Shard, func(r *historyReader) bool {
-		// A fragile shard's read resumes after its last row, which could be a live one if a reader of other keys raised its end.
+		// A read of a fragile shard resumes after its last row. That could be a live one, if a reader of fewer keys raised the read's last timestamp.
 		onTheWay := span.Contains(r.task.span.Start) && (!route.Fragile() || r.task.span == first.task.span)
 		return onTheWay && r.task.route == route && r.oldest >= floor && r.source.PreviousValues == first.source.PreviousValues
 	})

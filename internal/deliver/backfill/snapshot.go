@@ -38,7 +38,7 @@ type Snapshot struct {
 	TS func() uint64
 
 	mu sync.Mutex
-	// These are the largest of late among shards' first pages.
+	// rowBytes and pageBytes are the largest that the first pages of recent shards have had.
 	rowBytes, pageBytes float64
 }
 
@@ -50,7 +50,7 @@ type snapshotState struct {
 	slotTime time.Duration
 }
 
-// Each shard that a snapshot passed would be a hole in a position. The stream's later legs use the slots meanwhile.
+// A snapshot waits for a slow node, since each shard that it passed would be a hole in a position. The stream's later legs use the idle slots.
 func (*Snapshot) maxPiledUp() int { return 0 }
 
 func (*Snapshot) adopt(t *task) { t.snapshot.maxRows = firstPageRows }
@@ -74,7 +74,7 @@ func (s *Snapshot) estimate(state *snapshotState) (rowBytes, pageBytes float64) 
 	return s.rowBytes, s.pageBytes
 }
 
-// maxRows is decided last, since much may have been learned while the read waited for its slot.
+// maxRows is decided once the read has its slot, since much may have been learned while it waited.
 func (s *Snapshot) maxRows(r *read) int {
 	state := &r.task.snapshot
 	rowBytes, pageBytes := s.estimate(state)

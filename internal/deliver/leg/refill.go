@@ -18,14 +18,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// Where the disk holds only part of a debt, key order is far cheaper than one refill after another.
-// So those must gain this much, or the lesser figure for a consumer that key order has failed.
+// Where the disk holds only part of a debt, key order is far cheaper than one refill after another. So a refill must keep
+// worthwhileGain seconds of history for each that it takes, or leastGain if the consumer forgot what it got in key order.
 const worthwhileGain, leastGain = 8, 2
 
-// firstSteps is how many of a leg's first step would make a period.
+// A leg's first watermark from a refill comes after one part in firstSteps of a period.
 const firstSteps = 16
 
-// maxStride is more than any store's resolved interval.
+// maxStride is the longest usual distance between two watermarks. It is more than any store's resolved interval.
 const maxStride = 3 * time.Second
 
 var (
@@ -39,7 +39,7 @@ type debt struct {
 	upTo uint64
 	// forgotten says that the consumer has come back for history that it was being sent.
 	forgotten bool
-	// keyOrder says that no refill is worth trying: its last leg met a gap or outlasted the log, or this one has done without.
+	// keyOrder says that no refill is worth trying: the last leg met a gap or outlasted the log, or this one has read in key order.
 	keyOrder bool
 	// slowSince is when its refills began to gain too little, or zero.
 	slowSince time.Time
@@ -51,6 +51,7 @@ func (l *leg) reader() refill.Reader {
 	return refill.Reader{Subscription: l.sub.Load().ID, Part: l.request.Leg.Reader.Part, Start: l.ranges[0].Start}
 }
 
+// recall takes up the note of the consumer's last leg on these keys.
 func (l *leg) recall() {
 	note := l.service.config.Refills.Recall(l.reader())
 	l.debt.keyOrder, l.debt.slowSince = note.LeftLog, note.SlowSince
@@ -59,6 +60,7 @@ func (l *leg) recall() {
 	}
 }
 
+// leaveNote tells the consumer's next leg what this one owed when it ended.
 func (l *leg) leaveNote(end error) {
 	note := refill.Note{OwedTo: l.debt.upTo, LeftLog: errors.Is(end, errGap) || errors.Is(end, errFellBehind)}
 	if errors.Is(end, errRefillSent) {

@@ -33,7 +33,7 @@ type Refill struct {
 	// ended is set before ready is closed.
 	began, ended time.Time
 	ready        chan struct{}
-	// It keeps the changes up to to, in so many bytes of disk. One that has failed keeps none.
+	// to is the timestamp up to which it keeps the changes, and bytes the disk that they take. A refill that has failed keeps none.
 	to    atomic.Uint64
 	bytes atomic.Int64
 
@@ -95,7 +95,7 @@ func (r *Refill) outcome() string {
 	return "part"
 }
 
-// serves reports whether r stands for order. One that has failed does for a while, so that it is not tried again at once.
+// serves reports whether r covers the start of order. A refill that has failed counts for a while, so that it is not tried again at once.
 func (r *Refill) serves(order Order) bool {
 	to := r.To()
 	if r.failed() && (!r.Finished() || time.Since(r.ended) < linger) {

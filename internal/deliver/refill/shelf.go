@@ -101,7 +101,7 @@ func (s *Shelf) Run(ctx context.Context) {
 	s.running.Wait()
 }
 
-// Claim returns a refill that takes reader some of order's way, and starts one if there is none. It returns nil if it cannot.
+// Claim returns a refill that covers the start of order, and starts one if there is none. It returns nil if there are too many.
 func (s *Shelf) Claim(reader Reader, order Order) *Refill {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -178,7 +178,7 @@ func (s *Shelf) assignLocked(c *claim, r *Refill) {
 	}
 }
 
-// remove is a refill's last step. Until then, others can take its room.
+// remove takes an ended refill off the shelf. Until then, other refills can take its room on the disk.
 func (s *Shelf) remove(r *Refill) {
 	r.discard()
 	s.mu.Lock()
