@@ -7,7 +7,6 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
@@ -43,33 +42,43 @@ func (q *ackQueue) call(ctx context.Context, request *fairfeedv1.AckRequest) err
 	return err
 }
 
-// acker sends one stream's latest position, skipping those before it.
+// acker sends one stream's latest position, skipping those before it. It has a goroutine only while one is due.
 type acker struct {
-	queue  *ackQueue
-	name   string
-	latest atomic.Pointer[[]byte]
+	queue *ackQueue
+	name  string
+	// life is the stream's, which refuse ends.
+	life   context.Context
+	refuse context.CancelCauseFunc
 
-	mu      sync.Mutex
-	durable *[]byte
+	latest, durable atomic.Pointer[[]byte]
+	scheduled       atomic.Bool
+	sending         sync.Mutex
 }
 
-func (a *acker) set(position []byte) { a.latest.Store(&position) }
+func (a *acker) set(position []byte) {
+	a.latest.Store(&position)
+	a.schedule()
+}
 
-// run returns nil when ctx ends, or a refusal.
-func (a *acker) run(ctx context.Context) error {
-	for wait.Sleep(ctx, ackInterval) {
-		select {
-		case a.queue.turns <- struct{}{}:
-		case <-ctx.Done():
-			return nil
-		}
-		err := a.send(ctx)
-		<-a.queue.turns
-		if merge.Final(err) {
-			return err
-		}
+func (a *acker) schedule() {
+	if a.life.Err() == nil && a.latest.Load() != a.durable.Load() && a.scheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(ackInterval, a.sendInTurn)
 	}
-	return nil
+}
+
+func (a *acker) sendInTurn() {
+	select {
+	case a.queue.turns <- struct{}{}:
+	case <-a.life.Done():
+		return
+	}
+	err := a.send(a.life)
+	<-a.queue.turns
+	if merge.Final(err) {
+		a.refuse(err)
+	}
+	a.scheduled.Store(false)
+	a.schedule()
 }
 
 // flush does not wait for a turn, since its caller is waiting.
@@ -83,15 +92,15 @@ func (a *acker) flush(ctx context.Context) error {
 }
 
 func (a *acker) send(ctx context.Context) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.sending.Lock()
+	defer a.sending.Unlock()
 	position := a.latest.Load()
-	if position == a.durable {
+	if position == a.durable.Load() {
 		return nil
 	}
 	err := a.queue.call(ctx, &fairfeedv1.AckRequest{Name: a.name, Position: *position})
 	if err == nil {
-		a.durable = position
+		a.durable.Store(position)
 	}
 	return err
 }

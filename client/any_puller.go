@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
@@ -52,11 +53,12 @@ func (a *anyPuller) latestLayout() *pullerv1.Layout {
 }
 
 // learn keeps the layout that was heard last, even an earlier one: versions begin again with a new etcd.
-func (a *anyPuller) learn(layout *pullerv1.Layout) {
+// It returns the copy that the client's streams share.
+func (a *anyPuller) learn(layout *pullerv1.Layout) *pullerv1.Layout {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if layout.Version == a.layout.Version {
-		return
+	if proto.Equal(layout, a.layout) {
+		return a.layout
 	}
 	a.layout, a.all = layout, slices.Clone(a.seeds)
 	for _, slice := range layout.Slices {
@@ -66,6 +68,7 @@ func (a *anyPuller) learn(layout *pullerv1.Layout) {
 			}
 		}
 	}
+	return layout
 }
 
 // try calls each puller at most once, until one is available.

@@ -15,7 +15,7 @@ import (
 // readDirect merges the pullers' legs itself.
 func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
 	for {
-		c.conn.learn(plan.Layout)
+		plan.Layout = c.conn.learn(plan.Layout)
 		err := merge.Follow(ctx, merge.Config{
 			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
 			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },

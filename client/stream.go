@@ -87,7 +87,8 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 	}
 	merge.ResumeAtStart(request, plan)
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	s := &Stream{events: make(chan Event, bufferedEvents), acks: &acker{queue: c.acks, name: name}, request: request, life: life, cancel: cancel}
+	s := &Stream{events: make(chan Event, bufferedEvents), request: request, life: life, cancel: cancel}
+	s.acks = &acker{queue: c.acks, name: name, life: life, refuse: cancel}
 	if !options.Peek {
 		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, cancel), make(chan struct{})
 		s.workers.Go(func() {
@@ -97,11 +98,6 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 			}
 		})
 	}
-	s.workers.Go(func() {
-		if err := s.acks.run(life); err != nil {
-			cancel(err)
-		}
-	})
 	s.workers.Go(func() {
 		defer close(s.events)
 		if options.Gateway {

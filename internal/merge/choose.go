@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -35,23 +36,30 @@ type betterPuller struct{ address string }
 
 func (b *betterPuller) Error() string { return "moving to " + b.address }
 
-// monitor returns why the leg should end.
-func (p *piece) monitor(ctx context.Context, health *legHealth) error {
-	defer health.alarm.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-health.alarm.C:
+// monitor ends a leg that is lost, or that another puller would serve better. Call stop once ctx has ended.
+func (p *piece) monitor(ctx context.Context, end context.CancelCauseFunc) (health *legHealth, stop func()) {
+	// idle holds a token between looks, so that they never overlap.
+	idle := wait.NewSignal()
+	defer idle.Raise()
+	health = newLegHealth(p.place(), func() {
+		<-idle
+		defer idle.Raise()
+		if ctx.Err() != nil {
+			return
 		}
 		switch lost, compare := health.check(); {
 		case lost:
-			return errSilent
+			end(errSilent)
 		case compare:
 			if best := p.choose(ctx, p.puller, health.read); best != p.puller {
-				return &betterPuller{best}
+				end(&betterPuller{best})
 			}
 		}
+	})
+	return health, func() {
+		<-idle
+		defer idle.Raise()
+		health.alarm.Stop()
 	}
 }
 

@@ -29,7 +29,7 @@ type place struct {
 
 // legHealth is what a leg's reader tells its monitor.
 type legHealth struct {
-	// alarm wakes the monitor. Progress puts it off, so a healthy leg's monitor sleeps until the next comparison.
+	// alarm has the monitor look. Progress puts it off, so a healthy leg is not looked at until its next comparison.
 	alarm *time.Timer
 
 	mu    sync.Mutex
@@ -51,9 +51,9 @@ func (p *piece) place() place {
 	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, established: p.progress.established, replay: replay}
 }
 
-func newLegHealth(at place) *legHealth {
+func newLegHealth(at place, look func()) *legHealth {
 	now := time.Now()
-	return &legHealth{alarm: time.NewTimer(stallAfter), place: at, opened: now, lastHeard: now, lastProgress: now, compared: now}
+	return &legHealth{alarm: time.AfterFunc(stallAfter, look), place: at, opened: now, lastHeard: now, lastProgress: now, compared: now}
 }
 
 func (h *legHealth) received(rest time.Duration) {

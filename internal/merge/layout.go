@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,42 +17,47 @@ const (
 
 // layoutWatcher fetches the layout when a piece has reason to think that it changed.
 type layoutWatcher struct {
+	ctx     context.Context
+	cluster Cluster
 	current atomic.Pointer[pullerv1.Layout]
-	wanted  wait.Signal
 	changed chan *pullerv1.Layout
+	// busy is set during a fetch, and for layoutSpacing after it.
+	busy     atomic.Bool
+	fetching sync.WaitGroup
 }
 
-// start returns a function that waits for the watcher to end with ctx.
-func (w *layoutWatcher) start(ctx context.Context, cluster Cluster, first *pullerv1.Layout) (join func()) {
+func newLayoutWatcher(ctx context.Context, cluster Cluster, first *pullerv1.Layout) *layoutWatcher {
+	w := &layoutWatcher{ctx: ctx, cluster: cluster, changed: make(chan *pullerv1.Layout)}
 	w.current.Store(first)
-	w.wanted, w.changed = wait.NewSignal(), make(chan *pullerv1.Layout)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for w.wanted.Wait(ctx) {
-			w.fetch(ctx, cluster)
-			wait.Sleep(ctx, layoutSpacing)
-		}
-	}()
-	return func() { <-done }
+	return w
 }
 
-func (w *layoutWatcher) fetch(ctx context.Context, cluster Cluster) {
-	limited, cancel := context.WithTimeout(ctx, layoutTimeout)
+// refresh does nothing while the watcher is busy: a piece that still has reason asks again.
+func (w *layoutWatcher) refresh() {
+	if w.busy.Swap(true) {
+		return
+	}
+	w.fetching.Go(func() {
+		defer w.busy.Store(false)
+		w.fetch()
+		wait.Sleep(w.ctx, layoutSpacing)
+	})
+}
+
+func (w *layoutWatcher) fetch() {
+	limited, cancel := context.WithTimeout(w.ctx, layoutTimeout)
 	defer cancel()
 	version := w.current.Load().Version
-	layout, err := cluster.Layout(limited, version)
+	layout, err := w.cluster.Layout(limited, version)
 	if err != nil || layout.Version <= version {
 		return
 	}
 	w.current.Store(layout)
 	select {
 	case w.changed <- layout:
-	case <-ctx.Done():
+	case <-w.ctx.Done():
 	}
 }
-
-func (w *layoutWatcher) refresh() { w.wanted.Raise() }
 
 func (w *layoutWatcher) heardOf(version uint64) {
 	if version > w.current.Load().Version {

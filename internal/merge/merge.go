@@ -69,7 +69,7 @@ type merger struct {
 	ranges keys.Set
 	// reports is unbuffered, so the merger handles a piece's message before any that its successor sends.
 	reports chan report
-	layouts layoutWatcher
+	layouts *layoutWatcher
 	pieces  []*piece
 	minimum minimum
 
@@ -103,13 +103,14 @@ func Run(ctx context.Context, config Config) error {
 	}
 	m.at.Unscanned = m.ranges.Outline(m.at.Unscanned)
 	ctx, cancel := context.WithCancel(ctx)
-	defer m.layouts.start(ctx, config.Cluster, plan.Layout)()
+	m.layouts = newLayoutWatcher(ctx, config.Cluster, plan.Layout)
 	defer func() {
 		cancel()
 		for _, p := range m.pieces {
 			p.stop()
 			p.delivered.release()
 		}
+		m.layouts.fetching.Wait()
 	}()
 
 	if err := m.announce(); err != nil {

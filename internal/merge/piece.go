@@ -135,12 +135,7 @@ func (p *piece) read(ctx context.Context) error {
 	}
 
 	legCtx, cancel := context.WithCancelCause(ctx)
-	health := newLegHealth(p.place())
-	monitored := make(chan struct{})
-	go func() {
-		defer close(monitored)
-		cancel(p.monitor(legCtx, health))
-	}()
+	health, stopMonitor := p.monitor(legCtx, cancel)
 	err := p.merger.Cluster.Read(legCtx, p.puller, p.request(), func(message *pullerv1.ReadResponse) error {
 		health.received(time.Duration(message.ProbeRestMs) * time.Millisecond)
 		progressed := message.ResolvedTs > p.progress.ts || len(message.Pages) > 0
@@ -149,7 +144,7 @@ func (p *piece) read(ctx context.Context) error {
 		return err
 	})
 	cancel(err)
-	<-monitored
+	stopMonitor()
 	return context.Cause(legCtx)
 }
 
