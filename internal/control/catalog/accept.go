@@ -47,7 +47,7 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
 	if err := c.budget.admitHead(ctx); err != nil {
 		return err
 	}
-	now, err := c.now(ctx)
+	now, err := c.Now(ctx)
 	if err != nil {
 		return err
 	}

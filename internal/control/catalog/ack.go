@@ -53,7 +53,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 
 // storeProgress reports false if sub or the part's position has changed meanwhile.
 func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, next PartProgress, rose bool) (bool, error) {
-	now, err := c.now(ctx)
+	now, err := c.Now(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -68,7 +68,7 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 
 // CheckPast refuses a timestamp that the store has not reached.
 func (c *Catalog) CheckPast(ctx context.Context, ts uint64) error {
-	now, err := c.now(ctx)
+	now, err := c.Now(ctx)
 	if err == nil && ts > now {
 		return inFuture(ts, now)
 	}

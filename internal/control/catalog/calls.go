@@ -52,7 +52,8 @@ func revisionIs(key string, revision int64) clientv3.Cmp {
 // Placement names the placement server in errors.
 const Placement = "the store's placement server"
 
-func (c *Catalog) now(ctx context.Context) (uint64, error) {
+// Now returns a fresh timestamp from the placement server.
+func (c *Catalog) Now(ctx context.Context) (uint64, error) {
 	return call(ctx, Placement, c.store.Now)
 }
 

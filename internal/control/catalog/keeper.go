@@ -85,7 +85,7 @@ func (k *keeper) round(ctx context.Context, leading bool) error {
 	if err := k.releaseFormerTerms(ctx); err != nil || !leading {
 		return err
 	}
-	now, err := k.now(ctx)
+	now, err := k.Now(ctx)
 	if err != nil {
 		return err
 	}

@@ -150,7 +150,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		now, err := c.now(ctx)
+		now, err := c.Now(ctx)
 		if err != nil {
 			return err
 		}
@@ -217,7 +217,7 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		return nil
 	})
 	if err == nil && resumed {
-		now, _ := c.now(ctx) // Without the time, the hold is only not renewed.
+		now, _ := c.Now(ctx) // Without the time, the hold is only not renewed.
 		for part := range sub.Parts {
 			c.NoteReturn(sub, uint32(part), now)
 		}

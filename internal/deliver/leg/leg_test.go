@@ -31,7 +31,7 @@ type recorder struct {
 func newRecorder(t *testing.T, sub *catalog.Subscription, request *pullerv1.ReadRequest) *recorder {
 	sub.Parts, request.Leg = []catalog.Part{{Ranges: subscribed}}, &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: request.Leg.GetEstablished()}
 	r := new(recorder)
-	r.leg = newLeg(newService(emptyCatalog{}, nil), sub, request, func(message *pullerv1.ReadResponse) error {
+	r.leg = newLeg(newService(emptyCatalog{}), sub, request, func(message *pullerv1.ReadResponse) error {
 		r.sent = append(r.sent, message)
 		return nil
 	})

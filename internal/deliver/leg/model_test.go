@@ -75,7 +75,7 @@ func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, ga
 			m.locked(m.commitLocked)
 		}
 	})
-	service := newService(emptyCatalog{}, nil)
+	service := newService(emptyCatalog{})
 	service.config.Feed, service.config.Log = feedOf{service.config.Feed, m}, m.log
 	service.config.Backfill = &backfill.Pool{Store: storeOf{m: m}, Slots: broker, Gate: headroom.NewGate(1e15, 1<<30), Disk: disk}
 	giveDisk(t, m, service, []int64{1 << 30, 40 << 10, 0}[seed%3])

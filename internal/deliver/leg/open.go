@@ -122,8 +122,8 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	if floor == 0 {
 		// No watermark ever sent is above a timestamp issued now.
 		var err error
-		if floor, err = s.config.Backfill.Store.Now(ctx); err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error())
+		if floor, err = s.config.Catalog.Now(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if start.Reassigned {

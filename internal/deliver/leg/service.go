@@ -52,6 +52,7 @@ type Catalog interface {
 	Identify(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error)
 	TakeOver(ctx context.Context, name string, part uint32, replaces *uint64) (*catalog.Subscription, error)
 	Resume(sub *catalog.Subscription, part uint32, from *position.Position, edition uint64) (catalog.Resumption, error)
+	Now(ctx context.Context) (uint64, error)
 	CheckPast(ctx context.Context, ts uint64) error
 	NoteReturn(sub *catalog.Subscription, part uint32, now uint64)
 	Progress(sub *catalog.Subscription) catalog.Progress

@@ -27,14 +27,6 @@ import (
 
 var subscribed = keys.Set{{Start: "a", End: "c"}, {Start: "e", End: "i"}, {Start: "r", End: "s"}}
 
-// clock is a store that only tells the time.
-type clock struct {
-	backfill.Store
-	fake *catalogtest.Store
-}
-
-func (c clock) Now(ctx context.Context) (uint64, error) { return c.fake.Now(ctx) }
-
 // emptyCatalog knows of no other subscription, and of no acknowledgement.
 type emptyCatalog struct{ Catalog }
 
@@ -42,9 +34,9 @@ func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress { return ni
 func (emptyCatalog) Rivals(admission.Ticket) admission.Rivals        { return admission.Rivals{} }
 func (emptyCatalog) FirstCreated() time.Time                         { return time.Time{} }
 
-func newService(c Catalog, store backfill.Store) *Service {
+func newService(c Catalog) *Service {
 	return NewService(Config{
-		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: &backfill.Pool{Store: store}, Sends: headroom.NewGate(1e15, 0),
+		Catalog: c, Feed: feed.New(feed.Config{}), Backfill: new(backfill.Pool), Sends: headroom.NewGate(1e15, 0),
 		Refills: refill.NewShelf(refill.Config{}),
 		Room:    func() headroom.Room { return headroom.Room{} }, Shed: func() keys.Set { return nil },
 		Layout: func() *pullerv1.Layout { return &pullerv1.Layout{Version: 9} },
@@ -67,7 +59,7 @@ func newFixture(t *testing.T) *fixture {
 	config := catalog.Config{Etcd: catalogtest.Etcd(t), Store: store, Logger: slog.New(slog.DiscardHandler)}
 	c := catalogtest.Must(catalog.Open(t.Context(), config))
 	catalogtest.Background(t, c.Run)
-	f := &fixture{Service: newService(c, clock{fake: store}), t: t, catalog: c, catalogConfig: config}
+	f := &fixture{Service: newService(c), t: t, catalog: c, catalogConfig: config}
 	f.create()
 	return f
 }
@@ -79,7 +71,7 @@ func (f *fixture) create() {
 
 // sleeper returns another puller, which hears of no later change to the catalog.
 func (f *fixture) sleeper() *Service {
-	return newService(catalogtest.Must(catalog.Open(f.t.Context(), f.catalogConfig)), f.config.Backfill.Store)
+	return newService(catalogtest.Must(catalog.Open(f.t.Context(), f.catalogConfig)))
 }
 
 func (f *fixture) open(request *fairfeedv1.SubscribeRequest) *pullerv1.Plan {

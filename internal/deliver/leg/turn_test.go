@@ -57,7 +57,7 @@ func TestARepairGoesBeforeANewcomersOldChanges(t *testing.T) {
 }
 
 func TestOnlyThoseCreatedAfterTheFirstAreNewcomers(t *testing.T) {
-	s := newService(emptyCatalog{}, nil)
+	s := newService(emptyCatalog{})
 	for after, want := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
 		sub := &catalog.Subscription{CreateTime: s.config.Catalog.FirstCreated().Add(after)}
 		if s.established(sub, position.Position{}) != want {
@@ -87,7 +87,7 @@ func (owing) Progress(*catalog.Subscription) catalog.Progress {
 }
 
 func TestPullersShareTheScanRate(t *testing.T) {
-	s := newService(owing{}, nil)
+	s := newService(owing{})
 	s.config.Layout = func() *pullerv1.Layout {
 		return &pullerv1.Layout{Slices: []*fairfeedv1.Slice{
 			{Range: keys.Range{End: "d"}.Proto(), Pullers: []string{"a"}},
