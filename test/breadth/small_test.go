@@ -32,7 +32,9 @@ store:
 pullers: {count: %[4]d, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 8}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
-	callsAtOnce           = 32
+	callsAtOnce = 32
+	// With more, the creates and the first takeovers use up the burst of the budget for writes to etcd.
+	mostReturning         = 50_000
 	connections           = 50
 	settleFor, measureFor = 3 * time.Second, 20 * time.Second
 )
@@ -44,7 +46,7 @@ func BenchmarkSmallSubscriptions(b *testing.B) {
 	pullerCores := min(8, runtime.NumCPU()/2)
 	for _, size := range []struct{ count, pullers int }{{5000, 1}, {20_000, 1}, {50_000, 1}, {50_000, 2}, {100_000, 1}} {
 		b.Run(fmt.Sprintf("count=%d,pullers=%d", size.count, size.pullers), func(b *testing.B) {
-			r := start(b, fmt.Sprintf(smallScenario, size.count, size.count/5, pullerCores/size.pullers, size.pullers))
+			r := start(b, fmt.Sprintf(smallScenario, size.count, min(size.count/5, 10_000), pullerCores/size.pullers, size.pullers))
 			leaveCores(b, pullerCores)
 			r.serveSmall(b, size.count)
 		})
@@ -81,9 +83,11 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 	readers, stop := r.subscribeAll(b, "subscribe", clients[:], subs)
 	r.measure(b, readers)
 	stop()
-	// They resume from acknowledged positions, which the write budget has left up to minutes old.
-	_, stop = r.subscribeAll(b, "return", clients[:], subs)
-	stop()
+	if count <= mostReturning {
+		// They resume from acknowledged positions, which the write budget has left up to minutes old.
+		_, stop = r.subscribeAll(b, "return", clients[:], subs)
+		stop()
+	}
 }
 
 // subscribeAll times its consumers until all are fresh. stop checks what they have read.
