@@ -10,6 +10,18 @@ import (
 // Remote is the part of a Cluster that reads legs over gRPC.
 type Remote struct{ Pool *peers.Pool }
 
+// Read implements Cluster.
+func (r Remote) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
+	stream, err := pullerv1.NewPullerClient(r.Pool.Conn(puller)).Read(ctx, request)
+	for err == nil {
+		var message *pullerv1.ReadResponse
+		if message, err = stream.Recv(); err == nil {
+			err = deliver(message)
+		}
+	}
+	return err
+}
+
 // Probe implements Cluster.
 func (r Remote) Probe(ctx context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
 	return pullerv1.NewPullerClient(r.Pool.Conn(puller)).Probe(ctx, leg)

@@ -752,188 +752,6 @@ func (x *ReadResponse) GetProbeRestMs() uint32 {
 	return 0
 }
 
-type LegCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Open  *ReadRequest           `protobuf:"bytes,2,opt,name=open,proto3" json:"open,omitempty"`
-	Close bool                   `protobuf:"varint,3,opt,name=close,proto3" json:"close,omitempty"`
-	// The leg may send so many more bytes.
-	Credit        uint32 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LegCommand) Reset() {
-	*x = LegCommand{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LegCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LegCommand) ProtoMessage() {}
-
-func (x *LegCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LegCommand.ProtoReflect.Descriptor instead.
-func (*LegCommand) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *LegCommand) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LegCommand) GetOpen() *ReadRequest {
-	if x != nil {
-		return x.Open
-	}
-	return nil
-}
-
-func (x *LegCommand) GetClose() bool {
-	if x != nil {
-		return x.Close
-	}
-	return false
-}
-
-func (x *LegCommand) GetCredit() uint32 {
-	if x != nil {
-		return x.Credit
-	}
-	return 0
-}
-
-type LegMessages struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*LegMessage          `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LegMessages) Reset() {
-	*x = LegMessages{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LegMessages) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LegMessages) ProtoMessage() {}
-
-func (x *LegMessages) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LegMessages.ProtoReflect.Descriptor instead.
-func (*LegMessages) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *LegMessages) GetMessages() []*LegMessage {
-	if x != nil {
-		return x.Messages
-	}
-	return nil
-}
-
-// It has no response if the leg has ended.
-type LegMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Response      *ReadResponse          `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
-	Code          uint32                 `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
-	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LegMessage) Reset() {
-	*x = LegMessage{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LegMessage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LegMessage) ProtoMessage() {}
-
-func (x *LegMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LegMessage.ProtoReflect.Descriptor instead.
-func (*LegMessage) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *LegMessage) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LegMessage) GetResponse() *ReadResponse {
-	if x != nil {
-		return x.Response
-	}
-	return nil
-}
-
-func (x *LegMessage) GetCode() uint32 {
-	if x != nil {
-		return x.Code
-	}
-	return 0
-}
-
-func (x *LegMessage) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How far this puller could take the leg.
@@ -949,7 +767,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +779,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +792,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeResponse) GetResolvedTs() uint64 {
@@ -1078,33 +896,17 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\freopen_at_ts\x18\v \x01(\x04R\n" +
 	"reopenAtTs\x12\x17\n" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
-	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMsJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x7f\n" +
-	"\n" +
-	"LegCommand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
-	"\x04open\x18\x02 \x01(\v2\x1f.fairfeed.puller.v1.ReadRequestR\x04open\x12\x14\n" +
-	"\x05close\x18\x03 \x01(\bR\x05close\x12\x16\n" +
-	"\x06credit\x18\x04 \x01(\rR\x06credit\"I\n" +
-	"\vLegMessages\x12:\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1e.fairfeed.puller.v1.LegMessageR\bmessages\"\x84\x01\n" +
-	"\n" +
-	"LegMessage\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
-	"\bresponse\x18\x02 \x01(\v2 .fairfeed.puller.v1.ReadResponseR\bresponse\x12\x12\n" +
-	"\x04code\x18\x03 \x01(\rR\x04code\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x9b\x01\n" +
+	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMsJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\rProbeResponse\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x04R\n" +
 	"resolvedTs\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x19\n" +
 	"\bdelay_ms\x18\x05 \x01(\x04R\adelayMs\x12\x1b\n" +
-	"\tdetour_ms\x18\x06 \x01(\x04R\bdetourMsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x052\xfd\x02\n" +
+	"\tdetour_ms\x18\x06 \x01(\x04R\bdetourMsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x052\xaa\x02\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12K\n" +
-	"\x04Read\x12\x1f.fairfeed.puller.v1.ReadRequest\x1a .fairfeed.puller.v1.ReadResponse0\x01\x12Q\n" +
-	"\n" +
-	"ReadShared\x12\x1e.fairfeed.puller.v1.LegCommand\x1a\x1f.fairfeed.puller.v1.LegMessages(\x010\x01\x12C\n" +
+	"\x04Read\x12\x1f.fairfeed.puller.v1.ReadRequest\x1a .fairfeed.puller.v1.ReadResponse0\x01\x12C\n" +
 	"\x05Probe\x12\x17.fairfeed.puller.v1.Leg\x1a!.fairfeed.puller.v1.ProbeResponseB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
@@ -1119,7 +921,7 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
 	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
@@ -1129,47 +931,39 @@ var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Progress)(nil),             // 5: fairfeed.puller.v1.Progress
 	(*ReadRequest)(nil),          // 6: fairfeed.puller.v1.ReadRequest
 	(*ReadResponse)(nil),         // 7: fairfeed.puller.v1.ReadResponse
-	(*LegCommand)(nil),           // 8: fairfeed.puller.v1.LegCommand
-	(*LegMessages)(nil),          // 9: fairfeed.puller.v1.LegMessages
-	(*LegMessage)(nil),           // 10: fairfeed.puller.v1.LegMessage
-	(*ProbeResponse)(nil),        // 11: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),          // 12: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 13: fairfeed.v1.SubscribeResponse
-	(*v1.Slice)(nil),             // 14: fairfeed.v1.Slice
-	(*v1.SubscribeRequest)(nil),  // 15: fairfeed.v1.SubscribeRequest
+	(*ProbeResponse)(nil),        // 8: fairfeed.puller.v1.ProbeResponse
+	(*v1.KeyRange)(nil),          // 9: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 10: fairfeed.v1.SubscribeResponse
+	(*v1.Slice)(nil),             // 11: fairfeed.v1.Slice
+	(*v1.SubscribeRequest)(nil),  // 12: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	12, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	12, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	9,  // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	3,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	13, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
-	14, // 5: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	10, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	11, // 5: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
 	0,  // 6: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	12, // 7: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	12, // 8: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	9,  // 7: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	9,  // 8: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
 	4,  // 9: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
 	5,  // 10: fairfeed.puller.v1.ReadRequest.ahead:type_name -> fairfeed.puller.v1.Progress
-	12, // 11: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 11: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
 	5,  // 12: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	6,  // 13: fairfeed.puller.v1.LegCommand.open:type_name -> fairfeed.puller.v1.ReadRequest
-	10, // 14: fairfeed.puller.v1.LegMessages.messages:type_name -> fairfeed.puller.v1.LegMessage
-	7,  // 15: fairfeed.puller.v1.LegMessage.response:type_name -> fairfeed.puller.v1.ReadResponse
-	15, // 16: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	2,  // 17: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	6,  // 18: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	8,  // 19: fairfeed.puller.v1.Puller.ReadShared:input_type -> fairfeed.puller.v1.LegCommand
-	4,  // 20: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 21: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	3,  // 22: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	7,  // 23: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	9,  // 24: fairfeed.puller.v1.Puller.ReadShared:output_type -> fairfeed.puller.v1.LegMessages
-	11, // 25: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 13: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	2,  // 14: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	6,  // 15: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	4,  // 16: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 17: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	3,  // 18: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	7,  // 19: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	8,  // 20: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1184,7 +978,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

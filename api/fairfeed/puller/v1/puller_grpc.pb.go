@@ -23,11 +23,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Puller_Open_FullMethodName       = "/fairfeed.puller.v1.Puller/Open"
-	Puller_GetLayout_FullMethodName  = "/fairfeed.puller.v1.Puller/GetLayout"
-	Puller_Read_FullMethodName       = "/fairfeed.puller.v1.Puller/Read"
-	Puller_ReadShared_FullMethodName = "/fairfeed.puller.v1.Puller/ReadShared"
-	Puller_Probe_FullMethodName      = "/fairfeed.puller.v1.Puller/Probe"
+	Puller_Open_FullMethodName      = "/fairfeed.puller.v1.Puller/Open"
+	Puller_GetLayout_FullMethodName = "/fairfeed.puller.v1.Puller/GetLayout"
+	Puller_Read_FullMethodName      = "/fairfeed.puller.v1.Puller/Read"
+	Puller_Probe_FullMethodName     = "/fairfeed.puller.v1.Puller/Probe"
 )
 
 // PullerClient is the client API for Puller service.
@@ -40,8 +39,6 @@ type PullerClient interface {
 	GetLayout(ctx context.Context, in *GetLayoutRequest, opts ...grpc.CallOption) (*Layout, error)
 	// Serves one leg: a subscription's keys within one span.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
-	// Serves all of a client's legs at this puller.
-	ReadShared(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LegCommand, LegMessages], error)
 	// Says how well this puller could serve a leg.
 	Probe(ctx context.Context, in *Leg, opts ...grpc.CallOption) (*ProbeResponse, error)
 }
@@ -93,19 +90,6 @@ func (c *pullerClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Puller_ReadClient = grpc.ServerStreamingClient[ReadResponse]
 
-func (c *pullerClient) ReadShared(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LegCommand, LegMessages], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Puller_ServiceDesc.Streams[1], Puller_ReadShared_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[LegCommand, LegMessages]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Puller_ReadSharedClient = grpc.BidiStreamingClient[LegCommand, LegMessages]
-
 func (c *pullerClient) Probe(ctx context.Context, in *Leg, opts ...grpc.CallOption) (*ProbeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeResponse)
@@ -126,8 +110,6 @@ type PullerServer interface {
 	GetLayout(context.Context, *GetLayoutRequest) (*Layout, error)
 	// Serves one leg: a subscription's keys within one span.
 	Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error
-	// Serves all of a client's legs at this puller.
-	ReadShared(grpc.BidiStreamingServer[LegCommand, LegMessages]) error
 	// Says how well this puller could serve a leg.
 	Probe(context.Context, *Leg) (*ProbeResponse, error)
 	mustEmbedUnimplementedPullerServer()
@@ -148,9 +130,6 @@ func (UnimplementedPullerServer) GetLayout(context.Context, *GetLayoutRequest) (
 }
 func (UnimplementedPullerServer) Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
-}
-func (UnimplementedPullerServer) ReadShared(grpc.BidiStreamingServer[LegCommand, LegMessages]) error {
-	return status.Error(codes.Unimplemented, "method ReadShared not implemented")
 }
 func (UnimplementedPullerServer) Probe(context.Context, *Leg) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
@@ -223,13 +202,6 @@ func _Puller_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Puller_ReadServer = grpc.ServerStreamingServer[ReadResponse]
 
-func _Puller_ReadShared_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(PullerServer).ReadShared(&grpc.GenericServerStream[LegCommand, LegMessages]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Puller_ReadSharedServer = grpc.BidiStreamingServer[LegCommand, LegMessages]
-
 func _Puller_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Leg)
 	if err := dec(in); err != nil {
@@ -273,12 +245,6 @@ var Puller_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Read",
 			Handler:       _Puller_Read_Handler,
 			ServerStreams: true,
-		},
-		{
-			StreamName:    "ReadShared",
-			Handler:       _Puller_ReadShared_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
 		},
 	},
 	Metadata: "fairfeed/puller/v1/puller.proto",
