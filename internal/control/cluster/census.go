@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -70,6 +72,27 @@ func (t *censusTaker) count(ctx context.Context) {
 			return
 		}
 	}
+	weights, err := shards.Profile().ByRows(func(spans []keys.Range) ([]uint64, error) { return t.countRows(ctx, spans) })
+	if err != nil && ctx.Err() == nil {
+		t.cfg.Logger.Warn("cannot size the store's shards, so slices are cut by their number", "error", err)
+	}
 	reuse := min(max(t.cfg.timing.censusAge, censusReuse*time.Since(began)), maxCensusAge)
-	t.latest.Store(&census{weights: shards.Profile(), expires: time.Now().Add(reuse)})
+	t.latest.Store(&census{weights: weights, expires: time.Now().Add(reuse)})
+}
+
+func (t *censusTaker) countRows(ctx context.Context, spans []keys.Range) ([]uint64, error) {
+	const callsAtOnce = 4
+	rows := make([]uint64, len(spans))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(callsAtOnce)
+	for i, span := range spans {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, t.cfg.timing.etcdCall)
+			defer cancel()
+			size, err := t.cfg.Store.Size(ctx, span)
+			rows[i] = size.Rows
+			return err
+		})
+	}
+	return rows, calls.Wait()
 }

@@ -85,6 +85,8 @@ func (f *fixture) dial(options ...grpc.DialOption) *clientv3.Client {
 	return client
 }
 
+func (*fixture) Size(context.Context, keys.Range) (tikv.Size, error) { return tikv.Size{}, nil }
+
 // Routes breaks off every 1,000 shards, as a struggling placement server would.
 func (f *fixture) Routes(_ context.Context, set keys.Set) iter.Seq2[tikv.Route, error] {
 	return func(yield func(tikv.Route, error) bool) {
@@ -207,6 +209,7 @@ func (p *puller) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*puller
 func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {
 	p.inspections.Add(1)
 	status := &fairfeedv1.PullerStatus{Shards: &fairfeedv1.ShardCounts{Total: 1000, Live: 998}, ResolvedTs: tso.FromTime(time.Unix(1000, 0))}
+	status.ChangesPerSecond = 1000 * float64(p.owns(int(p.f.hotShards.Load())))
 	link := &fairfeedv1.Headroom_Resource{Name: "CPU", LiveUse: float64(p.owns(shardCount)), Limit: float64(p.capacity.Load())}
 	if p.scanning.Load() {
 		link.Scarce, link.BulkBytesPerSecond = true, 1

@@ -31,6 +31,8 @@ import (
 type Store interface {
 	// Routes yields the shards that overlap set in ascending order, and ends at an error.
 	Routes(ctx context.Context, set keys.Set) iter.Seq2[tikv.Route, error]
+	// Size estimates what the shards that overlap span hold.
+	Size(ctx context.Context, span keys.Range) (tikv.Size, error)
 }
 
 // Config says how to join a cluster.

@@ -221,15 +221,29 @@ func TestLoadRecutsOnlyOnACompletePicture(t *testing.T) {
 	all := f.startSettled(3)
 	revision := must(f.etcd.Get(t.Context(), layoutKey)).Header.Revision
 	f.awaitMore(&all[0].gauged)
-	all[2].filling.Store(true)
+	idle := all[slices.IndexFunc(all, func(p *puller) bool { return p.owns(hot) == 0 })]
+	idle.filling.Store(true)
 	f.hotShards.Store(hot)
 	f.awaitMore(&all[0].inspections)
 	if now := must(f.etcd.Get(t.Context(), layoutKey)).Header.Revision; now != revision {
 		t.Fatalf("etcd was written %d times under an even load or an incomplete picture", now-revision)
 	}
-	all[2].filling.Store(false)
+	idle.filling.Store(false)
 	f.await("the hot shards are shared", func() bool {
 		return !slices.ContainsFunc(all, func(p *puller) bool { return p.owns(hot) > hot*4/10 })
+	})
+}
+
+// Its catch-ups grow while they wait, so it may never finish without the recut.
+func TestTheBusiestPullerIsRecutWhileItIsStillFilling(t *testing.T) {
+	const hot = 150
+	f := newFixture(t)
+	f.timing.loadCheck = time.Nanosecond
+	all := f.startSettled(3)
+	all[slices.IndexFunc(all, func(p *puller) bool { return p.owns(hot) == hot })].filling.Store(true)
+	f.hotShards.Store(hot)
+	f.await("the hot shards are on their way to others", func() bool {
+		return slices.ContainsFunc(all, func(p *puller) bool { return p.owns(hot) > 0 && p.owns(hot) < hot || len(p.View().Awaited(p.addr)) > 0 })
 	})
 }
 

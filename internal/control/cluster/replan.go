@@ -113,11 +113,11 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 }
 
 // completeLoad measures the work, unless an owner is silent or still filling. One that
-// is over capacity may never finish, and is measured as it is.
+// is over capacity may never finish, and is measured as it is. So is one that has more than its part already.
 func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
 	owners := p.state.live.Pullers()
 	filling := func(addr string) bool {
-		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded()
+		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded() && !p.survey().busy(addr)
 	}
 	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(owners, filling) {
 		return nil, false

@@ -79,6 +79,15 @@ func (s survey) following(puller string, version uint64) bool {
 		(r.shards == 0 || r.resolvedTS > 0 && float64(r.live) >= minLiveShare*float64(r.shards))
 }
 
+// busy reports whether puller receives more changes than the mean.
+func (s survey) busy(puller string) bool {
+	var total float64
+	for _, r := range s {
+		total += r.changesPerSecond
+	}
+	return s[puller].changesPerSecond*float64(len(s)) > total
+}
+
 // abreast reports whether puller is about as far as owner. Comparing the two
 // needs no clock, and still works while the whole store lags.
 func (s survey) abreast(puller, owner string) bool {

@@ -12,8 +12,8 @@ const (
 	// maxCutBytes keeps a stored layout small whatever the store's keys. A
 	// shortened key cuts through a shard, which both sides then follow.
 	maxCutBytes = 256
-	// maxCensusRuns leaves 32 pullers at least 32 runs to a slice.
-	maxCensusRuns = 8192
+	// maxCensusRuns leaves 32 pullers at least 128 runs to a slice.
+	maxCensusRuns = 32768
 
 	// Every shard weighs a little, since the next subscription may want it.
 	storedShardWeight = 0.25
@@ -104,7 +104,7 @@ func (c *Census) Add(start string) {
 			}
 			c.starts, c.stride = c.starts[:maxCensusRuns/2], 2*c.stride
 		}
-		c.starts = append(c.starts, start)
+		c.starts = append(c.starts, strings.Clone(start[:min(len(start), maxCutBytes)]))
 	}
 	c.shards++
 }
