@@ -120,6 +120,7 @@ func (d *draft) levelOwners() {
 			return
 		}
 		amount := min(due(taker)-owned[taker], max(owned[donor]-due(donor), minGiftShare*due(donor)))
+		amount = max(amount, 2*minGainShare*mean) // or one that is too full could give to none of many that lack little
 		if usual := mean / slicesPerPuller; amount > 1.5*usual {
 			amount = usual // Several gifts interleave better than a large one.
 		}
