@@ -77,15 +77,18 @@ func (c *cluster) resolveLocks(client *txnkv.Client, ts uint64) (met int) {
 				locks = append(locks, txnlock.NewLock(info))
 			}
 		}
+		if !answered { // resolving some could roll back a primary that was never listed
+			return false
+		}
 		met += len(locks)
 		must(client.GetLockResolver().ResolveLocks(tikv.NewBackoffer(c.ctx, 60_000), 0, locks))
-		return answered && len(locks) == 0
+		return len(locks) == 0
 	})
 	return met
 }
 
 func TestOfficialClientKeepsTheBooks(t *testing.T) {
-	c := newCluster(t, "writes.0.changes_per_s=300")
+	c := newCluster(t, "writes.0.changes_per_s=300", quickFailover)
 	client, from := c.client(), c.now()
 	f := c.follow(from)
 	var group sync.WaitGroup

@@ -37,7 +37,7 @@ store:
   initial_setup_ms: 1
   catchup_setup_ms: 3
   handoff_ms: 5
-  failover_s: 0.5
+  failover_s: 600
   routing_stale_ms: 20
 writes:
   - {id: shop, range: [0, 20], changes_per_s: 2000, zipf_s: 0.9, delete_share: 0.1, txn_ms: 20, rollback_share: 0.1}
@@ -46,6 +46,9 @@ subscriptions:
 pass:
   - {check: safety, basis: promise}
 `
+
+// quickFailover is for tests that stop a node. In others, it would depose one that was only short of CPU.
+const quickFailover = "store.failover_s=0.5"
 
 // cluster is a whole store inside the test's process, seen as puller 0 sees it.
 type cluster struct {

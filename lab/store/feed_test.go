@@ -46,7 +46,7 @@ func TestFeedIsTheTruthThroughTopologyChanges(t *testing.T) {
 }
 
 func TestFeedIsTheTruthThroughFaults(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t, quickFailover)
 	from := c.now()
 	f := c.follow(from)
 	ledBy := func(node uint64) bool {
@@ -109,7 +109,7 @@ func nextError(stream feed) (err *cdcpb.Error) {
 }
 
 func TestRegistrationErrors(t *testing.T) {
-	c := newCluster(t, "store.scan_slots_per_node=1", "store.scan_queue_limit=1", "store.catchup_setup_ms=600000", "store.failover_s=60")
+	c := newCluster(t, "store.scan_slots_per_node=1", "store.scan_queue_limit=1", "store.catchup_setup_ms=600000")
 	region := c.regionAt(21)
 	stream := must(c.openFeed(c.ctx, region))
 	send := func(change func(*cdcpb.ChangeDataRequest)) {
@@ -147,7 +147,7 @@ func TestRegistrationErrors(t *testing.T) {
 }
 
 func TestSlowReaderIsCongested(t *testing.T) {
-	c := newCluster(t, "store.send_quota_mib=1", "store.data.0.value_bytes=[[100000, 1]]", "writes.0.range=[0, 1]", "writes.0.changes_per_s=200", "store.failover_s=60")
+	c := newCluster(t, "store.send_quota_mib=1", "store.data.0.value_bytes=[[100000, 1]]", "writes.0.range=[0, 1]", "writes.0.changes_per_s=200")
 	stream := must(c.openFeed(c.ctx, c.regionAt(0)))
 	must(0, stream.Send(c.registration(c.regionAt(0), c.now())))
 	c.until("the quota runs out", func() bool { return c.record().Congested > 0 })

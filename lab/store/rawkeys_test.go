@@ -129,7 +129,7 @@ func isResolved(m *cdcpb.ChangeDataEvent) bool { return m.ResolvedTs != nil }
 func TestComputedRowsCanLookRaw(t *testing.T) {
 	for _, mode := range []string{scenario.Missed, scenario.Fatal} {
 		t.Run(mode, func(t *testing.T) {
-			c := newCluster(t, "store.r_keys=[3.5, 6]", "store.r_key_writes="+mode, "store.failover_s=60", "writes.0.range=[3, 4]",
+			c := newCluster(t, "store.r_keys=[3.5, 6]", "store.r_key_writes="+mode, "writes.0.range=[3, 4]",
 				"timeline=[{at_s: 0, do: transaction, range: [3.5, 4], rows: 3, open_s: 300}]")
 			shared, from := c.regionAt(3), c.now()
 			stream := must(c.openFeed(c.ctx, shared))

@@ -16,7 +16,7 @@ import (
 )
 
 func TestPagesAreTheTruthOrALock(t *testing.T) {
-	c := newCluster(t, "store.failover_s=60")
+	c := newCluster(t)
 	locks := 0
 	for shard := 0.0; shard < 24 || locks == 0; shard++ {
 		position, ts := float64(int(shard)%24), c.now()
@@ -36,7 +36,7 @@ func TestPagesAreTheTruthOrALock(t *testing.T) {
 }
 
 func TestReadsNameTheirPeerAndStayInTheShard(t *testing.T) {
-	c := newCluster(t, "store.failover_s=60")
+	c := newCluster(t)
 	kv, where := c.kv(c.regionAt(3))
 	request := &kvrpcpb.ScanRequest{Context: where, StartKey: c.truth.KeyAt(3), EndKey: c.truth.KeyAt(4), Limit: 1, Version: c.now()}
 	if reply := must(kv.KvScan(c.ctx, request)); len(reply.Pairs) != 1 {
@@ -94,7 +94,7 @@ func TestAPageIsRecordedThoughItsNodeDiesWhilePlacementIsAway(t *testing.T) {
 }
 
 func TestHistoryIsLostSilentlyUnlessHeld(t *testing.T) {
-	c := newCluster(t, "store.history_retention_s=0.2", "writes.0.range=[0, 1]", "store.failover_s=60")
+	c := newCluster(t, "store.history_retention_s=0.2", "writes.0.range=[0, 1]")
 	var ts uint64
 	c.until("a hold is in time", func() bool { ts = c.now(); return c.hold("test", ts, 600) <= ts })
 	c.until("the safepoint reaches the hold", func() bool {
@@ -132,7 +132,7 @@ func TestHoldIsOverrun(t *testing.T) {
 }
 
 func TestRoutesAreStale(t *testing.T) {
-	c := newCluster(t, "store.routing_stale_ms=600000", "store.failover_s=60")
+	c := newCluster(t, "store.routing_stale_ms=600000")
 	before := c.regions(nil, nil)
 	if len(before) != 24 || len(before[0].Region.StartKey)+len(before[23].Region.EndKey) != 0 {
 		t.Fatalf("the regions are %v", before)

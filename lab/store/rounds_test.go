@@ -44,7 +44,7 @@ func (c *cluster) placementAddresses() []string {
 }
 
 func TestFrozenPeerDelaysAHealthyNodeAfterADeparture(t *testing.T) {
-	c := newCluster(t, "store.leader_check_timeout_s=600", "store.failover_s=600")
+	c := newCluster(t, "store.leader_check_timeout_s=600")
 	healthy, leaving := c.regionAt(0), c.regionAt(3)
 	stream, _ := c.register(healthy, c.now())
 	doomed, _ := c.register(leaving, c.now())
