@@ -125,17 +125,23 @@ var plants = []struct {
 		return len(s.changes) < before
 	}},
 	{"rolling-stale-row", "a snapshot row after a newer change", func(s *stretch) bool {
-		row := s.rows[string(s.changes[0].Key)]
-		if row != nil {
-			s.changes = append(s.changes, row)
+		for _, c := range s.changes {
+			row := s.rows[string(c.Key)]
+			if row != nil {
+				s.changes = append(s.changes, row)
+				return true
+			}
 		}
-		return row != nil
+		return false
 	}},
 }
 
 func TestEachPlantedFaultIsCaught(t *testing.T) {
 	const path = "testdata/tiny.yaml"
-	sets := []string{"subscriptions=[]", "timeline=[]", "writes=[{id: w, range: [0, 4], changes_per_s: 500, zipf_s: 0.9, delete_share: 0.1}]"}
+	// Changes may stand in for all the busy keys' rolling rows, and the faults that need a row then fall on the quiet keys.
+	sets := []string{"subscriptions=[]", "timeline=[]", `writes=[
+		{id: busy, range: [0, 4], changes_per_s: 500, zipf_s: 0.9, delete_share: 0.1},
+		{id: quiet, range: [4, 40], changes_per_s: 5, delete_share: 0.3}]`}
 	_, pd, address := up(t, path, "--set", sets[0], "--set", sets[1], "--set", sets[2])
 	store := must(control.Dial(pd))
 	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials())))
@@ -157,7 +163,7 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 
 // readThrough consumes a new subscription until a second past the fault, and returns the violations.
 func readThrough(t *testing.T, proxy *tamperer, truth *workload.Workload, name string) string {
-	ranges := []*fairfeedv1.KeyRange{{Start: truth.KeyAt(0), End: truth.KeyAt(8)}}
+	ranges := []*fairfeedv1.KeyRange{{Start: truth.KeyAt(0), End: truth.KeyAt(40)}}
 	spec := &fairfeedv1.SubscriptionSpec{Name: name, Ranges: ranges}
 	if proxy.rolling {
 		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
