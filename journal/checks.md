@@ -175,6 +175,12 @@ No outage now begins after the timeline (`1a65ff2`). That is stricter, as one fe
 
 The campaign still leaves out `task_wait`: a 68 s run cannot break a bound of ten minutes, and its freshness check is the stricter.
 
+## The longest excess lag
+
+`store/tikv-rounds.yaml` failed its check of the longest excess lag in 4 runs of 32, each time at 6.0 s, and most runs that passed gave 1.0 s. Those are the lengths of a round.
+The store's lag falls as a node publishes, and the consumer's about 20 ms later, so a sample between the two counts the whole round. In 24 more runs the maximum was 6 s in four, and p99 was 0.02 s in all.
+The check is now on p99, which forgives three samples. A puller that misses a round is behind for ten or more.
+
 ## Pipelined transactions among faults
 
 `store/pipelined-in-faults.yaml` delivered a wrong value in 3 runs of 17. The stand-in could miss a flush; with that mended, 1 run of 20 did.

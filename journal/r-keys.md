@@ -51,6 +51,8 @@ With catch-ups alone. On a machine with a load of 60 to 200 on 32 cores, one run
 | Idle shards rest for one resolved interval | 116 s | 1.1 s | 0.23 s |
 | Idle shards in a crowd rest for a second | 79 s | 1.8 s; 6.4 s in a run that got only 30 s of CPU | 0.23 s |
 
+That scenario is bound by CPU, most of it for polls. With the whole run on four cores it passed 16 times of 16. On two it passed 3 times of 4, and once went live at 20.05 s against 20.
+
 ## When no catch-up can finish
 
 A catch-up makes progress only between two writes to the shard's `r` keys. It must start in that time, and send one key's whole unread history.
