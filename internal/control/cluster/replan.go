@@ -113,7 +113,7 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 }
 
 // completeLoad measures the work, unless an owner is silent or still filling. One that
-// is over capacity may never finish, and is measured as it is. So is one that has more than its part already.
+// is over capacity may never finish, and is measured as it is. So is one that has far more than its part already.
 func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
 	owners := p.state.live.Pullers()
 	filling := func(addr string) bool {

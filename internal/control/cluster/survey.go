@@ -79,13 +79,13 @@ func (s survey) following(puller string, version uint64) bool {
 		(r.shards == 0 || r.resolvedTS > 0 && float64(r.live) >= minLiveShare*float64(r.shards))
 }
 
-// busy reports whether puller receives more changes than the mean.
+// busy reports whether puller receives twice the mean of changes. Catch-ups alone make one seem somewhat busier.
 func (s survey) busy(puller string) bool {
 	var total float64
 	for _, r := range s {
 		total += r.changesPerSecond
 	}
-	return s[puller].changesPerSecond*float64(len(s)) > total
+	return s[puller].changesPerSecond*float64(len(s)) > 2*total
 }
 
 // abreast reports whether puller is about as far as owner. Comparing the two
