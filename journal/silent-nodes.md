@@ -73,3 +73,10 @@ A flat minute for a quiet catch-up froze a slice for that minute whenever a shar
 | Lag 16 to 19 s after silence in a restart | 37 s | 0.21 s |
 
 The price: a shard full of tombstones among quick ones is restarted once, which costs it 5 s.
+
+## When the puller is the slow one
+
+With 600 nodes and a full tunnel, each puller doubted dozens of sound nodes. It probed their routes and closed their reads, and a node then had 15 pages where 6 are allowed.
+[Pacing](pacing.md) removed most of the cause: a run of three pullers then had one such warning. Patience now also grows with how late the puller hears the median node.
+That rule has a test, and was not measured alone. On 24 pullers there were still about 100 warnings in two minutes. Three quarters came within half a second
+and named the same nodes on most pullers, so the store had probably stalled. A cold start with a full tunnel still brings a few.

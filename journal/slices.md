@@ -63,6 +63,22 @@ measurements with 10% noise, 8 seeds and 3 to 5 pullers, a key with 2% of the ch
 most one, and a tenth of the store at 15 times the rate at most two. Without the last condition, one seed recut a second
 time around the 90% key.
 
+## The first cut goes by rows
+
+The first cut gave each slice as many shards. In `tenfold.yaml`, 3,000 neighbouring shards have a seventh of the rows and of the changes.
+In [half of it](scenarios/fivefold.yaml), on 24 machines, the owner and standby of that slice took 410,000 changes a second and the others 130,000 to 155,000.
+The owner's catch-ups grew nearly as fast as it read them: it had 94% of its shards after 106 s, when the run was stopped. And a recut waited for every puller to have 99%.
+
+| Change | Result |
+|---|---|
+| Three quarters of a census's weight goes by the placement server's count of rows, in 256 ranges and more finely in the heavy ones. A census keeps four times as many boundaries | 157,000 to 196,000 changes a second on each puller but one that was taking a hand-over. All had their shards within a minute |
+| A puller that is still registering is measured if it already has twice the mean of changes | Covered by a test only. It is for traffic that does not follow the rows |
+
+Rows are only a guess at changes, and the lab's workloads happen to make it a good one. They are what a snapshot costs in any store.
+Asking one range at a time made the census 13 s instead of 7, so it asks four at once.
+
+The second rule first said "above the mean". That is true of half the pullers in any cold start, and a pair then had slices moved from one to the other, which overloaded it.
+
 ## Guessed wrong
 
 The first test expected owners and standbys together to be even over any quarter of the store. Owners are. Standbys rotate

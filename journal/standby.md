@@ -49,3 +49,30 @@ The standby stays. It makes a kill invisible, and meets the goal of 2 s that the
 The heir did better than expected: it kept the 5 s promise. Its time goes on 33,000 registrations at 2 ms each over 72 slots, so it depends on
 catch-ups being that cheap; no slower store was measured. Where 3 s is acceptable and the store is the scarce thing, no standby is the better trade.
 There is no flag for it.
+
+## A standby fed by its owner
+
+A hot standby takes 520 bytes from the store for each change, where its owner could send it 180. `e48bd0c` does that, and the next commit takes it back.
+The standby logs a change only once the owner has resolved it, so it can register from there with nothing to remember. It does so when the owner's stream ends,
+when the owner trails the standby's own slices by 0.6 s, or when a stream arrives.
+
+This is the start of `larkspur-faults.yaml`, 36 s long, with a puller killed during the scan. There were three runs of each in turn, on 32 quiet cores.
+
+| | Hot, `478c1e7` before a rebase | Fed |
+|---|---|---|
+| Longest lag after the kill, s (goal 2) | **0.61, 0.55, 0.66** | 4.70, 3.83, 3.61 |
+| Pullers' CPU, s | 382, 350, 360 | **337, 333, 318** |
+| Store's CPU, s | 649, 617, 610 | **549, 516, 497** |
+| Bytes of the store's feeds, GB | 16.3, 15.8, 16.8 | **10.5, 9.9, 9.8** |
+| Cold start, s | 12.6, 11.1, 12.5 | **7.9, 7.6, 6.9** |
+| Largest puller, GB | 2.5 | 2.4 |
+
+The trial was rough. Two of twelve standby slices took over for no fault in each run, and none ever went back to its owner, so it understates the saving.
+It was not taken through the simulation or the history check.
+
+No polish would mend the failover. What makes a standby quick is its registrations, and a fed one has none: it takes over as slowly as an heir does.
+A third of Larkspur is 0.93 s of all the store's slots, the dead puller's slots are lent again after 0.6 s, and lag starts from 0.3 s.
+All that it has over an heir is the log, for consumers that are behind. It pays for that on the owner's outbound link, which is the one that fills first.
+
+With many pullers the arithmetic changes, since each has less: a twenty-fourth of `tenfold.yaml` is 0.12 s of the slots. There the trade is between a hot standby and none,
+and a puller that is short of room makes it by shedding.
