@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"sort"
 	"strings"
+	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// block is guarded by Log.mu; what its fields point to never changes.
+// block is guarded by Log.mu; what its fields point to does not change while it is borrowed.
 type block struct {
 	// lowTS is its lowest commit timestamp; highTS is the highest of it and every block before it.
 	lowTS, highTS uint64
@@ -38,10 +39,12 @@ type rows struct {
 	// follow it, so that sorting and searching seldom touch data.
 	prefix        string
 	abbreviations []uint64
+	// borrowers counts those who read it without the log's mutex. Its memory is not reused until they are done.
+	borrowers *atomic.Int32
 }
 
 func (r rows) count() int   { return max(len(r.starts)-1, 0) }
-func (r rows) bytes() int64 { return int64(len(r.data) + 4*len(r.starts) + 8*len(r.abbreviations)) }
+func (r rows) bytes() int64 { return int64(cap(r.data) + 4*cap(r.starts) + 8*cap(r.abbreviations)) }
 
 func (r rows) key(i int) []byte { return change.Key(r.data[r.starts[i]:]) }
 

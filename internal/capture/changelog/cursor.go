@@ -29,8 +29,9 @@ type Cursor struct {
 	runBytes int
 	// fromDisk is the changes that follow runs. Chunks are read onto its end, and sifted in place.
 	fromDisk []byte
-	// buffers were made for the batch that is being read.
-	buffers [][]byte
+	// buffers were made for the batch that is being read, and borrowed is the counts of the blocks that it has peeked at.
+	buffers  [][]byte
+	borrowed []*atomic.Int32
 }
 
 // Batch is a cursor's changes from one or more blocks.
@@ -46,13 +47,17 @@ type Batch struct {
 	// More says that the cursor has not reached the end.
 	More bool
 
-	buffers [][]byte
+	buffers  [][]byte
+	borrowed []*atomic.Int32
 }
 
-// Recycle says, at most once, that nothing refers to Changes any more.
+// Recycle says, at most once, that nothing refers to Changes any more. Without it, that memory is never reused.
 func (b *Batch) Recycle() {
 	for _, buffer := range b.buffers {
 		bufpool.Put(buffer)
+	}
+	for _, borrowers := range b.borrowed {
+		borrowers.Add(-1)
 	}
 }
 
@@ -98,7 +103,7 @@ func (c *Cursor) SkipTo(blocks uint64) { c.next.Store(blocks) }
 func (c *Cursor) Read() (batch Batch, _ error) {
 	defer func() {
 		batch.Changes = c.join()
-		batch.buffers, c.buffers = c.buffers, nil
+		batch.buffers, batch.borrowed, c.buffers, c.borrowed = c.buffers, c.borrowed, nil, nil
 	}()
 	batch.LowTS = math.MaxUint64
 	var space [blocksPerLock]block
@@ -152,7 +157,12 @@ func (c *Cursor) peek(space []block) ([]block, error) {
 		return nil, ErrTruncated
 	}
 	for i := next - c.log.mu.first; i < uint64(len(c.log.mu.blocks)) && len(space) < cap(space); i++ {
-		space = append(space, *c.log.mu.blocks[i])
+		b := c.log.mu.blocks[i]
+		space = append(space, *b)
+		if b.rows.data != nil {
+			b.rows.borrowers.Add(1)
+			c.borrowed = append(c.borrowed, b.rows.borrowers)
+		}
 	}
 	return space, nil
 }

@@ -52,6 +52,9 @@ type Log struct {
 		// blocks[:spilled] are on disk or lost, and the rest in memory.
 		spilled                int
 		memoryBytes, diskBytes int64
+		// spares is oldest first. Its bytes fit in what the blocks leave of the memory.
+		spares     []spare
+		spareBytes int64
 		// floor is the highest commit timestamp that has fallen off or been lost.
 		floor uint64
 		// keep is the timestamp above which changes are wanted even with no cursor on them.
@@ -73,9 +76,10 @@ func New(config Config) *Log {
 	return l
 }
 
-// Append copies runs of encoded changes into a new block, and returns a test for the ranges that they touch.
+// Append copies runs of encoded changes into a new block, and returns a test for the ranges that they touch,
+// which is good until the next call.
 func (l *Log) Append(encoded ...[]byte) (touches func(keys.Range) bool) {
-	b := l.sorter.newBlock(encoded)
+	b := l.sorter.newBlock(encoded, l.takeSpare)
 	touches = b.rows.touches
 
 	l.mu.Lock()
@@ -89,6 +93,7 @@ func (l *Log) Append(encoded ...[]byte) (touches func(keys.Range) bool) {
 	}
 	l.mu.blocks = append(l.mu.blocks, b)
 	l.mu.memoryBytes += b.rows.bytes()
+	l.trimSparesLocked()
 	if l.crowdedLocked() {
 		l.crowded.Raise()
 	}
@@ -155,7 +160,7 @@ func (l *Log) searchLocked(ts uint64) int {
 func (l *Log) dropLocked(n int) {
 	for _, b := range l.mu.blocks[:n] {
 		l.mu.floor = max(l.mu.floor, b.highTS)
-		l.mu.memoryBytes -= b.rows.bytes()
+		l.vacateLocked(b)
 	}
 	clear(l.mu.blocks[:n])
 	l.mu.blocks = l.mu.blocks[n:]
@@ -173,7 +178,7 @@ func (l *Log) loseLocked(seq uint64, reason string, err error) {
 	b := l.mu.blocks[at]
 	l.dropped.WithLabelValues(reason).Add(float64(b.size))
 	l.mu.floor, l.mu.spilled = max(l.mu.floor, b.highTS), max(l.mu.spilled, at+1)
-	l.mu.memoryBytes -= b.rows.bytes()
+	l.vacateLocked(b)
 	*b = block{highTS: b.highTS, lost: true}
 	if at == 0 {
 		l.dropLocked(1)

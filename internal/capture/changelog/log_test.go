@@ -358,7 +358,7 @@ func FuzzBlock(f *testing.F) {
 	f.Add(seed, "k", "l")
 	f.Fuzz(func(t *testing.T, data []byte, start, end string) {
 		set := keys.NewSet(keys.Range{Start: start, End: end})
-		r := rows{data: new(sorter).newBlock([][]byte{data}).rows.data}
+		r := rows{data: new(sorter).newBlock([][]byte{data}, noSpare).rows.data}
 		r.index()
 		var got []change.Change
 		r.pick(set, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
@@ -366,7 +366,7 @@ func FuzzBlock(f *testing.F) {
 		if !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
 			t.Fatalf("picked %v, want %v", got, want)
 		}
-		if touches := new(sorter).newBlock([][]byte{data}).rows.touches(set.Span()); touches != (len(want) > 0) {
+		if touches := new(sorter).newBlock([][]byte{data}, noSpare).rows.touches(set.Span()); touches != (len(want) > 0) {
 			t.Fatalf("touches is %t, with %d changes in range", touches, len(want))
 		}
 	})
@@ -386,7 +386,38 @@ func TestLargeBlockOfManyPartsKeepsEachKeysOrder(t *testing.T) {
 			unsorted[part], want = encode(unsorted[part], keyCount-1-k, part), encode(want, k, part)
 		}
 	}
-	if got := new(sorter).newBlock(unsorted).rows.data; !bytes.Equal(got, want) {
+	if got := new(sorter).newBlock(unsorted, noSpare).rows.data; !bytes.Equal(got, want) {
 		t.Fatalf("the block's %d bytes differ from the %d wanted", len(got), len(want))
 	}
+}
+
+func noSpare(int) rows { return rows{} }
+
+func TestBlockIsReusedOnlyOnceItsBatchesAreRecycled(t *testing.T) {
+	l := New(Config{MemoryBytes: 1 << 20})
+	cursor, _ := l.Seek(keys.Set{keys.Everything}, 0)
+	l.Keep(math.MaxUint64)
+	next := func(ts uint64) (encoded []byte, batch Batch) {
+		encoded = change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: ts})
+		l.Append(encoded)
+		batch, _ = cursor.Read()
+		l.dropUnwanted()
+		return encoded, batch
+	}
+	synctest.Test(t, func(t *testing.T) {
+		want, first := next(1)
+		next(2)
+		if !bytes.Equal(first.Changes, want) {
+			t.Fatal("a batch was overwritten before it was recycled")
+		}
+		first.Recycle()
+		if _, third := next(3); &third.Changes[0] != &first.Changes[0] {
+			t.Fatal("a recycled block's memory was not reused")
+		}
+		time.Sleep(2 * spareFor)
+		l.dropUnwanted()
+		if len(l.mu.spares) > 0 || l.mu.spareBytes != 0 {
+			t.Fatalf("an idle log keeps %d spares of %d bytes", len(l.mu.spares), l.mu.spareBytes)
+		}
+	})
 }

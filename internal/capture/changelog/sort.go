@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
@@ -33,8 +34,8 @@ func (s *sorter) row(i int) []byte {
 	return s.parts[p.part][p.offset : p.offset+p.size]
 }
 
-// newBlock sorts encoded changes by key, keeping the order of each key's.
-func (s *sorter) newBlock(parts [][]byte) *block {
+// newBlock sorts encoded changes by key, keeping the order of each key's. It uses the memory that spare gives for their size.
+func (s *sorter) newBlock(parts [][]byte, spare func(size int) rows) *block {
 	s.parts, s.unsorted, s.items = parts, s.unsorted[:0], s.items[:0]
 	defer func() { s.parts = nil }()
 	b := &block{lowTS: math.MaxUint64}
@@ -49,7 +50,7 @@ func (s *sorter) newBlock(parts [][]byte) *block {
 			b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
 			b.hasPrevious = b.hasPrevious || len(c.PreviousValue) > 0
 			s.unsorted = append(s.unsorted, place{uint32(i), uint32(at), uint32(n)})
-			at += n
+			at, b.size = at+n, b.size+n
 		}
 	}
 	for i := range s.unsorted {
@@ -57,13 +58,16 @@ func (s *sorter) newBlock(parts [][]byte) *block {
 	}
 	s.sort()
 
-	to := &b.rows
-	*to = rows{starts: make([]uint32, len(s.items)+1), prefix: string(prefix), abbreviations: make([]uint64, len(s.items))}
-	for i, item := range s.items {
-		to.starts[i+1], to.abbreviations[i] = to.starts[i]+s.unsorted[item.row].size, item.abbreviation
+	to, count := &b.rows, len(s.items)
+	*to = spare(b.size)
+	if to.data == nil { // with room to spare, so that it will fit most later blocks
+		to.data, to.borrowers = make([]byte, b.size+b.size/8), new(atomic.Int32)
 	}
-	b.size = int(to.starts[len(s.items)])
-	to.data = make([]byte, b.size)
+	to.data, to.prefix = to.data[:b.size], string(prefix)
+	to.starts, to.abbreviations = append(slices.Grow(to.starts[:0], count+1), 0), slices.Grow(to.abbreviations[:0], count)
+	for i, item := range s.items {
+		to.starts, to.abbreviations = append(to.starts, to.starts[i]+s.unsorted[item.row].size), append(to.abbreviations, item.abbreviation)
+	}
 	s.fill(to, 0, len(s.items))
 	return b
 }

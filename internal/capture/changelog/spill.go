@@ -93,6 +93,7 @@ func (l *Log) dropUnwanted() {
 		}
 	}
 	l.dropLocked(int(n))
+	l.trimSparesLocked()
 }
 
 // spillOldest reports whether there was a block to move.
@@ -104,6 +105,8 @@ func (s *spiller) spillOldest() bool {
 	}
 	seq, b := s.mu.first+uint64(s.mu.spilled), s.mu.blocks[s.mu.spilled]
 	inMemory, anyOnDisk := b.rows, s.mu.spilled > 0 && len(s.segments) > 0
+	inMemory.borrowers.Add(1)
+	defer inMemory.borrowers.Add(-1)
 	s.mu.RUnlock()
 
 	switch disk, size := s.config.Disk, int64(len(inMemory.data)); {
@@ -126,8 +129,8 @@ func (s *spiller) spillOldest() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if seq >= s.mu.first && !b.lost {
-			s.mu.memoryBytes -= b.rows.bytes()
-			b.rows, b.file, b.chunks = rows{}, file, chunks
+			s.vacateLocked(b)
+			b.file, b.chunks = file, chunks
 			s.mu.spilled++
 		}
 	}

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"bytes"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -73,6 +74,9 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 		}
 
 		message := &pullerv1.ReadResponse{Changes: batch.Changes, InStep: l.debt.forgotten && batch.More}
+		if !l.out.copies {
+			message.Changes = bytes.Clone(batch.Changes)
+		}
 		resolved = max(resolved, batch.Resolved, marks.reached(cursor.Passed()))
 		if resolved > l.ts {
 			l.noteStride(resolved)
@@ -84,9 +88,7 @@ func (l *leg) tail(ctx context.Context, cursor *changelog.Cursor) error {
 				return err
 			}
 		}
-		if l.out.copies {
-			batch.Recycle()
-		}
+		batch.Recycle()
 
 		news := l.watch.News()
 		pace.note(batch.More)

@@ -1,0 +1,46 @@
+package changelog
+
+import (
+	"slices"
+	"time"
+)
+
+// spareFor is how long a block's memory waits for another use. Blocks fall off in bursts, about once a second.
+const spareFor = 2 * time.Second
+
+// spare is the memory of a block that has left it. New blocks would otherwise be half of what a puller
+// allocates, and each garbage collection delays live rows.
+type spare struct {
+	rows  rows
+	since time.Time
+}
+
+// vacateLocked takes b's rows out of memory. Those who have borrowed them may go on reading.
+func (l *Log) vacateLocked(b *block) {
+	if b.rows.data != nil {
+		l.mu.spares = append(l.mu.spares, spare{b.rows, time.Now()})
+		l.mu.memoryBytes, l.mu.spareBytes = l.mu.memoryBytes-b.rows.bytes(), l.mu.spareBytes+b.rows.bytes()
+	}
+	b.rows = rows{}
+}
+
+// takeSpare returns rows that nobody reads, with room for size bytes and not much more, or else empty ones.
+func (l *Log) takeSpare(size int) rows {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, s := range l.mu.spares {
+		if room := cap(s.rows.data); size <= room && room <= size+size/4 && s.rows.borrowers.Load() == 0 {
+			l.mu.spares, l.mu.spareBytes = slices.Delete(l.mu.spares, i, i+1), l.mu.spareBytes-s.rows.bytes()
+			return s.rows
+		}
+	}
+	return rows{}
+}
+
+// trimSparesLocked leaves to the garbage collector those that are old, or that the log's share has no room for.
+func (l *Log) trimSparesLocked() {
+	for len(l.mu.spares) > 0 && (l.mu.memoryBytes+l.mu.spareBytes > l.config.MemoryBytes || time.Since(l.mu.spares[0].since) > spareFor) {
+		l.mu.spareBytes -= l.mu.spares[0].rows.bytes()
+		l.mu.spares[0], l.mu.spares = spare{}, l.mu.spares[1:]
+	}
+}
