@@ -120,8 +120,9 @@ func pick(answers []*pullerv1.ProbeResponse, current, preferred int, at place) i
 			return math.MaxInt64
 		case answer == nil: // it may be too busy sending to answer, so only its leg's silence counts
 			return at.silent
-		case i != current && current >= 0 && at.age < time.Duration(answer.DelayMs)*time.Millisecond:
+		case i != current && current >= 0 && at.age < max(time.Duration(answer.DelayMs)*time.Millisecond, at.waited):
 			// A move loses the leg's place in every queue, and long delays swing as other pieces move. So the leg gets as long first.
+			// A snapshot in line for scan slots would wait as long anywhere, so each leg that brings it nothing gets twice the time.
 			return math.MaxInt64
 		case i != current:
 			cost += at.replay

@@ -25,6 +25,9 @@ type place struct {
 	silent time.Duration
 	// age is how long its leg has been open.
 	age time.Duration
+	// A newcomer's snapshot got its last page at pagedAt, and had waited so long for the next when its leg opened.
+	pagedAt time.Time
+	waited  time.Duration
 }
 
 // legHealth is what a leg's reader tells its monitor.
@@ -48,7 +51,7 @@ func (p *piece) place() place {
 	if p.delivered.lostTS > p.progress.ts {
 		replay = maxReplay
 	}
-	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, established: p.progress.established, replay: replay}
+	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, established: p.progress.established, replay: replay, pagedAt: p.pagedAt}
 }
 
 func newLegHealth(at place, look func()) *legHealth {
@@ -92,6 +95,9 @@ func (h *legHealth) read() place {
 	defer h.mu.Unlock()
 	at := h.place
 	at.age = time.Since(h.opened)
+	if at.scanning && !at.established {
+		at.waited = h.opened.Sub(at.pagedAt)
+	}
 	if !h.delivering {
 		at.silent = time.Since(h.lastHeard)
 	}

@@ -46,13 +46,15 @@ type piece struct {
 	progress  progress
 	delivered delivered
 	puller    string
+	// pagedAt is when it last got a page of its snapshot, or began.
+	pagedAt time.Time
 	// unansweredSince is zero while some candidate answers probes.
 	unansweredSince time.Time
 }
 
 func (p *piece) start(ctx context.Context) {
 	ctx, p.cancel = context.WithCancel(ctx)
-	p.done = make(chan struct{})
+	p.done, p.pagedAt = make(chan struct{}), time.Now()
 	go func() {
 		defer close(p.done)
 		if err := p.run(ctx); ctx.Err() == nil {
@@ -184,7 +186,9 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) (er
 		return err
 	}
 	p.progress.record(message)
-	if !message.Snapshot {
+	if message.Snapshot {
+		p.pagedAt = time.Now()
+	} else {
 		p.delivered.add(message.Changes, &p.progress)
 	}
 	return nil
