@@ -33,7 +33,6 @@ type Store interface {
 	ResolveForRead(ctx context.Context, ts uint64, locks []*tikv.Lock, known tikv.Bypass) (_ tikv.Bypass, blocked bool, _ error)
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
 	Safepoint(ctx context.Context) (uint64, error)
-	Now(ctx context.Context) (uint64, error)
 }
 
 // Pool is what the jobs of one puller share.

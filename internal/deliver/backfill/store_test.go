@@ -99,8 +99,6 @@ func (s *fakeStore) version(k int, ts uint64) *tikv.Row {
 	return row
 }
 
-func (s *fakeStore) Now(context.Context) (uint64, error) { return 0, errors.ErrUnsupported }
-
 func (s *fakeStore) Safepoint(context.Context) (safepoint uint64, _ error) {
 	if s.troubled() {
 		return 0, errInjected
