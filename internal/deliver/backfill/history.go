@@ -61,8 +61,6 @@ func (h *History) plan(r *read, mostBytes int) {
 	r.maxBytes = min(max(4*int(r.job.meanBytes), minPageBytes), mostBytes, maxPageBytes)
 }
 
-func (*History) needs(r *read) uint64 { return r.oldest }
-
 // owes reports whether r's task has yet to deliver a key's change at ts.
 func (h *History) owes(r *read, key []byte, ts uint64) bool {
 	state := &r.task.history

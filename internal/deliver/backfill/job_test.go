@@ -283,9 +283,9 @@ func TestARollingPageThatTheStoreCollectedUnderIsReadAgain(t *testing.T) {
 	store := newFakeStore(1, 1)
 	store.safepoint = snapshotTS
 	run(t, store, func(f *fixture) {
-		var calls atomic.Uint64
-		request := snapshot(keys.Everything)
-		request.Source = &Snapshot{TS: func() uint64 { return min(snapshotTS-2+calls.Add(1), snapshotTS) }}
+		// Its stream stays below the safepoint for a minute, as one that replays the log may.
+		request, began := snapshot(keys.Everything), time.Now()
+		request.Source = &Snapshot{Rolling: true, TS: func() uint64 { return snapshotTS - 1 + min(uint64(time.Since(began)/time.Minute), 1) }}
 		f.read(request)
 	})
 }

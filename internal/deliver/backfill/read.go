@@ -34,8 +34,6 @@ type Source interface {
 	plan(r *read, mostBytes int)
 	// read calls r.acquire, and replaces r.result if it has pages. An error is final unless it is a setback.
 	read(ctx context.Context, r *read) error
-	// needs returns the timestamp as of which the store must have r's keys, were they read now.
-	needs(r *read) uint64
 	// advance returns what r's task is owed of a page of r's result, and moves the task past that.
 	advance(r *read, page Page) Page
 }
@@ -61,8 +59,9 @@ type read struct {
 	maxBytes int
 	// cost is what it asks of the gate, and paid what it has taken from there.
 	cost, paid queue.Cost
-	// oldest is the timestamp as of which the store must still have its keys.
-	oldest uint64
+	// oldest is the timestamp as of which the store must still have its keys. If it is rolling, a later one would do as well.
+	oldest  uint64
+	rolling bool
 
 	result    *result
 	linkBytes int64
@@ -154,13 +153,14 @@ func (t *task) setback(err error) setback {
 func (r *read) checkSafepoint(ctx context.Context) error {
 	for {
 		safepoint, err := r.job.pool.Store.Safepoint(ctx)
-		switch needed := r.job.request.Source.needs(r); {
-		case err == nil && safepoint > needed:
-			return &GoneError{Needed: needed, Safepoint: safepoint}
-		case err == nil && safepoint > r.oldest: // a rolling snapshot's position has moved on, and its hold with it
-			return setback("a page to be read again")
-		case err == nil:
+		switch {
+		case err != nil:
+		case safepoint <= r.oldest:
 			return nil
+		case r.rolling: // its stream may yet get past the safepoint by the log. If not, the read of its changes says so
+			return setback("its changes to pass the GC safepoint")
+		default:
+			return &GoneError{Needed: r.oldest, Safepoint: safepoint}
 		}
 		r.job.status.setTrouble("the placement server")
 		if !wait.Sleep(ctx, backoff.First) {

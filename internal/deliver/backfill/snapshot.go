@@ -36,6 +36,8 @@ var ErrRowTooLarge = fmt.Errorf("a row is larger than the limit of %d MiB", MaxR
 type Snapshot struct {
 	// TS is called for each page once it has a slot, and gives the timestamp to read it at.
 	TS func() uint64
+	// Rolling says that TS rises, so that a page which the store has collected under can be read again.
+	Rolling bool
 
 	mu sync.Mutex
 	// rowBytes and pageBytes are the largest that the first pages of recent shards have had.
@@ -58,6 +60,7 @@ func (*Snapshot) adopt(t *task) { t.snapshot.maxRows = firstPageRows }
 func (s *Snapshot) plan(r *read, mostBytes int) {
 	state := &r.task.snapshot
 	rowBytes, pageBytes := s.estimate(state)
+	r.rolling = s.Rolling
 	r.maxBytes = min(mostBytes, growth*maxPageBytes) // a page that does not fit wastes its slot, so a blind guess is generous
 	if rowBytes > 0 {
 		r.maxBytes = int(max(min(slack*pageBytes, float64(min(mostBytes, maxPageBytes))), min(slack*rowBytes, MaxRowBytes+minPageBytes), minPageBytes))
@@ -83,8 +86,6 @@ func (s *Snapshot) maxRows(r *read) int {
 	}
 	return state.maxRows
 }
-
-func (s *Snapshot) needs(*read) uint64 { return s.TS() }
 
 func (*Snapshot) advance(r *read, page Page) Page {
 	r.task.span.Start = page.End

@@ -28,7 +28,7 @@ const (
 func (l *leg) scan(ctx context.Context, ts func() uint64) error {
 	if unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); len(unscanned) > 0 {
 		turn := snapshotTurn(l.sub.Load())
-		request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
+		request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts, Rolling: l.request.Rolling}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
 		if err := l.fetch(ctx, request, &l.status.snapshot); err != nil {
 			return err
 		}
