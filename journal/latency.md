@@ -92,11 +92,22 @@ The same rounds were a fifth of all CPU, nearly all of it cache misses. Shares a
 In Larkspur cut to 118 s, 1.3% of the rows for gateways' consumers then still took over 50 ms† (p99 57 ms), most of them in one second when all three pullers got less CPU than usual.
 That machine was fresh, and writing the log cost five times as much as elsewhere. On one whose memory had been touched first, it was 0.08% (27 ms), and 0.01% beside a collection.
 
-Not done: reusing the log's blocks, which are half of what is allocated. A gateway's own legs keep pointers into them.
+Not done then: reusing the log's blocks, which were half of what is allocated.
 With tracing on, and 26 shared cores for a job that needs 23, p99 was 112 ms before and 518 ms after, when one puller ran slowly for two seconds. The goal needs a machine with cores to spare.
 Cut to 70 s on a fresh 32-core one, it was 1,049 ms† before and 133 ms† after.
 
 `steady.yaml --bare-reader`, once each on the 26 shared cores, shows no change in cost: 1.07 and 1.05 times the bare reader, and 1.6 GiB. Its rows took 137 and 42 ms.
+
+### A status query held up the rows
+
+At `49b2120` row latency p99 was 54 to 71 ms, where `1092ed5` had given 44. The suspects were the larger window on reads, the memory guard and the lease check. None was changed.
+
+An execution trace of one puller showed the publisher waiting for the feed's mutex for 0.42 s in 6, and up to 39 ms at a time. Six of the seven longest waits ended with `Feed.Checkpoint`.
+That was new: it gives each subscription's lag in a status, and it searched every leaf and read every shard to do so. The lab asks for statuses once a second, as a dashboard would.
+A smaller run has too few shards to show it.
+
+It now uses the leaves' minimums, and no query of the table compares keys inside a range (`ff01a3b`). Larkspur cut to 100 s then gave 26 ms.
+Garbage collections are what is left of the tail, so the log's blocks are now reused: [cpu.md](cpu.md) has both.
 
 ## A frozen node
 

@@ -1,0 +1,91 @@
+# Where a puller's CPU goes
+
+## The problem
+
+Larkspur cost its three pullers 1,185 CPU seconds, and the goal was 600. One puller could not hold 3 million small changes a second, or 800 MiB of wide rows.
+
+Shares below are of `perf` profiles, with the kernel. A machine's speed varied by a fifth between runs, so totals are given beside the store's CPU in the same run, which did not change.
+
+## The roofline
+
+What a whole run of 180 s must do, at the prices that these 32-core virtual machines charge. It is arithmetic on measured prices.
+
+| Work | Amount | Price | Seconds |
+|---|---|---|---|
+| Bytes in: two copies of the feed, and pages | 78 GB | 6 GB/s | 13 |
+| Bytes out | 97 GB | 2.7 GB/s | 36 |
+| The log, written to disk during the scan | 13 GB | 2 GB/s, or 0.6 where the memory is untouched | 7 to 22 |
+| Socket reads: each node flushes to each puller every 8 ms | 4 million | 15 µs, with the acknowledgement | 61 |
+| Socket writes: a leg a tick, and two for each page | 3.3 million | 17 µs | 57 |
+| Decoding rows | 290 million | 0.125 µs | 36 |
+| Cache misses of rows: eight a change | 1,200 million | 17 ns, when they overlap | 20 |
+| Cache misses of rounds: two for each listing of a shard | 1,800 million | The same | 31 |
+
+That is about 270 s. Waking threads is not in it: the three switch 32,000 times a second, and Go's scheduler with its futexes and polling is an eighth of the profile.
+A message is handled by a thread that has just woken, with nothing in its cache. **So no part is large, and every part is two to four times its price.**
+
+## What each change gained
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Status queries use each leaf's minimum ([latency.md](latency.md#a-status-query-held-up-the-rows)) | Larkspur's scan | 5.1% | 1.9% |
+| A round leaves shards at rest alone: the roster holds their timestamps in one array | The same: rounds, with sweeps and minimums | 17.4% | 12.5% |
+| Locks are indexed through themselves, not by a Go map | `many-rows.yaml` at a million a second; with the next row | 88 s | 77 s |
+| Fields are decoded in the order in which they are written | `BenchmarkBatch` | 205 ns a row | 125 ns |
+| A shard's record of commits is read ahead with the rest | Larkspur's scan: judging commits, and the reading ahead | 6.2% | 3.6%, on another machine |
+| The log takes each node's buffer, not a copy | 800 MiB/s, cold start: publishing | 8.1% | Under 2% |
+| A block goes to disk in one write, not in 32 KiB | ext4 alone | 0.9 GB/s | 2.0 GB/s |
+| A catch-up's rows are sorted by place, and held in reused buffers | 800 MiB/s, cold start | 11.6% | Under 3% |
+| A large block is filled on several cores | The same: the one goroutine that sorts | 0.93 cores | 0.39 |
+| gRPC's buffers are not zeroed | Not measured alone | | |
+
+With [the feed's own reader](pacing.md), the first eight took `many-rows.yaml` at a million a second from 88 and 93 s to 58 to 66 s in eight runs, beside a store that took 129 to 148.
+On [third.yaml](scenarios/third.yaml) they took the puller from 0.58-0.61 of the store's CPU to 0.52-0.56.
+
+## Wide rows
+
+Cycles were not the limit. A virtual machine writes about 600 MB a second to memory that it has not touched, and one goroutine did all of that for the log.
+A cold start must also go well above the live rate, since the shards that wait for their turn owe more each second. Below that it never ends, and the consumer falls off the log.
+
+Blocks are now filled in parallel, and their memory is reused, so the heap no longer cycles through the whole limit.
+
+## The collector and huge pages
+
+Both were to go unless they gained something alone. `larkspur.yaml` cut to 100 s, one run each, in this order on one quiet 32-core machine. Blocks were not reused yet.
+
+| When a collection begins | Huge pages | Row latency p99 | Pullers' CPU, and over the store's | Largest puller |
+|---|---|---|---|---|
+| At four times the heap that has pointers (the machine's first run) | Yes | 145 ms | 842 s, 0.79 | 1.5 GiB |
+| **At five times the live heap, less an eighth** | **Yes** | **26 ms** | 803 s, 0.80 | 2.3 GiB |
+| At four times the heap that has pointers | No | 119 ms | 852 s, 0.84 | 1.3 GiB |
+| At five times, by the runtime | No | 112 ms | 844 s, 0.84 | 2.4 GiB |
+| At twice, by the runtime: Go's default | No | 51 ms | 839 s, 0.83 | 1.5 GiB |
+| At five times, by the runtime | Yes | 111 ms | 779 s, 0.79 | 2.4 GiB |
+
+Both stay. Huge pages save 5% of the CPU in each pair, and only rare and early collections meet the goal of 50 ms. On eight cores and a third of the size neither shows.
+
+## What was tried and dropped
+
+| Idea | Result |
+|---|---|
+| A field reader that keeps its state in registers | 150 ns a row. The calls and the dispatch were the cost |
+| Decoding with no call at all, for one order of fields | 75 ns, but two encoders differ in that order |
+| The dense roster, alone | No gain that a run could show. Its time moved to the table's cells, which each round takes from the publisher's core at 108 ns each, until those misses were overlapped too |
+| Dropping old values from prewrites while nobody wants them | It halves what a lock holds. But the first subscription that wants them would then fetch its history again at each open transaction's commit |
+
+## What is left
+
+A profile of the scan at `aaf72af`, in which the three pullers used 8.2 cores of a fresh machine:
+
+| Share | Work | What might shrink it |
+|---|---|---|
+| About 25% | Pages: a gRPC call each, four messages between pullers for its slot, and sending | One stream of reads to a node. A slot's receipt could wait for the next report |
+| 13% | Rounds, and each leg's minimum | One timestamp for all of a node's shards that are in step. It needs a tolerance, since TiKV gives its slowest groups their own minimum |
+| 12% | Rows | |
+| 11% | Go's scheduler | Reading every node once a tick, at a cost in latency |
+| 11% | Reading and decoding the feed | |
+| 9% | The log on disk, mostly first touches of the page cache | Not keeping the standby's half |
+| 9% | Sending changes | A longer tick |
+| 3% | Sorting | |
+
+Standbys are half of the rounds, the rows, the reading and the log, or about a quarter of it all. [Feeding them from their owner](standby.md#a-standby-fed-by-its-owner) lost on failover time.
