@@ -162,7 +162,7 @@ func (s *Service) askPeers(ctx context.Context) {
 	s.mu.Lock()
 	confirmedAt, witnesses := s.mu.confirmedAt, s.mu.witnesses
 	s.mu.Unlock()
-	if !s.lostEtcd(time.Since(confirmedAt)) {
+	if confirmedAt.IsZero() || !s.lostEtcd(time.Since(confirmedAt)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.period())

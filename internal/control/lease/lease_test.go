@@ -248,6 +248,17 @@ func TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt(t *testing.T) {
 	}
 }
 
+func TestPullerNamesItsWitnessesAsSoonAsItStarts(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	c := w.start()
+	c.members = []string{w.a.address}
+	c.askPeers(t.Context())
+	w.round(c)
+	if entry := catalogtest.Must(c.registry.list(t.Context()))[c.address]; entry.Witnesses[w.a.address] != w.a.registry.id {
+		t.Errorf("if it crashed, takeovers would wait out its grace: its entry is %+v", entry)
+	}
+}
+
 func TestWitnessCountsAgainOnceItsPeerHasRegainedEtcd(t *testing.T) {
 	w := newWorld(t, 400*time.Millisecond, forever)
 	w.a.loseEtcd()
