@@ -32,14 +32,14 @@ A message is handled by a thread that has just woken, with nothing in its cache.
 | A round leaves shards at rest alone: the roster holds their timestamps in one array | The same: rounds, with sweeps and minimums | 17.4% | 12.5% |
 | Locks are indexed through themselves, not by a Go map | `many-rows.yaml` at a million a second; with the next row | 88 s | 77 s |
 | Fields are decoded in the order in which they are written | `BenchmarkBatch` | 205 ns a row | 125 ns |
-| A shard's record of commits is read ahead with the rest | Larkspur's scan: judging commits, and the reading ahead | 6.2% | 3.6%, on another machine |
+| A shard's record of commits is read ahead with the rest | Larkspur's scan: judging commits, and the reading ahead | 5.7% | 3.8%, on another machine |
 | The log takes each node's buffer, not a copy | 800 MiB/s, cold start: publishing | 8.1% | Under 2% |
 | A block goes to disk in one write, not in 32 KiB | ext4 alone | 0.9 GB/s | 2.0 GB/s |
-| A catch-up's rows are sorted by place, and held in reused buffers | 800 MiB/s, cold start | 11.6% | Under 3% |
+| A catch-up's rows are sorted by place, and held in reused buffers | 800 MiB/s, cold start | 3.4% and 8.2% | Each under 3% |
 | A large block is filled on several cores | The same: the one goroutine that sorts | 0.93 cores | 0.39 |
 | gRPC's buffers are not zeroed | Not measured alone | | |
 
-With [the feed's own reader](pacing.md), the first eight took `many-rows.yaml` at a million a second from 88 and 93 s to 58 to 66 s in eight runs, beside a store that took 129 to 148.
+With [the feed's own reader](pacing.md), and before the reused buffers and the parallel fill, these took `many-rows.yaml` at a million a second from 88 and 93 s to 58 to 66 s in eight runs, beside a store that took 129 to 148.
 On [third.yaml](scenarios/third.yaml) they took the puller from 0.58-0.61 of the store's CPU to 0.52-0.56.
 
 ## Wide rows
@@ -62,14 +62,14 @@ Both were to go unless they gained something alone. `larkspur.yaml` cut to 100 s
 | At twice, by the runtime: Go's default | No | 51 ms | 839 s, 0.83 | 1.5 GiB |
 | At five times, by the runtime | Yes | 111 ms | 779 s, 0.79 | 2.4 GiB |
 
-Both stay. Huge pages save 5% of the CPU in each pair, and only rare and early collections meet the goal of 50 ms. On eight cores and a third of the size neither shows.
+Both stay. Huge pages save 5% of the CPU in each pair, and only rare and early collections meet the goal of 50 ms.
 
 ## What was tried and dropped
 
 | Idea | Result |
 |---|---|
 | A field reader that keeps its state in registers | 150 ns a row. The calls and the dispatch were the cost |
-| Decoding with no call at all, for one order of fields | 75 ns, but two encoders differ in that order |
+| Decoding with no call at all, for one order of fields | 75 ns, but that order is the encoder's choice |
 | The dense roster, alone | No gain that a run could show. Its time moved to the table's cells, which each round takes from the publisher's core at 108 ns each, until those misses were overlapped too |
 | Dropping old values from prewrites while nobody wants them | It halves what a lock holds. But the first subscription that wants them would then fetch its history again at each open transaction's commit |
 
