@@ -48,7 +48,7 @@ pass:
 `
 
 // quickFailover is for tests that stop a node. In others, it would depose one that was only short of CPU.
-const quickFailover = "store.failover_s=0.5"
+const quickFailover = "store.failover_s=2"
 
 // cluster is a whole store inside the test's process, seen as puller 0 sees it.
 type cluster struct {

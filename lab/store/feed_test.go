@@ -58,8 +58,10 @@ func TestFeedIsTheTruthThroughFaults(t *testing.T) {
 	c.until("the restarted node leads nothing", func() bool { return !ledBy(0) })
 	f.catchUp()
 
-	must(0, c.control.IsolateNode(c.ctx, 1, time.Second))
-	c.until("the isolated node is deposed", func() bool { return !ledBy(1) })
+	c.until("the isolated node is deposed", func() bool {
+		must(0, c.control.IsolateNode(c.ctx, 1, time.Second))
+		return !ledBy(1)
+	})
 	c.change(scenario.Split, 4)
 	c.stopPlacement()
 	c.startPlacement()

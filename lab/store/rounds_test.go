@@ -50,8 +50,11 @@ func TestFrozenPeerDelaysAHealthyNodeAfterADeparture(t *testing.T) {
 	doomed, _ := c.register(leaving, c.now())
 	die := c.freeze(2)
 	defer die()
-	if _, err := readTo(stream, c.now()+workload.Second/2); err != nil {
-		t.Fatalf("with no departure, the round failed with %v", err)
+	for range 25 { // rounds rather than time, which placement does not count while it is paused
+		_, err := readTo(stream, c.now())
+		if err != nil {
+			t.Fatalf("with no departure, the round failed with %v", err)
+		}
 	}
 
 	must(c.control.Change(c.ctx, control.Change{Do: scenario.Move, Range: scenario.Range{3, 4}, Shards: 1}, 0))

@@ -179,7 +179,7 @@ func (s *server) join(hello *link.Hello, current *session) (*member, error) {
 			m.LastReport = 0
 		}
 	})
-	m.session, m.lastSeen = current, now
+	m.session, m.lastSeen, m.frozen = current, now, false
 	u := &link.Update{Origin: s.workload.Origin(), Zero: s.workload.Zero()}
 	led := s.ledByLocked(m)
 	u.Grants = make([]topology.Shard, 0, len(led))
@@ -205,7 +205,7 @@ func (s *server) handle(m *member, from *session, r *link.Request) {
 		s.executeLocked(m, r.Command)
 	case r.Beat != nil:
 		tick := s.tickLocked()
-		m.lastSeen, from.synced = tick.TS, true
+		m.lastSeen, m.frozen, from.synced = tick.TS, false, true
 		if r.Beat.Report != nil && r.Beat.Number > m.LastReport {
 			s.commitLocked(&entry{Report: &report{Node: m.Node, Number: r.Beat.Number, Report: *r.Beat.Report}})
 		}
@@ -221,8 +221,9 @@ func (s *server) noteFrozenLocked(now uint64) {
 	}
 	s.frozen = nil
 	for _, m := range s.members {
-		if m.session != nil {
-			m.frozen = now > m.lastSeen+workload.Ticks(2*link.MaxBeatGap)
+		// Only a word from the node thaws it, though a pause of placement also moves lastSeen.
+		if m.session != nil && now > m.lastSeen+workload.Ticks(2*link.MaxBeatGap) {
+			m.frozen = true
 		}
 		if m.frozen {
 			s.frozen = append(s.frozen, m.Node)
