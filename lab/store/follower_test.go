@@ -50,7 +50,11 @@ type follower struct {
 }
 
 // piece is a range of encoded keys.
-type piece struct{ start, end []byte }
+type piece struct {
+	start, end []byte
+	// stalls counts the registrations in a row that fell silent before they had caught up.
+	stalls int
+}
 
 // follow follows the scenario's whole range from a checkpoint.
 func (c *cluster) follow(checkpoint uint64) *follower {
@@ -58,7 +62,7 @@ func (c *cluster) follow(checkpoint uint64) *follower {
 	f := &follower{cluster: c, resolved: map[*piece]uint64{}, changes: map[version]*cdcpb.Event_Row{}, kinds: map[cdcpb.Event_LogType]int{}}
 	f.stop = func() { cancel(); f.group.Wait() }
 	c.t.Cleanup(f.stop)
-	f.spawn(ctx, &piece{encode([]byte("a")), encode([]byte("z"))}, checkpoint)
+	f.spawn(ctx, &piece{start: encode([]byte("a")), end: encode([]byte("z"))}, checkpoint)
 	return f
 }
 
@@ -79,7 +83,7 @@ func (f *follower) spawn(ctx context.Context, p *piece, checkpoint uint64) {
 				continue
 			}
 			if end := regions[0].Region.EndKey; len(end) > 0 && bytes.Compare(end, p.end) < 0 {
-				f.spawn(ctx, &piece{end, p.end}, checkpoint)
+				f.spawn(ctx, &piece{start: end, end: p.end}, checkpoint)
 				p.end = end
 			}
 			checkpoint = f.read(ctx, p, regions[0], checkpoint)
@@ -100,7 +104,9 @@ type attempt struct {
 func (f *follower) read(ctx context.Context, p *piece, r *pdpb.Region, checkpoint uint64) uint64 {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stale := time.AfterFunc(time.Second, cancel)
+	// With a fixed patience, a slow machine would start a growing catch-up again and again.
+	patience := time.Second << p.stalls
+	stale := time.AfterFunc(patience, cancel)
 	stream, err := f.openFeed(ctx, r)
 	if err != nil {
 		return checkpoint
@@ -112,9 +118,13 @@ func (f *follower) read(ctx context.Context, p *piece, r *pdpb.Region, checkpoin
 	for {
 		message, err := stream.Recv()
 		if err != nil || !f.take(p, a, message) {
+			if ctx.Err() != nil && !a.initialized {
+				p.stalls++
+			}
 			return a.resolved
 		}
 		if message.ResolvedTs != nil {
+			p.stalls = 0
 			stale.Reset(time.Second)
 		}
 	}
