@@ -2,6 +2,7 @@ package duplex
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -30,8 +33,9 @@ var errUnanswered = errors.New("the server does not answer pings")
 // inbound belongs to the goroutine that receives.
 type inbound struct {
 	buffer *bufio.Reader
-	// data is what is left of the last frame, and joined the last message, or prefix, that spanned several.
+	// data is what is left of the last frame, and joined the last message, or prefix, that spanned several or was compressed.
 	data, joined []byte
+	encoding     string
 	// between says that nothing of the next message has come.
 	between    bool
 	quietTicks int
@@ -51,15 +55,42 @@ func (s *Stream) Recv() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := int(binary.BigEndian.Uint32(prefix[1:]))
-	switch {
-	case prefix[0] != 0:
-		return nil, s.fail(status.Error(codes.Internal, "the server compressed a message without being asked to"))
-	case size > s.call.MaxMessageBytes:
-		return nil, s.fail(status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", size, s.call.MaxMessageBytes))
+	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
+	if size > s.call.MaxMessageBytes {
+		return nil, s.failTooLarge()
 	}
 	s.in.cycle.messages++
-	return s.take(size)
+	message, err := s.take(size)
+	if err != nil || !compressed {
+		return message, err
+	}
+	return s.decompress(message)
+}
+
+// decompress serves a node that is set to compress, which does so whatever the client accepts.
+func (s *Stream) decompress(message []byte) ([]byte, error) {
+	compressor := encoding.GetCompressor(s.in.encoding)
+	if compressor == nil {
+		return nil, s.fail(status.Errorf(codes.Internal, "the server compresses with %q, and only %s is understood", s.in.encoding, gzip.Name))
+	}
+	whole := bytes.NewBuffer(bufpool.Get(len(message) + bytes.MinRead))
+	reader, err := compressor.Decompress(bytes.NewReader(message))
+	if err == nil {
+		_, err = whole.ReadFrom(io.LimitReader(reader, int64(s.call.MaxMessageBytes)+1))
+	}
+	switch {
+	case err != nil:
+		return nil, s.fail(fmt.Errorf("decompressing a message: %w", err))
+	case whole.Len() > s.call.MaxMessageBytes:
+		return nil, s.failTooLarge()
+	}
+	bufpool.Put(s.in.joined)
+	s.in.joined = whole.Bytes()
+	return s.in.joined, nil
+}
+
+func (s *Stream) failTooLarge() error {
+	return s.fail(status.Errorf(codes.ResourceExhausted, "a message is over the limit of %d bytes", s.call.MaxMessageBytes))
 }
 
 // take returns the stream's next bytes. It copies them only if they span frames.
@@ -108,7 +139,7 @@ func (s *Stream) readFrame() error {
 		}
 		return s.consume(f.Length)
 	case *http2.MetaHeadersFrame:
-		return outcome(f)
+		return s.readHeaders(f)
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			return s.write(func() error { return s.settleLocked(f) })
@@ -133,8 +164,8 @@ func (s *Stream) readFrame() error {
 	return nil
 }
 
-// outcome returns nil for the headers that begin a reply, and how the call ended for any others.
-func outcome(f *http2.MetaHeadersFrame) error {
+// readHeaders returns nil for the headers that begin a reply, and how the call ended for any others.
+func (s *Stream) readHeaders(f *http2.MetaHeadersFrame) error {
 	fields := make(map[string]string)
 	for _, field := range f.Fields {
 		fields[field.Name] = field.Value
@@ -142,6 +173,7 @@ func outcome(f *http2.MetaHeadersFrame) error {
 	code, err := strconv.ParseUint(fields["grpc-status"], 10, 32)
 	switch {
 	case !f.StreamEnded() && fields[":status"] == "200":
+		s.in.encoding = fields["grpc-encoding"]
 		return nil
 	case err != nil:
 		return status.Errorf(codes.Unknown, "the server's answer, with HTTP status %q, is not gRPC", fields[":status"])
@@ -176,15 +208,15 @@ func (s *Stream) widen(f *http2.WindowUpdateFrame) {
 }
 
 // consume gives the server back its window, a quarter at a time.
-func (s *Stream) consume(bytes uint32) error {
-	s.in.cycle.bytes += int(bytes)
-	s.in.consumed += bytes
+func (s *Stream) consume(size uint32) error {
+	s.in.cycle.bytes += int(size)
+	s.in.consumed += size
 	if s.in.consumed < windowBytes/4 {
 		return nil
 	}
-	bytes, s.in.consumed = s.in.consumed, 0
+	size, s.in.consumed = s.in.consumed, 0
 	return s.write(func() error {
-		return errors.Join(s.framer.WriteWindowUpdate(0, bytes), s.framer.WriteWindowUpdate(streamID, bytes))
+		return errors.Join(s.framer.WriteWindowUpdate(0, size), s.framer.WriteWindowUpdate(streamID, size))
 	})
 }
 

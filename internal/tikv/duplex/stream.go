@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/encoding/gzip"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
@@ -97,7 +98,7 @@ func (s *Stream) greetLocked() error {
 	fields := []hpack.HeaderField{
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: scheme},
 		{Name: ":path", Value: s.call.Method}, {Name: ":authority", Value: s.call.Authority},
-		{Name: "content-type", Value: "application/grpc"}, {Name: "te", Value: "trailers"}, {Name: "grpc-accept-encoding", Value: "identity"},
+		{Name: "content-type", Value: "application/grpc"}, {Name: "te", Value: "trailers"}, {Name: "grpc-accept-encoding", Value: gzip.Name},
 	}
 	for name, value := range s.call.Metadata {
 		fields = append(fields, hpack.HeaderField{Name: name, Value: value})

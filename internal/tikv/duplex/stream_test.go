@@ -123,6 +123,23 @@ func TestMessagesOfEverySizeComeBackWhole(t *testing.T) {
 	}
 }
 
+func TestCompressedMessagesAreUnderstood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := open(t, new(Pacer), func(stream grpc.ServerStream) error {
+			return errors.Join(grpc.SetSendCompressor(stream.Context(), "gzip"), echo(stream))
+		})
+		noise := make([]byte, 3*frameBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+		for _, want := range [][]byte{[]byte("row"), noise, bytes.Repeat([]byte("row"), 10_000), noise[:100]} {
+			sendErr := s.Send(want)
+			got, err := s.Recv()
+			if sendErr != nil || err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("%d bytes came back as %d, errors %v and %v", len(want), len(got), sendErr, err)
+			}
+		}
+	})
+}
+
 func TestTheCallsEndIsReported(t *testing.T) {
 	for name, test := range map[string]struct {
 		handle func(grpc.ServerStream) error
@@ -130,7 +147,10 @@ func TestTheCallsEndIsReported(t *testing.T) {
 	}{
 		"well":      {func(grpc.ServerStream) error { return nil }, io.EOF},
 		"refused":   {func(grpc.ServerStream) error { return status.Error(codes.Aborted, "100% ün") }, status.Error(codes.Aborted, "100% ün")},
-		"too large": {func(s grpc.ServerStream) error { return s.SendMsg(make([]byte, testLimit+1)) }, status.Error(codes.ResourceExhausted, "a message of 4194305 bytes is over the limit of 4194304")},
+		"too large": {func(s grpc.ServerStream) error { return s.SendMsg(make([]byte, testLimit+1)) }, status.Error(codes.ResourceExhausted, "a message is over the limit of 4194304 bytes")},
+		"too large once decompressed": {func(s grpc.ServerStream) error {
+			return errors.Join(grpc.SetSendCompressor(s.Context(), "gzip"), s.SendMsg(make([]byte, testLimit+1)))
+		}, status.Error(codes.ResourceExhausted, "a message is over the limit of 4194304 bytes")},
 		"with its method and metadata": {func(s grpc.ServerStream) error {
 			method, _ := grpc.MethodFromServerStream(s)
 			return status.Error(codes.NotFound, method+metadata.ValueFromIncomingContext(s.Context(), "features")[0])
