@@ -33,7 +33,17 @@ The rest is 0 below 15,000 small reads a second, so a store of a hundred nodes i
 That is its price, in row latency and in lag. It costs a puller no memory, and a node 125 ms of rows. A failover takes as long as before,
 since a registration ends the rest and keeps the window open for 16 ms.
 
-The stand-in is unchanged, and sends as many messages as it did. No real TiKV has been tried.
+The stand-in is unchanged, and sends as many messages as it did.
+
+## Against gRPC's C core
+
+No real TiKV has been tried, but the library that it runs on has: a Python server on grpcio 1.83.1 sent a message every 8 ms. That found two faults.
+
+- It writes one message at a time, so its backlog comes with gaps, and each gap was taken for the end. The stream fell 19 s behind in 1,000 messages.
+  A window now closes only when bytes come at under twice the cycle's mean rate. The longest delay was then 0.13 s, and 0.17 s for gzipped messages of 200 KB. It costs a packet a cycle.
+- Set to compress, it does so whatever the client accepts. The client now understands gzip, as gRPC's own did.
+
+That server's packets were no fewer for the pacing, since it never joins messages. The gain on TiKV rests on its joining the events that wait for a blocked stream, and is unmeasured.
 
 ## What was guessed wrong
 

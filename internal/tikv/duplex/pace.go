@@ -56,20 +56,33 @@ func (p *Pacer) adjust(now time.Time) {
 type cycle struct {
 	began           time.Time
 	messages, bytes int
+	// The server last had no more to send at drainedAt, after drainedBytes.
+	drainedAt    time.Time
+	drainedBytes int
+}
+
+// trickles reports whether the latest bytes came at under twice the cycle's mean rate, and so were no backlog. A server
+// that writes one message at a time seems drained after each. By this test it keeps at least half of its best rate.
+func (c *cycle) trickles(now time.Time) bool {
+	return float64(c.bytes-c.drainedBytes)*now.Sub(c.began).Seconds() < 2*float64(c.bytes)*now.Sub(c.drainedAt).Seconds()
 }
 
 // closeIfTrickling is called when all that has come is whole messages, and has been read. HTTP/2
 // lets a window shrink only by a change of its initial size, which the server acknowledges.
 func (s *Stream) closeIfTrickling() error {
 	c, rest := &s.in.cycle, s.call.Pacer.Rest()
+	if rest == 0 || s.in.unacknowledged > 0 || c.bytes == c.drainedBytes {
+		return nil
+	}
+	now := time.Now()
 	switch {
-	case rest == 0 || s.in.unacknowledged > 0:
-	case time.Since(c.began) > 2*rest:
-		*c = cycle{began: time.Now()}
-	case c.messages >= restMessages && c.bytes < denseBytes && !s.awaitsAnswer():
+	case now.Sub(c.began) > 2*rest:
+		*c = cycle{began: now}
+	case c.messages >= restMessages && c.bytes < denseBytes && c.trickles(now) && !s.awaitsAnswer():
 		s.in.closed = true
 		return s.setWindow(0)
 	}
+	c.drainedAt, c.drainedBytes = now, c.bytes
 	return nil
 }
 
@@ -86,6 +99,7 @@ func (s *Stream) restAndOpen() error {
 			resting = false
 		}
 	}
+	s.in.cycle.drainedAt = time.Now()
 	return s.setWindow(windowBytes)
 }
 
