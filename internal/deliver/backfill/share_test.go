@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 func TestJobsShareTheirReadsOfHistory(t *testing.T) {
@@ -58,11 +59,12 @@ func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 	}
 }
 
-// Each job begins at another key, and has memory for a small part of the row that they all want.
+// Each job begins at another key, and has memory for a small part of the large rows that they all want.
 func TestJobsShareOneCopyOfALargeRow(t *testing.T) {
-	const jobs, largeKey = 8, 21
+	const jobs, largeKey = 8, 23
 	store := newFakeStore(1, 2)
 	store.valueBytes = func(k int) int { return map[bool]int{true: 5 << 20, false: 10}[k == largeKey] }
+	store.versions = func(int) int { return 2 }
 	run(t, store, func(f *fixture) {
 		f.Gate = newGate(8 << 20)
 		var taken [2]*slots.Ticket // all of the node's slots, until every job waits
@@ -87,21 +89,34 @@ func TestJobsShareOneCopyOfALargeRow(t *testing.T) {
 				}
 			}
 		}
-		if counts := slices.Collect(maps.Values(copies)); !slices.Equal(counts, []int{jobs}) || store.historyReads != 1 {
-			t.Errorf("after %d reads, the copies of the row went to %v jobs", store.historyReads, counts)
+		if counts := slices.Collect(maps.Values(copies)); !slices.Equal(counts, []int{jobs, jobs}) || store.historyReads != 1 {
+			t.Errorf("after %d reads, the copies of its two versions went to %v jobs", store.historyReads, counts)
 		}
 	})
 }
 
-func TestAShortReadTakesNoFarLongerOneAlong(t *testing.T) {
-	var shared sharedReads
-	reader := func(from uint64) *historyReader {
-		return &historyReader{read: &read{oldest: from, task: &task{span: keys.Everything, history: historyState{newest: 1000}}}, source: new(History), stopWaiting: func() {}}
-	}
-	alike, far := reader(985), reader(1)
-	shared.add(alike)
-	shared.add(far)
-	if taken := shared.takeAlong(reader(990)); len(taken) != 1 || taken[0] != alike {
-		t.Errorf("it took %d of the two along", len(taken))
+func TestWhichReadsAreTakenAlong(t *testing.T) {
+	for name, c := range map[string]struct {
+		shard                 keys.Range
+		start                 string
+		from                  uint64
+		previousValues, taken bool
+	}{
+		"a like one":                   {shard: keys.Range{End: "q"}, start: "b", from: 985, taken: true},
+		"one that begins further on":   {shard: keys.Range{End: "q"}, start: "c", from: 990, taken: true},
+		"but not in a fragile shard":   {shard: keys.Everything, start: "c", from: 990},
+		"nor one that begins before":   {shard: keys.Range{End: "q"}, start: "a", from: 990},
+		"nor a far longer one":         {shard: keys.Range{End: "q"}, start: "b", from: 1},
+		"nor one with previous values": {shard: keys.Range{End: "q"}, start: "b", from: 990, previousValues: true},
+	} {
+		reader := func(start string, from uint64, previousValues bool) *historyReader {
+			t := &task{span: keys.Range{Start: start, End: "q"}, route: tikv.Route{Range: c.shard}, history: historyState{newest: 1000}}
+			return &historyReader{read: &read{oldest: from, task: t}, source: &History{PreviousValues: previousValues}, stopWaiting: func() {}}
+		}
+		var shared sharedReads
+		shared.add(reader(c.start, c.from, c.previousValues))
+		if taken := len(shared.takeAlong(reader("b", 990, false))) > 0; taken != c.taken {
+			t.Errorf("%s: taken is %t", name, taken)
+		}
 	}
 }
