@@ -43,8 +43,9 @@ type Pool struct {
 	Disk  *scratch.Disk
 	Costs Costs
 
-	jobs    atomic.Int64
-	sharing sharedReads
+	// slotWaits counts the reads that have their memory, and wait for a slot.
+	jobs, slotWaits atomic.Int64
+	sharing         sharedReads
 }
 
 // Jobs returns how many are running.

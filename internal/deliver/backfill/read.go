@@ -117,6 +117,8 @@ func (r *read) acquire(ctx context.Context) (*slots.Ticket, error) {
 	r.paid, t.since = r.cost, t.since.Add(time.Since(asked)) // that wait is announced apart
 
 	defer j.status.count(atNode)()
+	j.pool.slotWaits.Add(1)
+	defer j.pool.slotWaits.Add(-1)
 	return j.pool.Slots.Acquire(ctx, slots.Task{
 		Node: t.route.Node, Class: j.request.Lane.Class, Owner: j.request.Lane.Owner, Rank: j.request.Rank, Since: t.since, Due: t.due,
 	})

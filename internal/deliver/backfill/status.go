@@ -63,7 +63,11 @@ func (j *Job) WaitingFor() string {
 	s := &j.status
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch shortage, _ := j.pool.Gate.Shortage(); {
+	shortage, ofMemory := j.pool.Gate.Shortage()
+	if ofMemory && j.pool.slotWaits.Load() > 0 { // more memory would only lengthen the line for slots
+		shortage = ""
+	}
+	switch {
 	case s.mu.trouble != "":
 		return s.mu.trouble
 	case shortage != "" && s.reads[atGate].Load() > s.reads[atNode].Load():

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -14,6 +15,24 @@ func TestPagesHandedOverStayTheOldestAfterTheJobEnds(t *testing.T) {
 		stop()
 		if job.OldestTS() != snapshotTS {
 			t.Errorf("the oldest page is given as of %d", job.OldestTS())
+		}
+	})
+}
+
+func TestMemoryThatOthersHoldInLineForSlotsIsNotBlamed(t *testing.T) {
+	store := newFakeStore(1, 1)
+	store.frozen = 1
+	run(t, store, func(f *fixture) {
+		f.Gate = newGate(4 * minPageBytes)
+		var last *Job
+		for range 8 {
+			job, stop := f.start(snapshot(keys.Everything))
+			defer stop()
+			last = job
+			time.Sleep(time.Millisecond)
+		}
+		if _, short := f.Gate.Shortage(); !short || last.WaitingFor() != "scan slots" {
+			t.Errorf("memory is short: %t, and the last job waits for %s", short, last.WaitingFor())
 		}
 	})
 }
