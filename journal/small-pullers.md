@@ -38,6 +38,20 @@ That fits between the heap's share and `--memory-limit` from about 128 MiB on. B
 A shared read of history makes one result, in pages of 64 KiB or of one larger row. Each job takes its own changes from it as its consumer is ready. The result may fill the memory of all its readers,
 and they all stop at the same key, so they read on together. Readers with and without previous values no longer share, since stripping those would copy every large row again.
 
+### Snapshots in line
+
+Seed 90021 has 300 snapshots waiting for one node. No estimate counts that wait, so each seemed a second or two from fresh, and still moved twice a second. Now each leg that brings a newcomer no page
+gets as long as the piece had already waited. Alone on one machine, a run went from 127,000 legs and not fresh in 114 s to 36,000 legs and fresh in 65 s; the second build was ten minutes newer in other ways too.
+Beside another run, on another machine, it still broke `delivered`.
+
+### The seeds that were left unexplained
+
+| Seed | Now, on eight cores | Why it is slow |
+|---|---|---|
+| 100, with 150 s of faults, 24 writers and 240 shards | Passes. It has caught up about three minutes after the last fault | Every shard ends on one node, whose two slots were 64 to 73% busy. The rest is handovers on a machine that ran another seed too |
+| 60018, with 3,000 shards | Passed once and broke `delivered` once, each time beside another run | Its busiest node's two slots were 88 to 90% busy for minutes |
+| The campaign's 80 | Fails, three times of three | Every shard ends on one node, which can read 30 pages a second and does. Since the campaign has had rolling snapshots too, about 1,600 are left at the last fault: 53 s, where the check allows 30 |
+
 ## What we got wrong
 
 - We first meant to cure the slots' waste, since a history page held 32 KiB. The two trials took four minutes, and showed that it was not the cause.
@@ -46,5 +60,6 @@ and they all stop at the same key, so they read on together. Readers with and wi
 
 ## What is left
 
+- One run of seed 4056, among about sixty, sent a change of an `r` key twice to two subscriptions, just after both copies of its slice had a gap. Its record was lost, and the cause is not known.
 - Every leg that reads a large row from the log may still copy it. With such rows a puller of 64 MiB has had 107 MiB of live heap.
 - Seeds whose holds lapse after 4 s take up to a minute, since their snapshots are outlived and begun again.
