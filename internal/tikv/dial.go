@@ -47,18 +47,21 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 
 type duplexMessages struct{ stream *duplex.Stream }
 
-func (m duplexMessages) SendMsg(request any) error {
-	data, err := request.(*cdcpb.ChangeDataRequest).Marshal()
-	if err != nil {
-		return err
+func (m duplexMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
+	encoded := make([][]byte, len(requests))
+	for i, request := range requests {
+		encoded[i], err = request.Marshal()
+		if err != nil {
+			return err
+		}
 	}
-	return m.stream.Send(data)
+	return m.stream.Send(encoded...)
 }
 
-func (m duplexMessages) RecvMsg(batch any) error {
+func (m duplexMessages) receive(batch *Batch) error {
 	data, err := m.stream.Recv()
 	if err != nil {
 		return err
 	}
-	return batch.(*Batch).decode(data)
+	return batch.decode(data)
 }

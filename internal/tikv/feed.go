@@ -29,16 +29,27 @@ type Request struct {
 // Stream carries many shards' change feeds from one storage node. One
 // goroutine may send while another receives.
 type Stream interface {
-	// Send sends one request. The store does not acknowledge it.
-	Send(Request) error
+	// Send sends requests together. The store does not acknowledge them.
+	Send(...Request) error
 	// Recv returns the next batch, which is valid until the next call.
 	Recv() (*Batch, error)
 }
 
-// messages is the part of grpc.ClientStream that a feed uses.
+// messages is a feed's transport.
 type messages interface {
-	SendMsg(request any) error
-	RecvMsg(batch any) error
+	send([]*cdcpb.ChangeDataRequest) error
+	receive(*Batch) error
+}
+
+type grpcMessages struct{ stream grpc.ClientStream }
+
+func (m grpcMessages) receive(batch *Batch) error { return m.stream.RecvMsg(batch) }
+
+func (m grpcMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
+	for i := 0; i < len(requests) && err == nil; i++ {
+		err = m.stream.SendMsg(requests[i])
+	}
+	return err
 }
 
 type feedStream struct {
@@ -59,29 +70,38 @@ func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn) (*feedStr
 	if err != nil {
 		return nil, err
 	}
-	return s.newFeedStream(stream), nil
+	return s.newFeedStream(grpcMessages{stream}), nil
 }
 
 func (s *Store) newFeedStream(stream messages) *feedStream {
 	return &feedStream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}
 }
 
-func (s *feedStream) Send(r Request) error {
+func (s *feedStream) Send(requests ...Request) error {
+	messages := make([]*cdcpb.ChangeDataRequest, len(requests))
+	for i, r := range requests {
+		messages[i] = s.message(r)
+	}
+	return s.stream.send(messages)
+}
+
+func (s *feedStream) message(r Request) *cdcpb.ChangeDataRequest {
 	message := &cdcpb.ChangeDataRequest{Header: s.header, RequestId: r.Group | r.Route.Name()&belowUnfed, RegionId: r.Route.Shard}
 	if r.Deregister {
 		message.Request = &cdcpb.ChangeDataRequest_Deregister_{Deregister: &cdcpb.ChangeDataRequest_Deregister{}}
-		return s.stream.SendMsg(message)
+		return message
 	}
 	message.RegionEpoch = r.Route.epoch()
 	message.CheckpointTs = r.Checkpoint
 	message.ExtraOp = kvrpcpb.ExtraOp_ReadOldValue
 	// An empty bound would discard both, so even Infinity is spelled out.
 	message.StartKey, message.EndKey = encodeKey(r.Route.Range.Start), encodeKey(r.Route.Range.End)
-	return s.stream.SendMsg(message)
+	return message
 }
 
 func (s *feedStream) Recv() (*Batch, error) {
-	if err := s.stream.RecvMsg(&s.batch); err != nil {
+	err := s.stream.receive(&s.batch)
+	if err != nil {
 		return nil, err
 	}
 	s.batch.rename()

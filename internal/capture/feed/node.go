@@ -145,10 +145,8 @@ func (n *node) grant(g grant) {
 func (n *node) send(ctx context.Context) {
 	for n.wakeSender.Wait(ctx) {
 		conn, requests := n.takeRequests()
-		for _, r := range requests {
-			if conn.Send(r) != nil {
-				break // Recv has the reason
-			}
+		if len(requests) > 0 {
+			_ = conn.Send(requests...) // Recv has the reason for a failure
 		}
 	}
 }

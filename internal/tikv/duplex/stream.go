@@ -115,10 +115,13 @@ func (s *Stream) greetLocked() error {
 		s.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
 }
 
-// Send sends one encoded message.
-func (s *Stream) Send(message []byte) error {
-	rest := append(binary.BigEndian.AppendUint32(make([]byte, 1, prefixBytes+len(message)), uint32(len(message))), message...)
-	s.call.Pacer.requests.Add(1)
+// Send sends encoded messages, in as few packets as it can.
+func (s *Stream) Send(messages ...[]byte) error {
+	var rest []byte
+	for _, message := range messages {
+		rest = append(binary.BigEndian.AppendUint32(append(rest, 0), uint32(len(message))), message...)
+	}
+	s.call.Pacer.requests.Add(int64(len(messages)))
 	for len(rest) > 0 {
 		var size int
 		err := s.write(func() error {
