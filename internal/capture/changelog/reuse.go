@@ -6,7 +6,7 @@ import (
 )
 
 // spareFor is how long a block's memory waits for another use. Blocks fall off in bursts, about once a second.
-const spareFor = 2 * time.Second
+const spareFor = 5 * time.Second
 
 // spare is the memory of a block that has left it. New blocks would otherwise be half of what a puller
 // allocates, and each garbage collection delays live rows.
@@ -24,17 +24,22 @@ func (l *Log) vacateLocked(b *block) {
 	b.rows = rows{}
 }
 
-// takeSpare returns rows that nobody reads, with room for size bytes and not much more, or else empty ones.
-func (l *Log) takeSpare(size int) rows {
+// takeSpare returns the smallest rows that nobody reads and that size bytes fill at least half of, or else empty ones.
+func (l *Log) takeSpare(size int) (taken rows) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i, s := range l.mu.spares {
-		if room := cap(s.rows.data); size <= room && room <= size+size/4 && s.rows.borrowers.Load() == 0 {
-			l.mu.spares, l.mu.spareBytes = slices.Delete(l.mu.spares, i, i+1), l.mu.spareBytes-s.rows.bytes()
-			return s.rows
+	best, bestRoom := -1, 2*size+1
+	for i := range l.mu.spares {
+		r := &l.mu.spares[i].rows
+		if room := cap(r.data); size <= room && room < bestRoom && r.borrowers.Load() == 0 {
+			best, bestRoom = i, room
 		}
 	}
-	return rows{}
+	if best >= 0 {
+		taken = l.mu.spares[best].rows
+		l.mu.spares, l.mu.spareBytes = slices.Delete(l.mu.spares, best, best+1), l.mu.spareBytes-taken.bytes()
+	}
+	return taken
 }
 
 // trimSparesLocked leaves to the garbage collector those that are old, or that the log's share has no room for.
