@@ -48,17 +48,24 @@ func (st *stream) end(reason tikv.Reason, match func(*registration) bool) {
 }
 
 // Send takes a registration's snapshot at once. Live rows overtake its scan, which comes a while later.
-func (st *stream) Send(request tikv.Request) error {
+func (st *stream) Send(requests ...tikv.Request) error {
+	for _, request := range requests {
+		st.serve(request)
+	}
+	return nil
+}
+
+func (st *stream) serve(request tikv.Request) {
 	s, reg := st.store, &registration{Request: request}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if request.Deregister {
 		st.end(tikv.ShardNotFound, func(r *registration) bool { return r.Group == request.Group && r.Route.Name() == request.Route.Name() })
-		return nil
+		return
 	}
 	if refusal := s.refusal(request.Route); refusal != nil {
 		st.push(reg.event(refusal))
-		return nil
+		return
 	}
 	st.registrations = append(st.registrations, reg)
 	for key, call := range s.onRegistration {
@@ -76,7 +83,6 @@ func (st *stream) Send(request tikv.Request) error {
 			}
 		})
 	})
-	return nil
 }
 
 func (st *stream) Recv() (batch *tikv.Batch, _ error) {
