@@ -65,6 +65,9 @@ type Report struct {
 func (o Options) setting() rig.Config {
 	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, Shards: o.Shards, Hold: 24 * time.Hour, LongestFault: o.LongestFault}
 	config.RKeys = o.Extras.Has(extras.RKeys)
+	if o.Extras.Has(extras.Sinks) {
+		config.SinkDir = filepath.Join(o.Dir, "sinks")
+	}
 	config.ClockOffset = []time.Duration{0, 7 * time.Minute, -7 * time.Minute}[o.Seed%3]
 	if o.Seed%5 == 4 {
 		config.Hold = 4 * time.Second
@@ -134,7 +137,7 @@ func (r *run) load(ctx context.Context) error {
 	defer endFaults()
 	fleet, err := consumers.Start(ctx, faults, consumers.Config{
 		Seed: r.Seed, Subscriptions: r.Subscriptions, Extras: r.Extras, Spread: r.Duration * 3 / 4, FlapRows: flapRowsPerWriter * (r.Writers + 1),
-		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut,
+		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, SinkDir: r.setting.SinkDir,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
 		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
 	})
@@ -146,12 +149,15 @@ func (r *run) load(ctx context.Context) error {
 
 	recovery, cancel := context.WithTimeout(ctx, r.Duration+max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
 	defer cancel()
-	var merging sync.WaitGroup
+	var disturbing sync.WaitGroup
 	if r.Extras.Has(extras.Merges) {
-		merging.Go(func() { r.rig.MergeAcrossSlices(faults, r.store.Rows, fleet.SliceStarts, r.note) })
+		disturbing.Go(func() { r.rig.MergeAcrossSlices(faults, r.store.Rows, fleet.SliceStarts, r.note) })
+	}
+	if r.Extras.Has(extras.Sinks) {
+		disturbing.Go(func() { r.rig.DisturbSinks(recovery, faults, r.note) })
 	}
 	r.rig.Disturb(recovery, faults, r.FaultGap, r.note)
-	merging.Wait()
+	disturbing.Wait()
 	r.history.Outages = r.rig.Outages()
 	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())

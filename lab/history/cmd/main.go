@@ -117,7 +117,7 @@ func describe(r *history.Report) string {
 	c := r.Counts
 	line("setting", "%s", r.Setting)
 	line("written", "%d transactions committed, %d not; %d changes", c.Committed, c.Aborted, c.Changes)
-	line("read", "%d rows, %d of them from snapshots (%d rolling); %d watermarks, %d bank totals", c.Rows, c.SnapshotRows, c.RollingRows, c.Watermarks, c.BankTotals)
+	line("read", "%d rows, %d of them from snapshots (%d rolling); %d watermarks, %d bank totals; %d rows from sinks", c.Rows, c.SnapshotRows, c.RollingRows, c.Watermarks, c.BankTotals, c.SinkRows)
 	line("streams", "%d in %d generations (%d imported); %d changes in place, %d acknowledgements, %d rewinds, %d invalid calls, history gone %d times", c.Streams, c.Generations, c.Imports, c.Edits, c.Acks, c.Rewinds, c.Trials, c.HistoryGone)
 	line("faults", "%d (%s)", sum(r.Faults), tally(r.Faults, "; "))
 	line("fresh", "%s after the last fault", freshness(r))

@@ -136,14 +136,21 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "rolling", from.rolling, "ago", from.ago)
 	old := s.supersede()
 	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
+	if err := s.sendSeek(ctx, g, from); err != nil {
+		return err
+	}
+	old.Replaced = record.Now()
+	s.begin(ctx, g)
+	return nil
+}
+
+func (s *subscription) sendSeek(ctx context.Context, g *record.Generation, from start) error {
 	err := s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, ts uint64) (*fairfeedv1.Subscription, error) {
 		return api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: s.name, Ts: ts, Snapshot: g.Snapshot && !g.Rolling, Rolling: g.Rolling})
 	})
 	if err != nil {
 		return fmt.Errorf("seek: %w", err)
 	}
-	old.Replaced = record.Now()
-	s.begin(ctx, g)
 	return nil
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	FlapRows int
 	// Pullers are the consumers' addresses, and AdminPullers the operators'.
 	Pullers, AdminPullers []string
+	// SinkDir is where file sinks write.
+	SinkDir string
 	// Keys are the store's, in order.
 	Keys []string
 	// FirstTS is where the record begins, and so the earliest start that can be checked.
@@ -57,6 +59,7 @@ type Fleet struct {
 	plain, admin  []fairfeedv1.FairfeedClient
 	conns         []*grpc.ClientConn
 	subscriptions []*subscription
+	sinks         []*sink
 	cancel        context.CancelFunc
 	running       sync.WaitGroup
 
@@ -79,6 +82,9 @@ func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
 		return nil, err
 	}
 	ctx, f.cancel = context.WithCancel(ctx)
+	if config.Extras.Has(extras.Sinks) {
+		f.addSinks(ctx, faults)
+	}
 	for i := range config.Subscriptions {
 		f.add(ctx, faults, &subscription{index: i, name: fmt.Sprint("s", i)}, i >= config.Subscriptions/2)
 	}
@@ -174,6 +180,9 @@ func (f *Fleet) Progress() Progress {
 		watermark, lingering := s.progress()
 		p = Progress{p.Calm && s.calm.Load(), min(p.Watermark, watermark), p.Lingering || lingering}
 	}
+	for _, s := range f.sinks {
+		p.Calm, p.Watermark = p.Calm && s.calm.Load(), min(p.Watermark, s.watermark())
+	}
 	return p
 }
 
@@ -192,6 +201,9 @@ func (f *Fleet) Stop(h *record.History) {
 	}
 	for _, s := range f.subscriptions {
 		h.Generations = append(h.Generations, s.generations...)
+	}
+	for _, s := range f.sinks {
+		h.Sinks = append(h.Sinks, s.close())
 	}
 	h.Refusals, h.Trials, h.Mishaps = f.refusals, f.trials, append(h.Mishaps, f.mishaps...)
 }

@@ -23,6 +23,7 @@ const (
 	Flapping  Name = "flapping"
 	Edits     Name = "edits"
 	Batches   Name = "batches"
+	Sinks     Name = "sinks"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -30,12 +31,12 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches, Sinks}
 }
 
-// Default leaves out three extras, with which the small pullers of an even seed can take minutes to catch up.
+// Default leaves out the extras that cost most.
 func Default() Set {
-	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches}.Has)
+	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks}.Has)
 }
 
 // Has reports whether the set holds an extra.

@@ -21,6 +21,7 @@ type History struct {
 	Transactions []Transaction
 	// Generations are in order within each subscription.
 	Generations []*Generation
+	Sinks       []*Sink
 	Refusals    []Refusal
 	Trials      []Trial
 	// HoldsLapse says that the store honours a hold on its history only briefly.

@@ -75,6 +75,8 @@ type Config struct {
 	LongestFault time.Duration
 	// RKeys has the keys of some whole shards, and of half a shard on either side, begin with r.
 	RKeys bool
+	// SinkDir, if set, lets file sinks write there, and adds processes that only run sinks.
+	SinkDir string
 }
 
 func (c Config) rRows() string {
@@ -109,7 +111,10 @@ type Rig struct {
 	placement *member
 	nodes     []*member
 	pullers   []*member
-	closed    atomic.Bool
+	// sinkRunners only run sinks, and listen on sinkAddresses.
+	sinkRunners   []*member
+	sinkAddresses []string
+	closed        atomic.Bool
 
 	mu      sync.Mutex
 	mishaps []string
@@ -127,8 +132,13 @@ type member struct {
 
 // Start returns once the store and every puller are ready.
 func Start(ctx context.Context, config Config) (*Rig, error) {
+	if config.SinkDir != "" {
+		if err := os.Mkdir(config.SinkDir, 0o700); err != nil {
+			return nil, err
+		}
+	}
 	r := &Rig{config: config, network: proxy.NewNetwork()}
-	for _, step := range []func(context.Context) error{r.startStore, r.awaitPullers} {
+	for _, step := range []func(context.Context) error{r.startStore, r.startSinkRunners, r.awaitPullers} {
 		if err := step(ctx); err != nil {
 			return nil, fmt.Errorf("%w; processes that failed: %q", err, r.Close())
 		}
@@ -205,15 +215,22 @@ func (r *Rig) startPullers(placements []store.Endpoint) error {
 		}
 		r.Pullers, r.Uncut = append(r.Pullers, endpoint.Advertise), append(r.Uncut, endpoint.Listen)
 		args := []string{"serve", "--pd", placements[i].Advertise, "--listen", endpoint.Listen, "--advertise-addr", endpoint.Advertise, "--data-dir", m.dir}
-		m.command = func() (*exec.Cmd, error) {
-			cmd := exec.Command(r.config.PullerBin, append(args, r.config.PullerFlags...)...)
-			// A puller built with -race then exits at a race, which is reported like any crash.
-			cmd.Env = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}
-			return cmd, nil
-		}
-		r.start(m)
+		r.serve(m, append(args, r.config.PullerFlags...))
 	}
 	return nil
+}
+
+func (r *Rig) serve(m *member, args []string) {
+	if r.config.SinkDir != "" {
+		args = append(args, "--sink-dir", r.config.SinkDir)
+	}
+	m.command = func() (*exec.Cmd, error) {
+		cmd := exec.Command(r.config.PullerBin, args...)
+		// A puller built with -race then exits at a race, which is reported like any crash.
+		cmd.Env = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}
+		return cmd, nil
+	}
+	r.start(m)
 }
 
 // caller tells a puller's connection to a peer from a consumer's.
@@ -229,7 +246,7 @@ func (r *Rig) caller(conn net.Conn) proxy.Endpoint {
 }
 
 func (r *Rig) awaitPullers(ctx context.Context) error {
-	for _, address := range r.Uncut {
+	for _, address := range slices.Concat(r.Uncut, r.sinkAddresses) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
 		if err != nil {
 			return err
@@ -318,7 +335,7 @@ func (r *Rig) logOf(m *member) string { return filepath.Join(r.config.Dir, m.nam
 // Close kills every process, and lists those that failed to start, exited unasked or fail auditLog.
 func (r *Rig) Close() []string {
 	r.closed.Store(true)
-	for _, m := range slices.Concat(r.pullers, r.nodes, []*member{r.placement}) {
+	for _, m := range slices.Concat(r.sinkRunners, r.pullers, r.nodes, []*member{r.placement}) {
 		if m == nil {
 			continue
 		}

@@ -3,7 +3,6 @@ package verify
 import (
 	"fmt"
 	"maps"
-	"sort"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
@@ -103,7 +102,7 @@ func (s *stream) open(e *record.Event) {
 	s.checkResume(e)
 	s.forget(e)
 	s.scanning, s.compared, s.settled = true, false, e.TS
-	s.owed = s.part.changes[sort.Search(len(s.part.changes), func(i int) bool { return s.part.changes[i].ts > e.TS }):]
+	s.owed = changesAbove(s.part.changes, e.TS)
 	s.buffered, s.last, s.balances = map[change]record.Value{}, map[string]lastRow{}, map[string]int{}
 	for _, key := range s.part.accounts {
 		if !s.lacksSnapshotRow(key) || s.edition.rolling && s.replaced(key) {
@@ -140,18 +139,11 @@ func (s *stream) row(row record.Row) {
 }
 
 func (s *stream) change(row record.Row) {
-	written, op := s.g.truth.at(row.Key, row.TS), record.Put
-	if written.value == "" {
-		op = record.Delete
+	written := s.g.truth.at(row.Key, row.TS)
+	if written.ts != row.TS || written.value != row.Value || written.op() != row.Op {
+		s.fail(Genuine, "got %v, but the last commit by then was %s %q at %d", row, written.op(), written.value, written.ts)
 	}
-	if written.ts != row.TS || written.value != row.Value || op != row.Op {
-		s.fail(Genuine, "got %v, but the last commit by then was %s %q at %d", row, op, written.value, written.ts)
-	}
-	var previous record.Value
-	if s.g.PreviousValues {
-		previous = s.g.truth.at(row.Key, row.TS-1).value
-	}
-	if row.Previous != previous {
+	if previous := s.g.truth.previous(s.g.Generation, row); row.Previous != previous {
 		s.fail(Previous, "got %v, want the previous value %q", row, previous)
 	}
 	if !s.edition.rolling && s.lacksSnapshotRow(row.Key) {

@@ -22,6 +22,18 @@ type version struct {
 	value record.Value
 }
 
+func (v version) op() record.Op {
+	if v.value == "" {
+		return record.Delete
+	}
+	return record.Put
+}
+
+// changesAbove returns the end of changes, which ascend by timestamp.
+func changesAbove(changes []change, ts uint64) []change {
+	return changes[sort.Search(len(changes), func(i int) bool { return changes[i].ts > ts }):]
+}
+
 // truth is the store's past, as its writers were told it.
 type truth struct {
 	// versions ascend. The first is the key's state before the run, at timestamp 0.
@@ -93,6 +105,14 @@ func (t *truth) at(key string, ts uint64) version {
 		return versions[n-1]
 	}
 	return version{}
+}
+
+// previous returns the previous value that a change must carry.
+func (t *truth) previous(g *record.Generation, row record.Row) record.Value {
+	if !g.PreviousValues {
+		return ""
+	}
+	return t.at(row.Key, row.TS-1).value
 }
 
 // balance is 0 for a closed account, and for a garbled one, which Genuine reports.

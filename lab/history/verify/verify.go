@@ -52,7 +52,7 @@ type Counts struct {
 	Committed, Aborted, Changes                       int
 	Generations, Streams, Rows, SnapshotRows, Rewinds int
 	Watermarks, BankTotals, Acks, HistoryGone         int
-	Imports, Edits, Trials, RollingRows               int
+	Imports, Edits, Trials, RollingRows, SinkRows     int
 }
 
 // Result is the verdict on a record.
@@ -90,6 +90,9 @@ func Check(h *record.History) Result {
 	}
 	for _, name := range slices.Sorted(maps.Keys(past)) {
 		past[name][len(past[name])-1].checkDelivered()
+	}
+	for _, sink := range h.Sinks {
+		checkSink(h, sink, truth, &result)
 	}
 	return result
 }

@@ -1,0 +1,82 @@
+package destinations
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/fairfeed/fairfeed/lab/history/record"
+)
+
+const (
+	topic = "history"
+	// messageBytes holds the writers' largest value, and its previous one.
+	messageBytes = 16 << 20
+)
+
+// OpenKafka runs a stand-in broker, and reads what is committed to a topic of one partition.
+func OpenKafka() (*Destination, error) {
+	broker, err := kfake.NewCluster(kfake.NumBrokers(1))
+	if err != nil {
+		return nil, err
+	}
+	if err := broker.CreateTopic(topic, 1, map[string]string{"max.message.bytes": strconv.Itoa(messageBytes)}); err != nil {
+		broker.Close()
+		return nil, err
+	}
+	reader, err := kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	if err != nil {
+		broker.Close()
+		return nil, err
+	}
+	d := newDestination()
+	var reading sync.WaitGroup
+	reading.Go(func() { d.readTopic(reader) })
+	d.URI = fmt.Sprintf("kafka://%s/%s?watermarks=true", broker.ListenAddrs()[0], topic)
+	d.stop = func() {
+		reader.Close()
+		reading.Wait()
+		broker.Close()
+	}
+	return d, nil
+}
+
+func (d *Destination) readTopic(reader *kgo.Client) {
+	for {
+		fetches := reader.PollFetches(context.Background())
+		if fetches.IsClientClosed() {
+			return
+		}
+		for r := range fetches.RecordsAll() {
+			delivery, err := deliveryOf(r)
+			if err != nil {
+				d.reject(fmt.Errorf("offset %d: %w", r.Offset, err))
+			}
+			d.add(delivery)
+		}
+	}
+}
+
+func deliveryOf(r *kgo.Record) (record.Delivery, error) {
+	headers := map[string][]byte{}
+	for _, header := range r.Headers {
+		headers[header.Key] = header.Value
+	}
+	op := string(headers["op"])
+	if op == "watermark" || op == "clear" {
+		var n notice
+		err := json.Unmarshal(r.Value, &n)
+		return n.delivery(), err
+	}
+	ts, err := strconv.ParseUint(string(headers["commit_ts"]), 10, 64)
+	if err != nil {
+		return record.Delivery{}, err
+	}
+	row, err := rowOf(op, ts, r.Key, r.Value, headers["previous_value"])
+	return record.Delivery{Rows: []record.Row{row}}, err
+}

@@ -1,0 +1,47 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/proc"
+)
+
+const (
+	sinkRunners = 2
+	// longestSinkFault outlasts the 5 s after which a part moves, so that a paused owner wakes up beside its successor.
+	longestSinkFault = 9 * time.Second
+)
+
+// startSinkRunners adds the processes that only run sinks. Pullers run them too, if their memory allows.
+func (r *Rig) startSinkRunners(context.Context) error {
+	if r.config.SinkDir == "" {
+		return nil
+	}
+	for i := range sinkRunners {
+		name, address := fmt.Sprint("sinks-", i), proc.NewAddress()
+		m := &member{name: name, dir: filepath.Join(r.config.Dir, name)}
+		r.sinkRunners, r.sinkAddresses = append(r.sinkRunners, m), append(r.sinkAddresses, address)
+		r.serve(m, []string{"serve", "--sinks=only", "--pd", r.Placement, "--listen", address, "--data-dir", m.dir})
+	}
+	return nil
+}
+
+// DisturbSinks is like Disturb, for the processes that only run sinks, one at a time.
+func (r *Rig) DisturbSinks(ctx, faults context.Context, note func(kind string, args ...any)) {
+	random := chance.New(r.config.Seed, "faults of sinks")
+	for chance.Sleep(faults, chance.Between(random, 0, 4*time.Second)) {
+		m, length := chance.Pick(random, r.sinkRunners...), chance.Between(random, ShortestFault, longestSinkFault)
+		frozen, stopped := pause("pause sink runner", m), r.terminate(m)
+		stopped.kind = "terminate sink runner"
+		f := chance.Pick(random, frozen, frozen, r.kill("kill sink runner", m), stopped)
+		note(f.kind, "target", f.target, slog.Duration("length", length.Round(time.Millisecond)))
+		m.faulty.Lock()
+		f.play(ctx, length)
+		m.faulty.Unlock()
+	}
+}
