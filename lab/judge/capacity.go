@@ -83,15 +83,24 @@ func (p *Puller) namedIn(reason string) bool {
 
 var addresses = regexp.MustCompile(`[\w.-]+:\d+|\[[\w:]+\]:\d+`)
 
-// confirmsShortage holds if each resource that a reason names was lately short
+// confirmsShortage holds if every clause of a reason that claims a shortage is true by itself.
+// The other clauses may name pullers for other causes.
+func (j *judge) confirmsShortage(reason string, at float64) bool {
+	claims := slices.DeleteFunc(strings.Split(reason, "; "), func(clause string) bool {
+		return !claimsShortage(clause) && !slices.ContainsFunc(resources, func(r resource) bool { return r.words.MatchString(clause) })
+	})
+	return len(claims) > 0 && !slices.ContainsFunc(claims, func(claim string) bool { return !j.confirmsClaim(claim, at) })
+}
+
+// confirmsClaim holds if each resource that a claim names was lately short
 // on a puller that it names, and each such puller was short of one of them.
 // Only a wait for spare capacity may leave out the puller.
-func (j *judge) confirmsShortage(reason string, at float64) bool {
-	named := slices.DeleteFunc(slices.Clone(resources), func(r resource) bool { return !r.words.MatchString(reason) })
-	confirmed, anyPuller := make([]bool, len(named)), !addresses.MatchString(reason) && !strings.Contains(reason, OverCapacity)
+func (j *judge) confirmsClaim(claim string, at float64) bool {
+	named := slices.DeleteFunc(slices.Clone(resources), func(r resource) bool { return !r.words.MatchString(claim) })
+	confirmed, anyPuller := make([]bool, len(named)), !addresses.MatchString(claim) && !strings.Contains(claim, OverCapacity)
 	for i := range j.Pullers {
 		p, short := &j.Pullers[i], false
-		if !anyPuller && !p.namedIn(reason) {
+		if !anyPuller && !p.namedIn(claim) {
 			continue
 		}
 		for k, r := range named {

@@ -25,6 +25,10 @@ func TestAShortageCountsOnlyIfTheLabSawIt(t *testing.T) {
 			p.Cores, p.Demand, p.RivalCPU = 1, [][2]float64{{0, 0}, {35, 10}}, [][2]float64{{0, 0}, {35, rivalCPU}}
 		}
 	}
+	withPeer := func(e *Evidence) {
+		full(e)
+		e.Pullers = append(e.Pullers, Puller{Index: len(e.Pullers), Address: "peer:7480"})
+	}
 	for _, c := range []struct {
 		reason string
 		record func(*Evidence)
@@ -43,6 +47,10 @@ func TestAShortageCountsOnlyIfTheLabSawIt(t *testing.T) {
 		{"over capacity: CPU on host:7480", rivalled(20), false},
 		{"over capacity: memory on host:7480", busy, false},
 		{"over capacity: memory on host:7480", func(e *Evidence) { leak(e.Pullers[0].RSS, 1e9) }, true},
+		{"over capacity: the outbound link of host:7480; no answer from puller peer:7480", withPeer, true},
+		{"over capacity: the outbound link of peer:7480; no answer from puller host:7480", withPeer, false},
+		{"over capacity: an outbound link; no answer from puller host:7480", full, false},
+		{"over capacity: the outbound link of host:7480; so is the CPU of host:7480", full, false},
 		{"waiting for spare capacity on an outbound link", full, true},
 		{"queued for spare capacity on the CPU of host:7480", func(e *Evidence) { full(e); fillSlots(e) }, false},
 	} {
