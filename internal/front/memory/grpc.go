@@ -39,6 +39,16 @@ func (g *Guard) admitStream(ctx context.Context, streams int64) error {
 	if streams <= assuredStreams {
 		return nil
 	}
+	// Only the first in line watches the heap. Thousands doing so would take the CPU from the collection that they wait for.
+	select {
+	case g.admitting <- struct{}{}:
+		defer func() { <-g.admitting }()
+	case <-time.After(requestPatience):
+		g.refusals.WithLabelValues(refusedRequest).Inc()
+		return status.Error(codes.Unavailable, "more streams wait for memory than this puller's --memory-limit allows; try again, or at another puller")
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
 	// Idle streams may not fill the heap: there must be room for the moment when all have something to send.
 	done, err := g.promise(ctx, streamBytes, min(streams*streamBytes, 2*g.transitBytes))
 	if status.Code(err) == codes.ResourceExhausted { // nothing is wrong with the call, and consumers take this code to another puller

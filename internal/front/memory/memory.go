@@ -61,6 +61,8 @@ type Guard struct {
 	// wanted is the bytes that wait for the transit budget.
 	wanted  atomic.Int64
 	streams atomic.Int64
+	// admitting is held by the stream whose turn it is to be given memory.
+	admitting chan struct{}
 
 	refusals *prometheus.CounterVec
 
@@ -81,7 +83,7 @@ const (
 func New(config Config) *Guard {
 	transitBytes := max(config.HeapBytes/transitDivisor, minTransitBytes)
 	g := &Guard{
-		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{},
+		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{}, admitting: make(chan struct{}, 1),
 		transit: semaphore.NewWeighted(transitBytes), transitBytes: transitBytes,
 		refusals: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
