@@ -29,7 +29,7 @@ store:
   shards: %[1]d
   data: [{range: [0, %[1]d], rows_per_shard: 10, value_bytes: [[100, 1]]}]
   resolved_interval_ms: 1000
-pullers: {count: %[4]d, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 8}
+pullers: {count: %[4]d, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 12}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
 	callsAtOnce = 32
