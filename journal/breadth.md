@@ -44,6 +44,8 @@ Those are linear, and two cores are full at about 5,000.
 - **The probe figures are for a margin of a quarter over the usual gap.** With two-shard streams, whose gaps are uneven, it saved nothing, and the worst lag rose from 1.04-1.10 to 1.24-1.25 s.
   With the eighth that we kept, that was 1.07-1.09 s.
 
+[many-consumers.md](many-consumers.md) replaces the slower blocks, and has 50,000 streams and more.
+
 ## Suspected, and innocent
 
 - Listing is linear: 34 ms for 5,000 subscriptions and 339 ms for 50,000. So is creating them, whatever `followAssigned` costs.
@@ -53,8 +55,6 @@ Those are linear, and two cores are full at about 5,000.
 
 ## Left
 
-- **50,000 consumers do not fit on one eight-core machine** beside their puller. Every row was right, but lag reached 249 s on one connection before these fixes, and 65 s on fifty after.
-  Each stream costs some wake-ups a second, and its cursor visits every block. An index from a block to the cursors that it touches would cut the second part.
 - **A cold start of 5 million shards takes 9 to 13 times as long as one of 500,000,** and none of the fixes shortened it. The shards that are already
   live are resolved every second meanwhile, and the watchdog walks a node for as long as any of its shards is starting.
 - **A snapshot of 4.5 million shards missed the 240 s that we gave it,** at 90%. It read about 7% in the first minute, while its shards
