@@ -20,7 +20,8 @@ type place struct {
 	ts                    uint64
 	scanning, established bool
 	// replay is how long a new leg would take to send again what the piece has.
-	replay time.Duration
+	replay    time.Duration
+	probeRest time.Duration
 	// silent is how long its leg has had nothing to deliver.
 	silent time.Duration
 	// age is how long its leg has been open.
@@ -42,8 +43,6 @@ type legHealth struct {
 	opened, lastHeard, lastProgress, compared time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
-	// rest is the least time between comparisons that its puller asks for.
-	rest time.Duration
 }
 
 func (p *piece) place() place {
@@ -51,7 +50,10 @@ func (p *piece) place() place {
 	if p.delivered.lostTS > p.progress.ts {
 		replay = maxReplay
 	}
-	return place{ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, established: p.progress.established, replay: replay, pagedAt: p.pagedAt}
+	return place{
+		ts: p.progress.ts, scanning: len(p.progress.unscanned) > 0, established: p.progress.established,
+		replay: replay, probeRest: p.progress.probeRest, pagedAt: p.pagedAt,
+	}
 }
 
 func newLegHealth(at place, look func()) *legHealth {
@@ -59,10 +61,10 @@ func newLegHealth(at place, look func()) *legHealth {
 	return &legHealth{alarm: time.AfterFunc(stallAfter, look), place: at, opened: now, lastHeard: now, lastProgress: now, compared: now}
 }
 
-func (h *legHealth) received(rest time.Duration) {
+func (h *legHealth) received() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.delivering, h.rest = true, rest
+	h.delivering = true
 }
 
 func (h *legHealth) delivered(progressed bool, at place) {
@@ -79,7 +81,7 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	}
 	h.gaps, h.lastProgress = [2]time.Duration{h.gaps[1], now.Sub(h.lastProgress)}, now
 	patience := h.patienceLocked()
-	if now.Add(patience).Before(h.compared.Add(max(compareInterval, h.rest))) {
+	if now.Add(patience).Before(h.compared.Add(max(compareInterval, h.place.probeRest))) {
 		h.alarm.Reset(patience)
 	}
 }
@@ -109,14 +111,14 @@ func (h *legHealth) check() (lost, compare bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	silent, stalled, sinceCompared, patience := time.Since(h.lastHeard), time.Since(h.lastProgress), time.Since(h.compared), h.patienceLocked()
-	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.rest-sinceCompared, deadAfter-silent)))
+	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.place.probeRest-sinceCompared, deadAfter-silent)))
 	switch {
 	case h.delivering && silent > monitorInterval: // a wait for the consumer is not held against the leg
 		h.alarm.Stop()
 		h.blocked = true
 	case silent > deadAfter+h.place.replay:
 		return true, false
-	case sinceCompared < h.rest:
+	case sinceCompared < h.place.probeRest:
 	case stalled >= patience && sinceCompared > stalled/8 || sinceCompared > compareInterval:
 		h.compared = time.Now()
 		return false, true

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,17 @@ func TestALegProbesNoMoreOftenThanItsPullerAsks(t *testing.T) {
 		c.runAMinute(t, func(context.Context, *Config) {})
 		if comparisons := c.probes / 2; comparisons < 5 || comparisons > 7 {
 			t.Errorf("it compared its pullers %d times in a minute", comparisons)
+		}
+	})
+}
+
+func TestALegThatHasYetToSpeakRestsAsItsPlanSays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(1)
+		c.lost = math.MaxInt
+		c.runAMinute(t, func(_ context.Context, config *Config) { config.Plan.ProbeRestMs = 10_000 })
+		if c.probes > 2*(c.reads+1) {
+			t.Errorf("it sent %d probes for %d legs", c.probes, c.reads)
 		}
 	})
 }

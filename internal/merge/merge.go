@@ -117,7 +117,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	m.minimum.advance(m.at.TS)
-	whole := progress{ts: m.at.TS, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: plan.MinPageTs, established: plan.Established}
+	whole := progress{
+		ts: m.at.TS, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: plan.MinPageTs, established: plan.Established,
+		probeRest: time.Duration(plan.ProbeRestMs) * time.Millisecond,
+	}
 	m.pieces = []*piece{m.newPiece(m.ranges, whole)}
 	m.recut(ctx, plan.Layout)
 	return m.loop(ctx)

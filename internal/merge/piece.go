@@ -139,7 +139,7 @@ func (p *piece) read(ctx context.Context) error {
 	legCtx, cancel := context.WithCancelCause(ctx)
 	health, stopMonitor := p.monitor(legCtx, cancel)
 	err := p.merger.Cluster.Read(legCtx, p.puller, p.request(), func(message *pullerv1.ReadResponse) error {
-		health.received(time.Duration(message.ProbeRestMs) * time.Millisecond)
+		health.received()
 		progressed := message.ResolvedTs > p.progress.ts || len(message.Pages) > 0
 		err := p.deliver(ctx, message)
 		health.delivered(progressed, p.place())

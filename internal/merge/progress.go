@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"time"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -21,6 +23,8 @@ type progress struct {
 	previousTS uint64
 	// reopenAt is how far the stream must be before the next leg is opened.
 	reopenAt uint64
+	// probeRest is the least time between comparisons of its pullers. It outlasts a leg, since on a crowded puller the next is slow to speak.
+	probeRest time.Duration
 }
 
 func (p *progress) record(message *pullerv1.ReadResponse) {
@@ -39,6 +43,7 @@ func (p *progress) record(message *pullerv1.ReadResponse) {
 		p.ahead.Forget(p.ts)
 	}
 	p.established, p.reopenAt = p.established || message.Established, message.ReopenAtTs
+	p.probeRest = time.Duration(message.ProbeRestMs) * time.Millisecond
 }
 
 func (p *progress) owed() keys.Set { return p.unscanned.Subtract(p.scanned.Reached(1)) }
@@ -46,6 +51,7 @@ func (p *progress) owed() keys.Set { return p.unscanned.Subtract(p.scanned.Reach
 // absorb adds the progress of other within r.
 func (p *progress) absorb(other *progress, r keys.Range) {
 	p.ts, p.highTS, p.established = min(p.ts, other.ts), max(p.highTS, other.highTS), p.established || other.established
+	p.probeRest = max(p.probeRest, other.probeRest)
 	p.ahead.Raise(r, other.ts)
 	for _, step := range other.ahead.Clip(r) {
 		p.ahead.Raise(step.Range, step.TS)

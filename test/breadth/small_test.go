@@ -44,7 +44,7 @@ writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 // The pullers share up to eight cores, and they have the others. With two pullers, legs also probe.
 func BenchmarkSmallSubscriptions(b *testing.B) {
 	pullerCores := min(8, runtime.NumCPU()/2)
-	for _, size := range []struct{ count, pullers int }{{5000, 1}, {20_000, 1}, {50_000, 1}, {50_000, 2}, {100_000, 1}} {
+	for _, size := range []struct{ count, pullers int }{{5000, 1}, {20_000, 1}, {20_000, 2}, {50_000, 1}, {50_000, 2}, {100_000, 1}} {
 		b.Run(fmt.Sprintf("count=%d,pullers=%d", size.count, size.pullers), func(b *testing.B) {
 			r := start(b, fmt.Sprintf(smallScenario, size.count, min(size.count/5, 10_000), pullerCores/size.pullers, size.pullers))
 			leaveCores(b, pullerCores)

@@ -16,8 +16,6 @@ const (
 	heartbeatInterval, heartbeatAfterResolved = 750 * time.Millisecond, 1250 * time.Millisecond
 	// A message is at most these, unless one row is more. A stalled reader then holds little.
 	maxMessageBytes, maxMessagePages = 256 << 10, 256
-	// maxComparisonsPerSecond is how often all of a puller's legs together may probe their pullers.
-	maxComparisonsPerSecond = 4000
 )
 
 type sender func(*pullerv1.ReadResponse) error
@@ -106,7 +104,7 @@ func (l *leg) transmit(message *pullerv1.ReadResponse) error {
 		}
 	}
 	message.LayoutVersion, message.Established = l.service.config.Layout().Version, l.established.Load()
-	message.ProbeRestMs = uint32(l.service.legCount.Load() * 1000 / maxComparisonsPerSecond)
+	message.ProbeRestMs = l.service.probeRestMS()
 	l.service.sentBytes.Add(float64(len(message.Changes)))
 	resolved, silence := message.ResolvedTs, heartbeatInterval
 	if resolved != 0 {

@@ -34,6 +34,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
+// maxComparisonsPerSecond is how often all of a puller's legs together may probe their pullers.
+const maxComparisonsPerSecond = 2000
+
 // Feed is the part of feed.Feed that legs use.
 type Feed interface {
 	Now() uint64
@@ -162,6 +165,11 @@ func (s *Service) enrol(name string, l *leg) (leave func()) {
 			delete(s.legs, name)
 		}
 	}
+}
+
+// probeRestMS returns the least time between one leg's comparisons of its pullers.
+func (s *Service) probeRestMS() uint32 {
+	return uint32(s.legCount.Load() * 1000 / maxComparisonsPerSecond)
 }
 
 // HeldBack lists the subscriptions that wait for the puller's spare capacity.

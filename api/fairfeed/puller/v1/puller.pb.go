@@ -135,6 +135,8 @@ type Plan struct {
 	Rolling     bool   `protobuf:"varint,20,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	MinPageTs   uint64 `protobuf:"varint,21,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
 	Established bool   `protobuf:"varint,22,opt,name=established,proto3" json:"established,omitempty"`
+	// This is as in a ReadResponse.
+	ProbeRestMs uint32 `protobuf:"varint,23,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
 	// How much of the snapshot the position covers.
 	SnapshotRows  uint64 `protobuf:"varint,12,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
 	SnapshotBytes uint64 `protobuf:"varint,13,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
@@ -250,6 +252,13 @@ func (x *Plan) GetEstablished() bool {
 		return x.Established
 	}
 	return false
+}
+
+func (x *Plan) GetProbeRestMs() uint32 {
+	if x != nil {
+		return x.ProbeRestMs
+	}
+	return 0
 }
 
 func (x *Plan) GetSnapshotRows() uint64 {
@@ -837,7 +846,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
-	"\bdivision\x18\a \x01(\x04R\bdivision\"\xb9\x05\n" +
+	"\bdivision\x18\a \x01(\x04R\bdivision\"\xdd\x05\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -848,7 +857,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x0fcurrent_session\x18\b \x01(\x04H\x00R\x0ecurrentSession\x88\x01\x01\x12\x18\n" +
 	"\arolling\x18\x14 \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\x15 \x01(\x04R\tminPageTs\x12 \n" +
-	"\vestablished\x18\x16 \x01(\bR\vestablished\x12#\n" +
+	"\vestablished\x18\x16 \x01(\bR\vestablished\x12\"\n" +
+	"\rprobe_rest_ms\x18\x17 \x01(\rR\vprobeRestMs\x12#\n" +
 	"\rsnapshot_rows\x18\f \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\r \x01(\x04R\rsnapshotBytes\x12\x1a\n" +
 	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12 \n" +
