@@ -33,8 +33,8 @@ pullers: {count: %[4]d, cores: %[3]d, pinned_cores: %[3]d, memory_gib: 12}
 writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 `
 	callsAtOnce = 32
-	// With more, the creates and the first takeovers use up the burst of the budget for writes to etcd.
-	mostReturning         = 50_000
+	// Further streams are peeks, and none returns. Their takeovers would wait for the budget for writes to etcd, 50 a second.
+	mostConsumers         = 50_000
 	connections           = 50
 	settleFor, measureFor = 3 * time.Second, 20 * time.Second
 )
@@ -73,7 +73,10 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 			subs[i] = r.create(b, &fairfeedv1.SubscriptionSpec{Name: fmt.Sprint("small-", i), Ranges: keys, Start: fairfeedv1.SubscriptionSpec_NOW})
 		})
 	})
-	await(b, "every shard", func() bool { return r.puller(b).Shards.GetLive() == uint64(count) })
+	await(b, "every shard", func() bool {
+		pullers := must(r.api.GetClusterStatus(b.Context(), new(fairfeedv1.GetClusterStatusRequest))).Pullers
+		return !slices.ContainsFunc(pullers, func(p *fairfeedv1.PullerStatus) bool { return p.Shards.GetLive() != uint64(count) })
+	})
 	step(b, "list", func() { r.listLive(b, count, 1) })
 	var clients [connections]*client.Client
 	for i := range clients {
@@ -83,7 +86,7 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 	readers, stop := r.subscribeAll(b, "subscribe", clients[:], subs)
 	r.measure(b, readers)
 	stop()
-	if count <= mostReturning {
+	if count <= mostConsumers {
 		// They resume from acknowledged positions, which the write budget has left up to minutes old.
 		_, stop = r.subscribeAll(b, "return", clients[:], subs)
 		stop()
@@ -96,7 +99,7 @@ func (r *rig) subscribeAll(b *testing.B, name string, clients []*client.Client, 
 	var reading sync.WaitGroup
 	step(b, name, func() {
 		each(len(subs), func(i int) {
-			readers[i] = &smallReader{stream: must(clients[i%len(clients)].Subscribe(b.Context(), subs[i].Spec.Name, client.Options{}))}
+			readers[i] = &smallReader{acks: i < mostConsumers, stream: must(clients[i%len(clients)].Subscribe(b.Context(), subs[i].Spec.Name, client.Options{Peek: i >= mostConsumers}))}
 			reading.Go(readers[i].consume)
 		})
 		now := workload.TS(time.Now())
@@ -139,9 +142,10 @@ func (r *rig) measure(b *testing.B, readers []*smallReader) {
 	b.ReportMetric(r.sum("process_resident_memory_bytes")/(1<<30), "puller-GiB")
 }
 
-// smallReader is one consumer, which acknowledges every checkpoint.
+// smallReader is one consumer, which acknowledges every checkpoint, or a peek.
 type smallReader struct {
 	stream    *client.Stream
+	acks      bool
 	watermark atomic.Uint64
 	worstLag  atomic.Int64
 
@@ -172,7 +176,9 @@ func (s *smallReader) consume() {
 			})
 			s.worstLag.Store(max(s.worstLag.Load(), int64(s.lag())))
 			s.watermark.Store(event.TS)
-			s.stream.Ack(event.Position)
+			if s.acks {
+				s.stream.Ack(event.Position)
+			}
 		}
 	}
 }
