@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,11 +40,13 @@ func shardKey(shard int) string {
 
 // fixture is an etcd, a store and the pullers that tests start.
 type fixture struct {
-	t      *testing.T
-	timing timing
-	etcd   *clientv3.Client
-	addr   string // etcd's
-	pool   *peers.Pool
+	// resource names what the pullers have a capacity of, if not CPU.
+	resource string
+	t        *testing.T
+	timing   timing
+	etcd     *clientv3.Client
+	addr     string // etcd's
+	pool     *peers.Pool
 
 	shards    atomic.Int64
 	storeDown atomic.Bool
@@ -210,7 +213,7 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	p.inspections.Add(1)
 	status := &fairfeedv1.PullerStatus{Shards: &fairfeedv1.ShardCounts{Total: 1000, Live: 998}, ResolvedTs: tso.FromTime(time.Unix(1000, 0))}
 	status.ChangesPerSecond = 1000 * float64(p.owns(int(p.f.hotShards.Load())))
-	link := &fairfeedv1.Headroom_Resource{Name: "CPU", LiveUse: float64(p.owns(shardCount)), Limit: float64(p.capacity.Load())}
+	link := &fairfeedv1.Headroom_Resource{Name: cmp.Or(p.f.resource, processors), LiveUse: float64(p.owns(shardCount)), Limit: float64(p.capacity.Load())}
 	if p.scanning.Load() {
 		link.Scarce, link.BulkBytesPerSecond = true, 1
 	}

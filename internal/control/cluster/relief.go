@@ -11,68 +11,77 @@ import (
 )
 
 const (
-	// A recut is weighed once some puller has been strained at strainedChecks more checks than none has.
+	// A recut is weighed once a puller has been strained at strainedChecks more checks than it has not.
 	strainedChecks = 3
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
 )
 
-const inboundLink = "inbound link"
+const inboundLink, processors = "inbound link", "CPU"
 
 // costs says what uses up each resource.
-var costs = map[string]layout.Cost{inboundLink: layout.Receiving, "outbound link": layout.Sending, "CPU": layout.AllWork}
+var costs = map[string]layout.Cost{inboundLink: layout.Receiving, "outbound link": layout.Sending, processors: layout.AllWork}
 
 // shortage names one puller's resource.
 type shortage struct{ puller, resource string }
 
 // strain is what a coordinator has seen of pullers that are short of room.
 type strain struct {
-	// checks starts below zero after a move, since the figures settle only once the streams have followed it.
-	checks int
+	checks map[string]int
+	// settling is how many checks do not count after a move, since the streams have yet to follow it.
+	settling int
 	// limits holds those that work has pressed against. One that is reported at other times may come from a passing queue, and be far too low.
 	limits map[shortage]float64
 	// calmSince is the last strain, or the last restoring of shares.
 	calmSince time.Time
 }
 
-func newStrain() strain { return strain{limits: map[shortage]float64{}, calmSince: time.Now()} }
+func newStrain() strain {
+	return strain{checks: map[string]int{}, limits: map[shortage]float64{}, calmSince: time.Now()}
+}
 
 func roomy(r *fairfeedv1.Headroom_Resource) bool {
 	return r.Limit == 0 || r.LiveUse < roomyBelow*r.Limit
 }
 
-// observe returns the pullers whose live work leaves too little of some resource, once that has lasted and another is better off.
-func (s *strain) observe(pullers []string, survey survey) (strained []string) {
-	var overloaded []string
+// pressed reports whether work shows a resource's limit. Bulk work finds a link's, but waits for a processor at any hiccup of the machine.
+func pressed(r *fairfeedv1.Headroom_Resource) bool {
+	return r.OverCapacity || r.Name != processors && r.Scarce && r.BulkBytesPerSecond > 0
+}
+
+// observe returns the pullers whose live work has for a while left too little of some resource, if another is better off.
+func (s *strain) observe(pullers []string, survey survey) []string {
+	var overloaded, tight []string
 	for _, addr := range pullers {
-		for _, r := range survey[addr].room.GetResources() {
-			key, pressed := shortage{addr, r.Name}, r.OverCapacity || r.Scarce && r.BulkBytesPerSecond > 0
-			switch {
-			case pressed:
+		resources := survey[addr].room.GetResources()
+		for _, r := range resources {
+			switch key := (shortage{addr, r.Name}); {
+			case pressed(r):
 				s.limits[key] = r.Limit
 			case s.limits[key] > 0:
 				s.limits[key] = max(s.limits[key], r.Limit, r.Use)
 			}
-			if r.OverCapacity {
-				overloaded = append(overloaded, addr)
-			} else if pressed && !roomy(r) {
-				strained = append(strained, addr)
-			}
 		}
+		switch {
+		case survey[addr].overloaded():
+			overloaded = append(overloaded, addr)
+		case slices.ContainsFunc(resources, func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
+			tight = append(tight, addr)
+		default:
+			s.checks[addr] = max(min(s.checks[addr], strainedChecks)-1, 0)
+			continue
+		}
+		s.checks[addr], s.calmSince = s.checks[addr]+1, time.Now()
 	}
-	if len(overloaded) > 0 {
-		strained = overloaded
+	strained := overloaded
+	if len(overloaded) == 0 {
+		strained = tight
 	}
-	strained = slices.Compact(strained)
-	if len(strained) == 0 || len(strained) == len(pullers) {
-		s.checks = max(min(s.checks, strainedChecks)-1, min(s.checks+1, 0))
-		return nil
+	s.settling = max(s.settling-1, 0)
+	if s.settling > 0 || len(strained) == len(pullers) {
+		clear(s.checks)
 	}
-	s.checks, s.calmSince = s.checks+1, time.Now()
-	if s.checks < strainedChecks {
-		return nil
-	}
-	return strained
+	return slices.DeleteFunc(strained, func(addr string) bool { return s.checks[addr] < strainedChecks })
 }
 
 // usage returns each puller's live use of a resource and its limit, or nil if none has been pressed against. Known says that no limit is a guess.
@@ -131,7 +140,7 @@ func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 	serving, survey := p.roster.Serving, p.survey()
 	current := layout.Target(p.state.live, p.state.plan, p.roster)
 	if !current.Equal(p.state.live) {
-		c.strain.checks = -strainedChecks // The hand-over may be the cure.
+		c.strain.settling = strainedChecks // The hand-over may be the cure.
 		return false
 	}
 	strained := c.strain.observe(serving, survey)
@@ -144,7 +153,7 @@ func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 	if !measured || census == nil {
 		return false
 	}
-	c.strain.checks = 0
+	clear(c.strain.checks)
 	weigh := func(cost layout.Cost) *layout.Profile { return census.WithCost(samples, current, cost) }
 	plan := layout.Even(current, serving, c.strain.measure(current, serving, survey, weigh)...)
 	if plan.Equal(current) {

@@ -40,7 +40,7 @@ func TestAnOverloadIsRelievedBeforeAnyOtherLimitIsKnown(t *testing.T) {
 
 func TestAPullerThatLeavesAScanLittleRoomGetsLess(t *testing.T) {
 	f := newFixture(t)
-	f.timing.loadCheck = time.Nanosecond
+	f.timing.loadCheck, f.resource = time.Nanosecond, "outbound link"
 	all := f.startSettled(2)
 	all[0].capacity.Store(1250)
 	all[1].capacity.Store(2500)
@@ -50,6 +50,19 @@ func TestAPullerThatLeavesAScanLittleRoomGetsLess(t *testing.T) {
 	}
 	all[0].scanning.Store(true)
 	f.await("both are about as full", func() bool { return all[0].owns(shardCount) <= 900 })
+}
+
+func TestAScanThatWaitsForProcessorsMovesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.timing.loadCheck = time.Nanosecond
+	all := f.startSettled(2)
+	all[0].capacity.Store(1250)
+	all[1].capacity.Store(2500)
+	all[0].scanning.Store(true)
+	f.awaitMore(&all[0].inspections)
+	if owns := all[0].owns(shardCount); owns != shardCount/2 {
+		t.Errorf("it came to own %d shards", owns)
+	}
 }
 
 func TestAPullerWithRoomAgainGetsItsShareBack(t *testing.T) {
