@@ -75,7 +75,7 @@ func (p *pool) tally(sessions map[string]*session, slots int) {
 	// Only a borrower with tasks probes the node, and so can vouch for it.
 	if cutOff == 0 || answered == 0 {
 		p.cutTicks = 0
-	} else if p.cutTicks >= cutOffTicks {
+	} else if p.cutTicks >= absenceTicks { // until then its requests may only be slow, and still arrive
 		p.forfeited += cutOff
 	}
 	share := max(1, slots*present/max(1, len(sessions)))

@@ -5,13 +5,9 @@ import "github.com/fairfeed/fairfeed/internal/schedule/queue"
 // A borrower that is cut off from a node finishes nothing there, and would hold its slots
 // until its tasks time out. So it asks a quiet node for a sign of life, and tells the home
 // if none comes. That also keeps requests from piling up in front of a frozen node.
-const (
-	// quietTicks is how long tasks may go without one finishing before their node is probed.
-	quietTicks = 2
-	// cutOffTicks is how long a node must answer others, but not a borrower, before that
-	// borrower's slots are lent again. It lets the others find out for themselves first.
-	cutOffTicks = 5
-)
+//
+// quietTicks is how long tasks may go without one finishing before their node is probed.
+const quietTicks = 2
 
 // probe is what a borrower knows of whether a node hears it.
 type probe struct {

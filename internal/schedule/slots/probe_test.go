@@ -28,7 +28,7 @@ func TestLongTasksKeepTheirSlots(t *testing.T) {
 
 func TestABorrowerCutOffFromTheNodeForfeitsItsSlots(t *testing.T) {
 	s := contend(t)
-	s.passProbing(quietTicks+1+cutOffTicks, false, true)
+	s.passProbing(quietTicks+1+absenceTicks, false, true)
 	s.expect(0, 3, 3)
 
 	s.b.finishAll()
