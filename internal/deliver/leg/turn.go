@@ -162,10 +162,10 @@ func (p *replayPace) await(ctx context.Context, bytes int, freeAfter time.Durati
 	return l.awaitTurn(ctx, p.turn, due, bytes, latest)
 }
 
-// spend notes a send that was free from then on. Time that it came late is made up, as far as one tick.
+// spend notes a send that was free from then on. Time that a blocked connection cost is made up, as far as a heartbeat.
 func (p *replayPace) spend(free time.Time) {
 	if late := time.Since(free); late >= 0 {
-		p.lastFree = time.Now().Add(-min(late, feed.PublishInterval))
+		p.lastFree = time.Now().Add(-min(late, heartbeatInterval))
 	}
 }
 

@@ -11,8 +11,8 @@ const (
 	step, window = 100 * time.Millisecond, 10
 	// openingRate, in bytes a second, is the most that is offered to work that has not begun.
 	openingRate = 16 << 20
-	// After a queue has formed, bulk work gets safeShare of what live work leaves.
-	safeShare = 0.8
+	// After a queue has formed, bulk work gets safeShare of what live work leaves, and that again for each drainSteps that it stands.
+	safeShare, drainSteps = 0.8, 3
 	// Each second the share's logarithm grows by haste times its size, so it lingers at what was last left over, and crosses any other
 	// ground quickly. The rate also grows by creep of the capacity, or a hiccup that made live work seem to be all would be hard to disprove.
 	creep, haste = 0.02, 0.7
@@ -47,8 +47,8 @@ type controller struct {
 	live, bulk float64
 	totals     [window]float64
 
-	delay, backlog time.Duration
-	stepsSinceFull int
+	delay, backlog              time.Duration
+	stepsSinceFull, queuedSteps int
 	// overloadedSteps counts those in which the queue stood, or the backlog grew, with bulk work at its floor.
 	overloadedSteps int
 	// starvedSteps is by how many those in which repairs were starved have lately outnumbered the others.
@@ -69,10 +69,10 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 	c.totals = [window]float64(append(c.totals[1:], c.live+c.bulk))
 	c.highest = max(c.highest*(1-1.0/fade), c.total())
 	delay, growing := max(queue, backlog/backlogTargets), backlog > c.backlog
-	wasQueued := c.delay > c.target
 	c.delay, c.backlog = delay, backlog
 	c.stepsSinceFull, c.starvedSteps = c.stepsSinceFull+1, max(c.starvedSteps-1, 0)
 	if delay <= c.target {
+		c.queuedSteps = 0
 		if c.capacity > 0 && slices.Min(c.totals[:])*safeShare > c.capacity { // the last queue had some other cause
 			c.capacity, c.share, c.stepsSinceFull = 0, openingRate/c.floor(), scarceFor
 		}
@@ -85,8 +85,11 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 		return
 	}
 
-	if wasQueued { // one burst says nothing of the capacity
-		c.capacity, c.share, c.stepsSinceFull = c.peak(), safeShare, 0
+	c.queuedSteps++
+	if c.queuedSteps > 1 { // one burst says nothing of the capacity
+		// Live work that is squeezed looks like less, so the share falls for as long as the queue stands.
+		c.capacity, c.stepsSinceFull = c.peak(), 0
+		c.share = max(math.Pow(safeShare, max(float64(c.queuedSteps)/drainSteps, 1)), min(c.floor()/c.spare(), safeShare))
 	}
 	c.rate = max(min(c.spare()*c.share, c.leftOf(c.peak()))-c.peak()*drain*float64(delay-c.target)/float64(c.target), c.floor())
 	if c.rate == c.floor() && (queue > c.target || growing) {

@@ -63,6 +63,18 @@ func TestHiccupsOfTheMachineLeaveBulkWorkMostOfWhatIsLeft(t *testing.T) {
 	}
 }
 
+// Behind a policer a queue never looks longer, and live work that is squeezed looks like less.
+func TestBulkWorkGoesOnGivingWayWhileAQueueStands(t *testing.T) {
+	const capacity = 33e6
+	c := newController(linkTarget, linkFloor)
+	for range 5 * window {
+		c.step(2*linkTarget, 0, capacity-10e6, 10e6)
+	}
+	if c.rate != c.floor() {
+		t.Errorf("the rate is still %.0f", c.rate)
+	}
+}
+
 func TestBulkWorkFollowsTheLiveLoadAndTheLink(t *testing.T) {
 	l := newLink(1, 100e6, 0.3)
 	l.run(20 * time.Second)
@@ -128,6 +140,22 @@ func TestRepairsThatAreLeftNextToNothingCountAsSuffering(t *testing.T) {
 		if l.crowdsOutEstablished() {
 			t.Error("that has not ended with the repairs")
 		}
+	}
+}
+
+func TestStandbysThatProveTooMuchOnlyAfterAWhileAreTriedEverLess(t *testing.T) {
+	var s shedder
+	var overloads int
+	var whole time.Duration
+	for range 30 * time.Minute / step {
+		whole = (whole + step) * time.Duration(1-min(s.shed, 1))
+		overloaded := whole > 2*minCalm
+		if s.step(overloaded, true, 4); overloaded {
+			overloads++
+		}
+	}
+	if overloads > 15 {
+		t.Errorf("in half an hour it was overloaded %d times", overloads)
 	}
 }
 

@@ -60,6 +60,8 @@ type resource struct {
 	*controller
 	name string
 	link bool
+	// lossySteps is for how many more steps the link counts as losing packets.
+	lossySteps int
 	// use is a running mean of all that is used, live work included. limit is its highest since live work alone was last too much, or 0 if no capacity is known.
 	use, limit float64
 	// These are long means of the rate, and of live work.
@@ -156,7 +158,11 @@ func (g *Governor) resources() []*resource {
 
 // withLoss takes lost packets for a queue, since a policer or a small buffer drops what it would have delayed.
 func (r *resource) withLoss(queue time.Duration, f flow) time.Duration {
-	if f.lossy() {
+	r.lossySteps = max(r.lossySteps-1, 0)
+	if f.lossy() { // Senders pause after a loss, so a link that is still full can show none for a moment.
+		r.lossySteps = drainSteps
+	}
+	if r.lossySteps > 0 {
 		return max(queue, 2*r.target)
 	}
 	return queue

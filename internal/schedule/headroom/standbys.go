@@ -4,7 +4,8 @@ import "time"
 
 // A standby that was shed is tried again after a calm of minCalm. That doubles, up
 // to maxCalm, each time that one proves too much, since every try costs some lag.
-const minCalm, maxCalm = 10 * time.Second, 4 * time.Minute
+// An overload within trial of the last one's return counts against them.
+const minCalm, maxCalm, trial = 10 * time.Second, 4 * time.Minute, 30 * time.Second
 
 // shedder decides how many of the puller's standby slices are not followed. It is a pure state machine.
 type shedder struct {
@@ -28,7 +29,7 @@ func (s *shedder) step(overloaded, fits bool, slices int) {
 	case s.shed > 0:
 		// Once one has come back, the others follow at the shortest pace.
 		s.shed, s.calm, s.returning = s.shed-1, s.patience-minCalm/2, true
-	default:
+	case s.calm > s.patience+trial:
 		s.patience, s.returning = minCalm, false
 	}
 	s.shed = min(s.shed, slices)
