@@ -175,7 +175,7 @@ func (e entry) carryPositions(next *shape, edit edit) Progress {
 			edition, sources = e.progress.oldestEdition(), e.sub.partsMeeting(share.Ranges)
 		}
 		p := PartProgress{TS: e.progress[sources[0]].TS, edition: edition}
-		scan := e.sub.shape.editions.since(edition).scan.Union(edit.scan)
+		scan := edit.owedAfter(e.sub.shape.editions.since(edition).scan)
 		unscanned := scan
 		for _, source := range sources {
 			at := e.progress[source].position(e.sub.Parts[source].Ranges)

@@ -67,6 +67,22 @@ func TestSeeksClearingOutlastsAnAdditionWithNoScan(t *testing.T) {
 	}
 }
 
+// A position's unscanned ranges may span keys that are not followed, and an earlier edit may have asked for their scan.
+func TestKeysAddedForTheirChangesOnlyAreNotScannedWithTheirNeighbours(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}})
+	holed := w.change(Change{Name: "orders", Remove: keys.Set{span("k", "p")}})
+	sub := w.change(Change{Name: "orders", Add: keys.Set{span("k", "p")}, ChangesOnly: true})
+	outline := &position.Position{TS: sub.StartTS, Unscanned: keys.Set{span("a", "z")}}
+	for _, start := range []Resumption{must(w.Resume(sub, 0, outline, holed.Edition)), must(w.Resume(sub, 0, outline, 0)), must(w.Resume(sub, 0, nil, 0))} {
+		wantPosition(t, start.At, sub.StartTS, span("a", "k"), span("p", "z"))
+	}
+
+	sub = w.change(Change{Name: "orders", Rescan: keys.Set{span("k", "m")}})
+	wantPosition(t, must(w.Resume(sub, 0, outline, 0)).At, sub.StartTS, span("a", "m"), span("p", "z"))
+}
+
 func TestBadChangeChangesNothing(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 2, span("a", "z"))

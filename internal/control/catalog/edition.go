@@ -62,7 +62,7 @@ func (e editions) since(edition uint64) (sum edit) {
 	for _, edit := range e.edits {
 		if edit.edition > edition {
 			sum.unscannedAdds = sum.unscannedAdds.Union(edit.unscannedAdds)
-			sum.scan, sum.clear, sum.divided = sum.scan.Union(edit.scan), sum.clear.Union(edit.clear), sum.divided || edit.divided
+			sum.scan, sum.clear, sum.divided = edit.owedAfter(sum.scan), sum.clear.Union(edit.clear), sum.divided || edit.divided
 		}
 	}
 	return sum
@@ -96,13 +96,16 @@ func editionsFromProto(base uint64, edits []*fairfeedv1.Edit) editions {
 	return e
 }
 
-// advance returns at with the scans that an edit adds.
+// owedAfter returns the keys to scan after e, given those before it, which may span keys that were not followed then.
+func (e edit) owedAfter(owed keys.Set) keys.Set { return owed.Subtract(e.unscannedAdds).Union(e.scan) }
+
+// advance returns at as it stands after e.
 func (e edit) advance(at position.Position) position.Position {
-	if len(e.scan) == 0 {
-		return at
+	at.Unscanned = e.owedAfter(at.Unscanned)
+	if len(e.scan) > 0 {
+		at.Rows, at.Bytes = 0, 0 // The counts begin again, as the census does.
 	}
-	// The counts begin again, as the census does.
-	return position.Position{TS: at.TS, Unscanned: at.Unscanned.Union(e.scan)}
+	return at
 }
 
 // Resumption is where a stream begins, and what its consumer must do first.
