@@ -92,7 +92,7 @@ They were not. [long-catch-up.md](long-catch-up.md) has what was, and the runs t
 
 ## Ten times Larkspur
 
-`tenfold.yaml` has not been run. At the rate below it needs about 1,000 cores, and at most 236 could be had. These are parts of it, with every count scaled,
+These are parts of `tenfold.yaml`, with every count scaled,
 on ten 8-core pullers, sixteen 4-core store machines and sixteen for the consumers.
 
 | Part | Commit | Lag | Analyst live | Verdict |
@@ -106,6 +106,24 @@ The stalls did not come back, so which of the changes cured them is not known.
 At three tenths two things ran out. One gateway subscription over the densest keys fell behind, while every other was under half a second at 100 s:
 it is a single flow, and it crossed zones. And one puller's tunnel was full, at 97% where the others were mostly at 55 to 88%, so its share of the scan ended last, after the logs had filled.
 The layout gives a slow machine as much as a fast one.
+
+### With paced feeds and a first cut by rows
+
+The whole was then run on 24 pullers, and [never went live](roofline.md). It has not been run since: by the roofline it needs all that these machines' tunnels can carry.
+[Half](scenarios/fivefold.yaml) and [three tenths](scenarios/threefold.yaml) were, on machines taken as they came: pullers of 6 cores, and the store on 28 of 4.
+**None reached time 0**, so none has a verdict, and no power was cut. Each was stopped once it could not finish within the wall limit or the machine time that was left.
+
+| Part | Commit | Pullers, consumer machines | Stopped after | What was still behind |
+|---|---|---|---|---|
+| Half | `5c80ddb` | 24, 24 | 106 s | The owner of the large shards, at 410,000 changes a second. The 22 pullers without them were 0.3 s behind |
+| Half | An early form of `1ddcbef` | 24, 24 | 126 s | One gateway stream of 150, by 54 s and losing ground. Every puller was under a second behind |
+| Half | `899b02a` | 32, 24 | 116 s | The host withheld 60% of one store machine. Its nodes' registrations took over 54 s, and later held a score of streams 2.8 s back. Two gateway streams were 5 to 9 s behind |
+| Three tenths | `899b02a` | 20, 12 | 72 s | Five gateway streams of 90, by 7 to 40 s. Every other was under a second behind |
+
+So the feeds now fit. With 300 nodes a puller took in 70 to 100 MB/s in 17,000 to 22,000 packets, sent about as much, and used 1.5 cores.
+What ran out is the path between particular pairs of machines. In the last run each of five gateways waited on its consumer's connection. The one that was looked at closely
+had 3 MB queued, a round trip of 135 ms where its best was 5, and had carried 7 MB/s, which is about the subscription's own rate.
+A Go client's keys come over many such paths. A gateway's come over one, and nothing moves its consumer to a better gateway.
 
 ## From 2 pullers to 16
 
@@ -126,3 +144,19 @@ let the fast pair pass 300,000/s; against that it is 4.7. Those runs did not jud
 
 On 8f075b7 it is 7.25 times the best rate at which a pair passed every check, and 5.8 times the best that a pair sustained. The noise is larger than that difference:
 one pair had 1.5 s at 300,000/s and 5.3 s at 200,000/s, and the hosts took up to 0.4 of a machine's two cores. The backlog of the first 30 s is still unexplained.
+
+### With uneven traffic
+
+This is the same with `--set writes.0.zipf_s=0.9`, on one set of sixteen machines. Each figure is one run, and the lag is the p99 from 30 to 60 s.
+
+| Commit | Pullers | Passed | Failed |
+|---|---|---|---|
+| `35cf7f1` | 2, four pairs at 200,000/s | Two (0.39 and 0.40 s) | Two (0.57 and 0.94 s), for 7 and 10 s in the first 30 s |
+| `35cf7f1` | The same pairs at 225,000/s | One (0.36 s) | One at 1.3 s; one for 12 s in the first 30 s and for the scan cap; one at 20 s |
+| `55e7842` | The same pairs at 250,000/s | | All (1.7 to 14 s) |
+| `35cf7f1` | 16 | 1,300,000/s (0.79 s) | 1,500,000/s (16 s) |
+| `55e7842` | 16 | | 1,600,000/s (5.0 s) |
+
+That is **5.8 times** the best pair, and 6.5 times the rate that all four sustained, against a goal of 6.8. Nothing between 1.3 and 1.5 million was tried.
+`55e7842` recut too eagerly in a cold start, which counts against its rows. With 48 nodes no feed is paced, so little here has changed.
+A puller used 0.6 of its machine's two cores. The machine's own handling of the network took about one, and the host withheld up to 0.3. Sixteen go at the pace of their slowest.

@@ -75,7 +75,7 @@ The owner's catch-ups grew nearly as fast as it read them: it had 94% of its sha
 | A puller that is still registering is measured if it already has twice the mean of changes | Covered by a test only. It is for traffic that does not follow the rows |
 
 Rows are only a guess at changes, and the lab's workloads happen to make it a good one. They are what a snapshot costs in any store.
-Asking one range at a time made the census 13 s instead of 7, so it asks four at once.
+Asking one range at a time made the census 13 s instead of 7. It now asks four at once, which was not timed.
 
 The second rule first said "above the mean". That is true of half the pullers in any cold start, and a pair then had slices moved from one to the other, which overloaded it.
 

@@ -67,7 +67,7 @@ This is the start of `larkspur-faults.yaml`, 36 s long, with a puller killed dur
 | Cold start, s | 12.6, 11.1, 12.5 | **7.9, 7.6, 6.9** |
 | Largest puller, GB | 2.5 | 2.4 |
 
-The trial was rough. Two of twelve standby slices took over for no fault in each run, and none ever went back to its owner, so it understates the saving.
+The trial was rough. Two or three of the standbys took over before the kill in each run, and none ever went back to its owner, so it understates the saving.
 It was not taken through the simulation or the history check.
 
 No polish would mend the failover. What makes a standby quick is its registrations, and a fed one has none: it takes over as slowly as an heir does.
