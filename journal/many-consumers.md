@@ -1,0 +1,98 @@
+# Fifty thousand consumers on one puller
+
+## The problem
+
+With 50,000 consumers of one shard each, lag was 50 to 144 s. That was on eight cores shared by the puller, the store and the consumers.
+The design review held that their cost is in each stream and not in each block. The obvious cure was one message a tick for each connection.
+
+`BenchmarkSmallSubscriptions` now pins the puller to cores of its own. The store resolves once a second, so the least possible worst lag is 1 s.
+It reports the worst lag of any consumer in 20 s, and how long all take to be fresh after closing and subscribing again (the return).
+
+## What is needed
+
+A quiet consumer needs one resolved timestamp a second: one wake-up and one small message at the puller, and three wake-ups at the client.
+At this size nothing is in a core's cache, and the profiles give about 10 µs for a wake-up and 15 for a message at each end. That is 25 and 45 µs a second, or 1.3 and 2.3 cores for 50,000.
+
+They took 93 and 133 µs. Each second a leg woke five times and sent two messages, and its stream's timers fired about seven times more.
+
+## Each change by itself
+
+20,000 consumers, with the puller on four cores of an 8-core machine and they on the other four. Each figure is the median of three machines, which ran the builds in different orders.
+One build's CPU varied by a fifth between them, so smaller steps mean little. Each row adds to the one above.
+
+| Build | Puller's cores | Consumers' | Worst lag, s | Return, s |
+|---|---|---|---|---|
+| `49b2120` | 2.31 | 2.61 | 2.1 to 3.1 | 25 |
+| No 250 ms tick in the merge | 2.34 | 2.34 | 2.3 to 3.0 | 30 |
+| A leg wakes only for its own blocks, and blocks no longer wait up to 100 ms | 2.24 | 2.52 | 2.2 to 2.9 | 33 |
+| No heartbeat between resolved timestamps that come on time | **1.73** | **1.80** | 2.2 to 2.4 | 29 |
+| Progress puts off the monitor's timer | 1.68 | 1.80 | 1.8 to 2.9 | 30 |
+| A client has 32 acknowledgements on their way, not one for each stream | **1.43** | 1.65 | 2.3 to 2.5 | 32 |
+| One layout for a client, a sleeping monitor for a stopped consumer, and a tree that is sorted again when stale | 1.32 | 1.42 | 1.2 to 1.8 | 24 |
+| 4,096 blocks in a batch, not 256 | 1.25 | 1.26 | 1.6 to 2.1 | 19 |
+| No goroutine for a monitor, a layout or acknowledgements (two other machines) | 1.24, 1.30 | 1.16, 1.16 | 1.4, 1.5 | 23, 26 |
+| `1092ed5`, on those two | 2.56, 2.43 | 2.79, 2.73 | 3.2, 2.7 | 43, 29 |
+
+- **The index saved no CPU.** It pays for blocks that come ten times as often. With 5,000 connections on eight shared cores, row latency was 0.4 to 1.9 s with it or without, so the 90 ms that it gives back could not be seen.
+- **Acknowledgements** cannot be stored faster than [the budget](write-budget.md) allows, about 550 a second. The rest were calls that timed out and came again. A queue in the client needs no new call, and sends a later position.
+  A client with 1,000 streams now gets the turns of 32, if it competes with thousands of other clients.
+- **The worst lag is the consumers' garbage collection.** A trace showed 1.08 to 1.14 s at all times but two: 1.3 s, probably the puller's collection, and 2.03 s in the consumers', which took 0.67 s and scanned 446 MB of stacks.
+- **Leases** already took one message a second for each client. Checking them is 4% of the puller.
+
+## At full size
+
+A quiet 32-core machine, with 8 cores and 8 GiB for the puller and 16 cores for the consumers. The builds ran in turn.
+
+| 50,000 consumers | `49b2120` | Now |
+|---|---|---|
+| Worst lag | 2.84, 1.69, 1.86 s | 1.44, 1.11, 1.39 s |
+| Puller's cores | 4.6 to 4.9 | 1.9 to 2.1 |
+| Consumers' cores | 6.6 to 7.8 | 2.6 to 2.8 |
+| Puller's memory | 4.1 to 4.8 GiB | 3.0 to 3.5 GiB |
+| Return | 34 to 41 s | 32 to 36 s |
+
+So most of the old minutes came from sharing eight cores. LIMIT
+
+## One message a tick for each connection
+
+The commit "Experiment: carry all of a client's legs in one message a tick" has it, with credit for each leg. It is to be compared with the table's seventh row.
+
+| | Puller's cores | Consumers' | Return, s |
+|---|---|---|---|
+| A gRPC stream for each leg | 1.38, 1.32, 1.26 | 1.45, 1.33, 1.42 | 28, 24, 20 |
+| One call for all | 1.32, 1.25, 1.00 | 1.30, 1.25, 1.03 | 24, 19, 13 |
+
+It saves 5% of the puller and 12% of the consumers, by the medians. The wake-ups remain, and HTTP/2 already puts many messages in one write.
+It would need its own accounting in the memory guard, its own revocation of tokens, and a way to keep live rows from queueing behind pages. We kept a stream for each leg.
+
+Large subscriptions would gain less. These are computed from `tenfold.yaml`, for four equal slices a puller and a block every 10 ms:
+
+| | 24 pullers | 32 |
+|---|---|---|
+| Legs, with the newcomer's | 1,270 | 1,590 |
+| Messages a second, for each puller | 5,300 | 5,000 |
+| Rows in a standing leg's message, on average | 190 | 150 |
+| Probes a second, for each puller | 53 | 50 |
+| Lease renewals and acknowledgements a second, in all | 312 of each | 312 of each |
+
+A standing subscription there has at most a dozen legs, among two dozen pullers, so few could share a message. A leg that is late already sends all its blocks as one, which is the only "larger under pressure" that we kept.
+In Larkspur's profile the whole way from the log to the socket is 11% of the pullers' CPU, and probes are 0.9%.
+
+## Probes
+
+Every piece compared its pullers every two seconds, and several times a second while stalled. A batch would carry the same work, so we bounded the work:
+a puller asks each leg to rest for half a millisecond times its number of legs. That is nothing for Larkspur, and 12 s for 25,000.
+A leg that falls silent is still given up after 3 s. One that its puller serves late now waits out the rest before it can move.
+
+TWO
+
+## What went wrong
+
+- **Opening collapsed** with 100,000 streams on one puller, and with 50,000 on two. Streams that waited for memory each polled the heap every 20 ms, which took half of the CPU, and their clients gave up on them after 3 s and opened more. They now queue.
+  Those legs also counted as stalled, and had not yet been told to rest. The plan now tells them.
+- **Joining two checks of a reader dropped a case.** After an import brought back an earlier generation, a puller cut off from etcd refused its consumers for good. The history check found it at seed 7103.
+
+## Left
+
+**A narrow leg that returns from far behind looks at every block since.** Positions are up to minutes old among so many consumers, and a block comes every 10 ms, so that is up to 60% of the puller's CPU while they return.
+On disk it is far worse, since a look reads up to 32 KiB: with the log spilled, 90,000 legs had opened after four minutes. Merging old blocks into larger sorted runs would cure both, and was not built.
