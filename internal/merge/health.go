@@ -111,12 +111,16 @@ func (h *legHealth) check() (lost, compare bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	silent, stalled, sinceCompared, patience := time.Since(h.lastHeard), time.Since(h.lastProgress), time.Since(h.compared), h.patienceLocked()
-	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.place.probeRest-sinceCompared, deadAfter-silent)))
+	lostAfter := deadAfter + h.place.replay
+	if h.lastHeard.Equal(h.opened) { // On a crowded puller it waits to be let in, and opening another would add to the crowd.
+		lostAfter += h.place.probeRest
+	}
+	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.place.probeRest-sinceCompared, lostAfter-silent)))
 	switch {
 	case h.delivering && silent > monitorInterval: // a wait for the consumer is not held against the leg
 		h.alarm.Stop()
 		h.blocked = true
-	case silent > deadAfter+h.place.replay:
+	case silent > lostAfter:
 		return true, false
 	case sinceCompared < h.place.probeRest:
 	case stalled >= patience && sinceCompared > stalled/8 || sinceCompared > compareInterval:

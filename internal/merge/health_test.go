@@ -46,8 +46,8 @@ func TestALegThatHasYetToSpeakRestsAsItsPlanSays(t *testing.T) {
 		c := newFakeCluster(1)
 		c.lost = math.MaxInt
 		c.runAMinute(t, func(_ context.Context, config *Config) { config.Plan.ProbeRestMs = 10_000 })
-		if c.probes > 2*(c.reads+1) {
-			t.Errorf("it sent %d probes for %d legs", c.probes, c.reads)
+		if c.reads > 5 || c.probes > 4*c.reads {
+			t.Errorf("in a minute it sent %d probes, and opened %d legs", c.probes, c.reads)
 		}
 	})
 }
