@@ -128,7 +128,7 @@ func (r *rig) measure(b *testing.B, readers []*smallReader) {
 	time.Sleep(settleFor)
 	began, puller, own := time.Now(), r.pullerCPU(), must(proc.OwnUsage()).CPU
 	for _, reader := range readers {
-		reader.worstLag.Store(0)
+		reader.measured.Store(true)
 	}
 	r.profile(measureFor)
 	time.Sleep(measureFor - time.Since(began))
@@ -147,7 +147,9 @@ type smallReader struct {
 	stream    *client.Stream
 	acks      bool
 	watermark atomic.Uint64
-	worstLag  atomic.Int64
+	// worstLag counts from when measured is set.
+	measured atomic.Bool
+	worstLag atomic.Int64
 
 	// got is the changes above from, up to the watermark, and early those beyond.
 	from  uint64
@@ -174,7 +176,9 @@ func (s *smallReader) consume() {
 				}
 				return c.CommitTS <= event.TS
 			})
-			s.worstLag.Store(max(s.worstLag.Load(), int64(s.lag())))
+			if s.measured.Load() {
+				s.worstLag.Store(max(s.worstLag.Load(), int64(s.lag())))
+			}
 			s.watermark.Store(event.TS)
 			if s.acks {
 				s.stream.Ack(event.Position)
