@@ -214,9 +214,7 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	status := &fairfeedv1.PullerStatus{Shards: &fairfeedv1.ShardCounts{Total: 1000, Live: 998}, ResolvedTs: tso.FromTime(time.Unix(1000, 0))}
 	status.ChangesPerSecond = 1000 * float64(p.owns(int(p.f.hotShards.Load())))
 	link := &fairfeedv1.Headroom_Resource{Name: cmp.Or(p.f.resource, processors), LiveUse: float64(p.owns(shardCount)), Limit: float64(p.capacity.Load())}
-	if p.scanning.Load() {
-		link.Scarce, link.BulkBytesPerSecond = true, 1
-	}
+	link.Scarce = p.scanning.Load()
 	link.OverCapacity = link.Limit > 0 && link.LiveUse > link.Limit
 	status.Headroom = &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{link}}
 	if p.shedding.Load() {

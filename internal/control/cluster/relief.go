@@ -13,6 +13,8 @@ import (
 const (
 	// A recut is weighed once a puller has been strained at strainedChecks more checks than it has not.
 	strainedChecks = 3
+	// A check at which only bulk work waits counts for so much. By then it has found out whether a hiccup passed for the limit.
+	tightWeight = 0.25
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
 )
@@ -27,7 +29,7 @@ type shortage struct{ puller, resource string }
 
 // strain is what a coordinator has seen of pullers that are short of room.
 type strain struct {
-	checks map[string]int
+	checks map[string]float64
 	// settling is how many checks do not count after a move, since the streams have yet to follow it.
 	settling int
 	// limits holds those that work has pressed against. One that is reported at other times may come from a passing queue, and be far too low.
@@ -37,7 +39,7 @@ type strain struct {
 }
 
 func newStrain() strain {
-	return strain{checks: map[string]int{}, limits: map[shortage]float64{}, calmSince: time.Now()}
+	return strain{checks: map[string]float64{}, limits: map[shortage]float64{}, calmSince: time.Now()}
 }
 
 func roomy(r *fairfeedv1.Headroom_Resource) bool {
@@ -46,7 +48,7 @@ func roomy(r *fairfeedv1.Headroom_Resource) bool {
 
 // pressed reports whether work shows a resource's limit. Bulk work finds a link's, but waits for a processor at any hiccup of the machine.
 func pressed(r *fairfeedv1.Headroom_Resource) bool {
-	return r.OverCapacity || r.Name != processors && r.Scarce && r.BulkBytesPerSecond > 0
+	return r.OverCapacity || r.Name != processors && r.Scarce
 }
 
 // observe returns the pullers whose live work has for a while left too little of some resource, if another is better off.
@@ -64,14 +66,12 @@ func (s *strain) observe(pullers []string, survey survey) []string {
 		}
 		switch {
 		case survey[addr].overloaded():
-			overloaded = append(overloaded, addr)
+			overloaded, s.checks[addr], s.calmSince = append(overloaded, addr), s.checks[addr]+1, time.Now()
 		case slices.ContainsFunc(resources, func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
-			tight = append(tight, addr)
+			tight, s.checks[addr], s.calmSince = append(tight, addr), s.checks[addr]+tightWeight, time.Now()
 		default:
 			s.checks[addr] = max(min(s.checks[addr], strainedChecks)-1, 0)
-			continue
 		}
-		s.checks[addr], s.calmSince = s.checks[addr]+1, time.Now()
 	}
 	strained := overloaded
 	if len(overloaded) == 0 {

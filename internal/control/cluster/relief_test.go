@@ -59,7 +59,9 @@ func TestAScanThatWaitsForProcessorsMovesNothing(t *testing.T) {
 	all[0].capacity.Store(1250)
 	all[1].capacity.Store(2500)
 	all[0].scanning.Store(true)
-	f.awaitMore(&all[0].inspections)
+	for range 3 {
+		f.awaitMore(&all[0].inspections)
+	}
 	if owns := all[0].owns(shardCount); owns != shardCount/2 {
 		t.Errorf("it came to own %d shards", owns)
 	}

@@ -76,7 +76,7 @@ func (c *controller) step(queue, backlog time.Duration, live, bulk float64) {
 		if c.capacity > 0 && slices.Min(c.totals[:])*safeShare > c.capacity { // the last queue had some other cause
 			c.capacity, c.share, c.stepsSinceFull = 0, openingRate/c.floor(), scarceFor
 		}
-		if !c.scarce() || 2*c.bulk > c.rate { // a rate that goes unused proves nothing
+		if !c.scarce() || c.used() { // a rate that goes unused proves nothing
 			c.share *= math.Exp(haste * math.Abs(math.Log(c.share)) * step.Seconds())
 			c.share += creep * step.Seconds() * max(c.capacity/c.spare(), 1)
 		}
@@ -123,7 +123,10 @@ func (c *controller) quantum() int64 {
 	return max(int64(c.rate*quantumTime.Seconds()), minQuantum)
 }
 
-// scarce reports whether the resource is what limits bulk work.
+// used reports whether bulk work takes most of what it is offered.
+func (c *controller) used() bool { return 2*c.bulk > c.rate }
+
+// scarce reports whether the resource has lately been full.
 func (c *controller) scarce() bool { return c.stepsSinceFull < scarceFor }
 
 // overloaded reports whether live work alone does not fit.

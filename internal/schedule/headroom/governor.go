@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -244,8 +243,8 @@ func (g *Governor) Report() *fairfeedv1.Headroom {
 
 func (r *resource) report() *fairfeedv1.Headroom_Resource {
 	report := &fairfeedv1.Headroom_Resource{
-		Name: r.name, Use: r.use, LiveUse: r.use, Limit: r.limit, BulkBytesPerSecond: math.Floor(r.bulk),
-		DelaySeconds: r.delay.Seconds(), Scarce: r.scarce(), OverCapacity: r.overloaded(),
+		Name: r.name, Use: r.use, LiveUse: r.use, Limit: r.limit, BulkBytesPerSecond: r.bulk,
+		DelaySeconds: r.delay.Seconds(), Scarce: r.scarce() && r.used(), OverCapacity: r.overloaded(),
 	}
 	if r.link {
 		report.LiveUse = min(max(r.usualLive, 0), r.use)
