@@ -8,7 +8,7 @@ One page for each design decision: the problem, the options with their numbers, 
 | Following the store | [Delivery at commit](deliver-at-commit.md), [gaps](gaps.md), [the feed's mutexes](feed-concurrency.md), [start and resolved](start-and-resolved.md), [silent nodes](silent-nodes.md), [keys that begin with `r`](r-keys.md), [latency](latency.md), [missed rounds](missed-rounds.md), [pipelined transactions](pipelined.md), [pacing the feeds](pacing.md) |
 | The log, and catching up | [The log's storage](log-storage.md), [replay after a scan](replay-after-scan.md), [shared history](shared-history.md), [catch-up that keeps its progress](catch-up.md), [a catch-up of minutes](long-catch-up.md) |
 | Snapshots | [Rolling snapshots](rolling-snapshots.md), [admission](admission.md), [progress](progress.md), [shards of real size](real-size.md) |
-| Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [headroom](headroom.md), [no CPU to spare](overload.md), [what fails without each mechanism](mechanisms.md) |
+| Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [headroom](headroom.md), [which copy a stream reads](choosing-a-copy.md), [no CPU to spare](overload.md), [what fails without each mechanism](mechanisms.md) |
 | The cluster | [Slices](slices.md), [standbys](standby.md), [relief](relief.md), [separate machines](scale.md), [one port](one-port.md) |
 | Subscriptions | [Parts](parts.md), [changes in place](changes-in-place.md), [takeovers](takeover-lease.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
 | Sinks | [Where they run](where-sinks-run.md), [fencing](sink-fencing.md), [markers](sink-markers.md), [speed](sink-speed.md) |

@@ -64,31 +64,53 @@ With that, a reserve showed no gain, and went.
 - **The window on a node's reads went from 128 KiB to 1 MiB,** among other changes (`cd062b3`). [scale.md](scale.md) has the reason for the smaller one, which has not been measured again.
   In `real-size.yaml` on five 8-core machines, 128 KiB gave 1.19 times the floor once and did not finish twice, with tasks waiting up to 859 s. 1 MiB gave 1.22, and did not finish once. The machines differed more than the windows.
 
+## Hiccups and policers
+
+On a busy machine, `tight-links.yaml` once took 191 s to go live, with a quarter of every link idle. Two slow echoes in a row had made live work seem to be the whole capacity, and bulk work then grew from its floor by a share of itself, until the next two.
+
+| Change | Result |
+|---|---|
+| The rate also grows by a fiftieth of the capacity a second | On a model link with a hiccup every 2 s, the worst of 20 seeds went from 0.36 of the spare capacity to over 0.6 |
+| With that, the lesser of two echoes counts | Live after 78, 86 and 106 s on three seeds, against 114 to 191 s in the three runs before |
+
+With `link_queue_ms=2` a queue never looks longer than twice the target, and live work that is squeezed looks like less. So bulk work kept 6 MB/s while a gateway's stream starved.
+
+| Change, each on top of the last | Lag p99, seeds 21 and 121 |
+|---|---|
+| None | 21 s |
+| Bulk work's share falls for as long as the queue stands | 46 s, 1.4 s |
+| The wait at our own sockets is held to 24 ms whatever the round trip, and a leg makes up time that it was blocked | 11 s, 1.3 s |
+| A loss counts for three steps | 3.6 s, 1.4 s |
+| **The same, with the wait at our sockets judged as before** | 1.2 s, 1.1 s |
+
 ## What is still slow
 
-A newcomer takes 1.5 to 2.5 times what the spare capacity of all links together would allow. Its slices are fixed to two pullers each, so the fullest sets the pace while the others idle.
+A newcomer takes 1.1 to 2 times what the spare capacity of all links together would allow. Its slices are fixed to two pullers each, so the fullest sets the pace while the others idle.
 Its finished slices also go live and take spare capacity from the rest. A standby that is shed and comes back reads its shards' history again, which was up to a gigabyte in a run.
+
 
 ## Results
 
-Three seeds of `tight-links.yaml` on `e5db341` met every goal, and were live after 101, 105 and 87 s. Builds shortly before it missed the 0.6 s goal in some runs, with 0.60 to 0.98 s.
-
-| Scenario | Result |
-|---|---|
-| `tight-links-lose-a-puller.yaml`, three seeds | Lag about 0.3 s; the newcomer takes 2.1 to 3.6 times its floor |
-| `inbound-bound.yaml`, `wide-fan-out.yaml`, `thin-links.yaml` | Pass, at 1.03, 1.18 and 1.21 times the floor |
-| `uneven-links.yaml` | **Misses:** 1.5 to 1.9 times the floor, and lag up to 5.1 s |
-| `long-round-trips.yaml` | **Misses:** 1.85 times the floor |
-| `skewed-writes.yaml` | **Misses:** live after 122 to 140 s where 120 are allowed, and lag up to 17 s |
+`tight-links.yaml` meets every goal, and is live after 78 to 151 s.
 
 ## Separate machines
 
-`larkspur.yaml` with three pullers on 8-core machines, whose links were capped at 1,500 Mbit/s. The tunnels between them kept those machines 85 to 96% busy, and some hosts withheld a fifth of the CPU. **No run passed.** Every row was right.
+`larkspur.yaml` with three pullers on 8-core machines, the store on ten of 4 cores and the consumers on six. Traffic went through tunnels, and some hosts withheld up to a quarter of the CPU.
+Each is one run, on `899b02a` or shortly before. Every row was right, and **no run met every goal**.
 
 | Run | Cold start | Standing lag p99 | The newcomer |
 |---|---|---|---|
-| Best | 64 s | 2.08 s | Not live by 300 s |
-| Worst | 130 s | 83 s | Not live. A node had ten tasks where nine are allowed |
+| No cap | 37 s | 1.05 s | Live at 1.9 times the floor |
+| 1,500 Mbit/s | 43 s | **7.5 s**; under 2.4 s for most of the scan | Live at 315 s |
+| The same, with the store on four machines of 8 cores | 41 s | **33 s** | Not live |
+| `larkspur-chaos.yaml`, no cap | 49 s | Fresh again after each fault for 410 s, then **225 s and not drained** | Not live |
 
-`larkspur-chaos.yaml` on the same machines, with no cap, [collapsed](rolling-snapshots.md#exact-beside-rolling): the store sent over 100 GB of history.
-We have not traced why. The likely cause is that with nothing to spare, a leg that is behind gains only a twentieth, so it is still behind when the next fault comes.
+What holds them back:
+
+- **One machine's path can be the short thing.** Every long lag of the capped runs was a stall of the storage nodes on one machine, as seen from one puller. Three echoes and a median do not see that, and we have no rule for it.
+  The streams moved to the standbys, whose links were four fifths full already. The lab cannot limit a storage node's link, so a rule would have had no scenario.
+- **An exact snapshot outlasts the log.** On full links the scan took 215 s, and 6 GiB of disk hold 100 s of two slices in three. The rest was then read from the store at three times the bytes.
+  Half of that disk holds standby slices that no leg there reads. Keeping only what is read would need a floor for each range.
+- **Restarts can come faster than a catch-up ends.** In the chaos run pullers were killed four times in 50 s, and each start begins again at the acknowledged positions. At 240 MB/s a puller has about its own
+  slices' rate to spare, so a debt of 100 s takes as long to read, and no watermark moves until its last shard is in. [Earlier](choosing-a-copy.md) the first few faults were enough for that.
+- **A cold start** is a million registrations of one round trip each, nine at a time on a node, through links that fill as it goes.

@@ -100,10 +100,16 @@ One unguarded rule bore on safety: a rolling snapshot must judge a lock anew whe
 | Locks are judged anew at a new timestamp | `TestARollingPageWaitsForALockAndJudgesItAnew` † |
 | Later shards of history go further | `TestLaterPagesOfHistoryGoFurther` |
 | Jobs share reads of history | `TestJobsShareTheirReadsOfHistory` |
-| But not with a far longer one | `TestAShortReadTakesNoFarLongerOneAlong` † |
+| But not with a far longer one | `TestWhichReadsAreTakenAlong` † |
 | A page of history grows | `TestHistoryPageGrowsOnlyIntoPlentyOfMemory` |
 | But only into plenty of memory | `TestHistoryPageGrowsOnlyIntoPlentyOfMemory` |
 | A hot key is spilled | `TestHotKeyIsTurnedInBoundedMemory` |
+| A long key gets a read of its own | `TestKeyThatOutgrowsTheDiskIsReadAgainOnlyInPart` |
+| A page frees its slot once it is built, but not after a failure | `TestAPageOnItsWayHoldsNoSlotButARefusalStillClosesOne` |
+| A node's last shards take turns | `TestANodesLastShardsEndTogether` |
+| Large rows stay in memory, in one copy | `TestJobsShareOneCopyOfALargeRow` |
+| Only a stalled job gives pages up | `TestAReceiverThatKeepsTakingPagesLosesNone` |
+| It reads no more meanwhile | `TestAStalledReceiversPagesAreGivenUpAndNotReadAgainMeanwhile` |
 
 ### `deliver/leg`
 
@@ -130,7 +136,7 @@ One unguarded rule bore on safety: a rolling snapshot must judge a lock anew whe
 | And a read of the store | `TestProbeSaysWhatALegWouldCost` |
 | And a silent placement server | `TestProbeSaysWhatALegWouldCost` |
 | A crowded puller asks more for another's work | `TestAPullerAsksMoreForALegTheFullerItIs` † |
-| A full one asks more still | `TestAPullerAsksMoreForALegTheFullerItIs` † |
+| A shed slice costs more still | `TestAPullerAsksMoreForALegTheFullerItIs` † |
 
 ### `deliver/refill`, and its use by legs
 
@@ -175,6 +181,8 @@ One unguarded rule bore on safety: a rolling snapshot must judge a lock anew whe
 | A rewind voids what pieces inherited | `TestPromisesHoldInHostileHistories` |
 | A position counts a page only from its timestamp | `TestPromisesHoldInHostileHistories` |
 | No watermark goes below the last | `TestPromisesHoldInHostileHistories` |
+| A leg gets as long as the other's delay | `TestPick` |
+| A waiting snapshot moves less and less | `TestASnapshotInLineForSlotsMovesLessAndLess` |
 
 ### `capture/feed`
 
@@ -214,7 +222,6 @@ One unguarded rule bore on safety: a rolling snapshot must judge a lock anew whe
 | A lost shard fails its subscriptions | `TestOutdatedRouteIsALossOnlyIfALeaderServesIt` |
 | A huge transaction is left to the store | `TestHugeTransactionIsLeftToTheStore` |
 | New keys take the log's stamps back (`test/simulation`) | `TestFeedLogAndLegs` |
-| Many watches get fewer blocks | `TestManyWatchesGetFewerBlocksUnlessTheyAreLarge` |
 
 ### `puller/follow.go`
 
@@ -240,6 +247,7 @@ Constants are its named numeric ones, from the syntax tree, less the values of e
 | Of that, new features, about | 27 | 2,200 |
 | Sensing headroom | 28 | 950 |
 | All else | -40 | 1,180 |
+| With [pacing](pacing.md), [breadth](breadth.md) and [less CPU](cpu.md) too | 263 | 19,100 |
 
 The features are counted by whole files: refills 780 lines, the client's batches and leases 735, `r` keys and lost shards 250, running sinks 170, rolling snapshots 115,
 refusing unfit stores 85 and changes in place 70. What they added to older files is under "all else". So even without them the data path has about 204 constants, and 2,100 more lines than it had.

@@ -23,7 +23,28 @@ which overloaded the taker, which had to be relieved in turn. In a tight cluster
 - One weight for all work was taken to be enough. Followed shards are a quarter of that weight and cost an outbound link nothing, so an even plan left one link full and another a third full.
 - A puller that was to take a slice stood by for it meanwhile, and so could shed it. The first design waited a minute for that to pass.
 
+## All resources at once
+
+On machines of their own, the third design still let `skewed-writes` lag by 3 to 7 s. After one inexact relief a link stayed full for 100 s while the others were two thirds full.
+Its streams were behind and gained a twentieth, so live work fitted, and nothing was over capacity. These are single runs on 8-core virtual machines.
+
+| Design | `skewed-writes`: set-up, lag p99 | `uneven-links`: lag p99, go-live over its floor |
+|---|---|---|
+| 3 | 61 and 109 s, and once never; 6.9 and 3.3 s | Under 0.6 s; 1.57 |
+| 4. Also relieve a link that bulk work waits for. Capacity is each puller's own work over its fullness | 97 and 118 s; under 0.65 s | Under 0.6 s; 1.38 |
+| 5. As 3, with that trigger | 36 and 79 s; under 0.6 s | **13 s**; 1.72 |
+| 6. As 4, with [truer costs for streams](choosing-a-copy.md) | 69 and 62 s; under 0.6 s | Under 0.6 s; 1.37 and 1.58 |
+| **7. As 6, with the cost of work half the puller's own and half the cluster's** (`0274426`) | 33 to 47 s; under 0.8 s | Under 0.65 s, once 1.35 s; 1.28 to 1.45 |
+
+- The fifth evened out one resource at a time. A plan for the inbound links overfilled the small outbound one, and the next plan undid it: seven recuts in 80 s.
+  A plan is now kept only if the fullest resource of all falls by a tenth.
+- The fourth and sixth chased streams that had fled to a standby, which makes a puller look dear for the little that it owns. They recut five or six times in a minute.
+- A standby that had shed a slice was given it in the very write that planned the move, with no shard registered. It looked fresh, since it counted only what it followed.
+- Recutting while every puller is strained only shuffles. In `tight-links-lose-a-puller.yaml` on links 5% too small it did so seven times, with 12 s of lag.
+- Bulk work that waits for a processor shows no limit. Three pullers on too few cores were relieved in turn every 8 to 15 s, until only links counted.
+- A hiccup passes for a link's limit too, for the few seconds that bulk work takes to disprove it. Such a recut lost an exact snapshot its log, so bulk work must now have been held back for twelve seconds.
+
 ## What is still open
 
-A puller that is still registering its shards reports too few changes, so the first relief of a cold cluster is inexact and a second follows. Relief also waits for the other pullers to finish registering.
-In `skewed-writes` the links are about four fifths full, and the third design moved slices four times in two minutes.
+A puller that is still registering its shards reports too few changes, so the first relief of a cold cluster is inexact and a second follows. Relief also waits for the other pullers to finish registering,
+so `uneven-links` lags by up to 5 s in its first ten seconds. A cold start that overloads one puller for a few seconds can cause a recut that gains nothing.
