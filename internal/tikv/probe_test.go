@@ -45,7 +45,8 @@ func TestProbeTellsARefusalFromALostConnection(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var probing sync.WaitGroup
 	probing.Go(func() {
-		if store.Probe(ctx, 2); ctx.Err() == nil {
+		store.Probe(ctx, 2)
+		if ctx.Err() == nil {
 			t.Error("the probe took a connection that failed late for an answer")
 		}
 	})
@@ -66,7 +67,8 @@ func TestProbeTellsARefusalFromALostConnection(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		store.Probe(ctx, 2)
 		refused := ctx.Err() == nil
-		if cancel(); refused {
+		cancel()
+		if refused {
 			return
 		}
 	}

@@ -141,7 +141,8 @@ func TestRegistrationEndsOrHearsOfAFlushThatItsNodeMissed(t *testing.T) {
 	c.launch(node.Run, store.Config{Scenario: c.scenario, Dir: c.nodeDirs[0], Placement: relay, Endpoints: freePorts()})
 	var region *pdpb.Region
 	locked := func() (value []byte, served bool) {
-		if region = c.regionAt(23); region.Leader.GetStoreId() == 0 {
+		region = c.regionAt(23)
+		if region.Leader.GetStoreId() == 0 {
 			return nil, false
 		}
 		kv, where := c.kv(region)

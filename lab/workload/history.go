@@ -51,7 +51,8 @@ func (w *Workload) load(h *History, row Row) {
 	if z.stream == nil {
 		return
 	}
-	if h.share = z.stream.share(z.first + uint64(row-z.Lo)); h.share == 0 {
+	h.share = z.stream.share(z.first + uint64(row-z.Lo))
+	if h.share == 0 {
 		return
 	}
 	h.stream, h.clock, h.shift = z.stream, w.plan.Load().clocks[z.stream.number], -1-unit(h.seed)

@@ -131,7 +131,8 @@ func (s *stream) scatter(n uint64) uint64 {
 		n = (n*golden + s.seed) & mask
 		n = ((n ^ n>>half) * 0xbf58476d1ce4e5b9) & mask
 		n = ((n ^ n>>half) * 0x94d049bb133111eb) & mask
-		if n ^= n >> half; n < s.rows {
+		n ^= n >> half
+		if n < s.rows {
 			return n
 		}
 	}

@@ -152,7 +152,8 @@ func (w *Workload) Histories(start, end []byte) iter.Seq[*History] {
 			if row >= rows.Hi {
 				return
 			}
-			if w.load(&h, row); !h.absent && !yield(&h) {
+			w.load(&h, row)
+			if !h.absent && !yield(&h) {
 				return
 			}
 		}

@@ -123,7 +123,8 @@ func TestStepsAgreeWithVersions(t *testing.T) {
 			if step.Holds() && open == nil && at != origin {
 				t.Fatalf("row %d: %+v has no prewrite", row, step)
 			}
-			if open = nil; step.Kind == Prewrite {
+			open = nil
+			if step.Kind == Prewrite {
 				open = &v
 			} else if step.Kind != Rollback {
 				n++
@@ -180,14 +181,16 @@ func TestValuesDoNotCompressAndAreCheckedWhole(t *testing.T) {
 		if !v.HasValue(value) || h.Value(1).HasValue(value) {
 			t.Fatalf("row %d does not know its own value", h.Row)
 		}
-		if value[int(h.Row)%len(value)]++; v.HasValue(value) {
+		value[int(h.Row)%len(value)]++
+		if v.HasValue(value) {
 			t.Fatalf("row %d accepts a corrupt value", h.Row)
 		}
 	}
 	var packed bytes.Buffer
 	writer, _ := flate.NewWriter(&packed, flate.BestCompression)
 	_, _ = writer.Write(all)
-	if _ = writer.Close(); packed.Len() < len(all) {
+	_ = writer.Close()
+	if packed.Len() < len(all) {
 		t.Errorf("%d bytes compress to %d", len(all), packed.Len())
 	}
 }

@@ -71,7 +71,8 @@ func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*S
 		return sub, err
 	}
 	c.abandon(ctx, a)
-	if sub, err = find(); sub == nil && err == nil {
+	sub, err = find()
+	if sub == nil && err == nil {
 		err = status.Errorf(codes.Unavailable, "the name %q changed hands meanwhile; try again", a.name)
 	}
 	return sub, err

@@ -70,7 +70,8 @@ func TestRacingTakeoversGetSessionsOfTheirOwn(t *testing.T) {
 		group.Go(func() { sessions[i] = must(w.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session - before })
 	}
 	group.Wait()
-	if slices.Sort(sessions); !slices.Equal(sessions, []uint64{1, 2, 3, 4, 5, 6}) {
+	slices.Sort(sessions)
+	if !slices.Equal(sessions, []uint64{1, 2, 3, 4, 5, 6}) {
 		t.Errorf("the sessions are %v", sessions)
 	}
 	_, err := w.TakeOver(w.ctx, "orders", 1, nil)

@@ -121,7 +121,8 @@ func checkTimeline(t *testing.T, timeline Timeline, model map[string]uint64, ran
 		if got := timeline.At([]byte(key)); got != want {
 			t.Fatalf("%v has %d at %q, want %d", timeline, got, key, want)
 		}
-		if highest = max(highest, want); set.Contains(key) {
+		highest = max(highest, want)
+		if set.Contains(key) {
 			lowest = min(lowest, want)
 		}
 		if !r.Contains(key) {

@@ -65,7 +65,8 @@ func (t Timeline) Reached(ts uint64) Set {
 func (t Timeline) Clip(r Range) Timeline {
 	var clipped Timeline
 	for _, step := range t[t.search(r.Start):] {
-		if step.Range = step.Intersect(r); step.Empty() {
+		step.Range = step.Intersect(r)
+		if step.Empty() {
 			break
 		}
 		clipped = append(clipped, step)

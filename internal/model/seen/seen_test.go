@@ -29,7 +29,8 @@ func TestSetMatchesModel(t *testing.T) {
 		for step := range uint64(10_000) {
 			e := entry{hash: random.Uint64N(16), ts: 1 + step/4 + random.Uint64N(20)}
 			verdict := set.Check(e.hash, e.ts)
-			if verdicts[verdict]++; verdict != want.check(e) {
+			verdicts[verdict]++
+			if verdict != want.check(e) {
 				t.Fatalf("step %d: %v among %d changes is %v, want %v", step, e, set.Len(), verdict, want.check(e))
 			}
 			switch {
@@ -62,7 +63,8 @@ func TestForgetFreesMemory(t *testing.T) {
 		set.Add(ts, ts+1)
 	}
 	set.Check(1, 1)
-	if set.Forget(9_999); set.Len() != 1 || cap(set.entries) > 16 || set.index != nil || set.MaxTS() != 10_000 {
+	set.Forget(9_999)
+	if set.Len() != 1 || cap(set.entries) > 16 || set.index != nil || set.MaxTS() != 10_000 {
 		t.Errorf("%d changes up to %d are left in room for %d", set.Len(), set.MaxTS(), cap(set.entries))
 	}
 }

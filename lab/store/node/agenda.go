@@ -21,7 +21,8 @@ func (a *agenda[T]) add(at uint64, what T) {
 func (a *agenda[T]) dropFirst() {
 	h, last := *a, len(*a)-1
 	h[0], h[last] = h[last], appointment[T]{}
-	if *a = h[:last]; last > 0 {
+	*a = h[:last]
+	if last > 0 {
 		a.postponeFirst(h[0].at)
 	}
 }

@@ -95,7 +95,8 @@ func (f feeds) EventFeedV2(call cdcpb.ChangeData_EventFeedV2Server) error {
 	multiplexed := false
 	for _, list := range metadata.ValueFromIncomingContext(call.Context(), "features") {
 		for feature := range strings.SplitSeq(list, ",") {
-			if multiplexed = strings.TrimSpace(feature) == "stream-multiplexing"; !multiplexed {
+			multiplexed = strings.TrimSpace(feature) == "stream-multiplexing"
+			if !multiplexed {
 				return status.Errorf(codes.Unimplemented, "unknown feature %q", feature)
 			}
 		}
@@ -218,7 +219,8 @@ func (n *node) deregisterLocked(st *stream, id identity) {
 func (n *node) withdrawLocked(reg *registration) {
 	s := reg.shard
 	n.endLocked(reg)
-	if s.registrations = slices.DeleteFunc(s.registrations, func(r *registration) bool { return r == reg }); len(s.registrations) == 0 {
+	s.registrations = slices.DeleteFunc(s.registrations, func(r *registration) bool { return r == reg })
+	if len(s.registrations) == 0 {
 		delete(n.pinned, s)
 		n.noteLocked(link.Unwatched, s, reg.stream.endpoint)
 	}

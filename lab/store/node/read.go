@@ -169,7 +169,8 @@ func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (
 	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
 	for h := range r.histories(keys) {
 		if lock, _, _ := h.state(); lock != nil && lock.StartTS <= request.MaxVersion {
-			if reply.Locks = append(reply.Locks, lock.Info(h.key())); len(reply.Locks) == int(request.Limit) {
+			reply.Locks = append(reply.Locks, lock.Info(h.key()))
+			if len(reply.Locks) == int(request.Limit) {
 				break
 			}
 		}

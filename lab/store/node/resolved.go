@@ -42,7 +42,8 @@ func (st *stream) join(reg *registration) {
 }
 
 func (st *stream) leave(reg *registration) {
-	if reg.group.members--; reg.group.members == 0 {
+	reg.group.members--
+	if reg.group.members == 0 {
 		delete(st.requests, st.groupOf(reg))
 	}
 }

@@ -61,7 +61,8 @@ func (st *stream) add(id identity, tag byte, body []byte) {
 func (st *stream) extend(longer []byte) {
 	st.node.unsent.Add(int64(len(longer) - len(st.open)))
 	st.open = longer
-	if st.openEvents++; st.openEvents == maxMessageEvents || len(st.open) >= maxMessageBytes {
+	st.openEvents++
+	if st.openEvents == maxMessageEvents || len(st.open) >= maxMessageBytes {
 		st.seal()
 	} else if !st.listed {
 		st.listed, st.node.unsealed = true, append(st.node.unsealed, st)
@@ -108,7 +109,8 @@ func (st *stream) takeLive() mem.Buffer {
 		return nil
 	}
 	message := st.live[0]
-	if st.live[0], st.live = nil, st.live[1:]; len(st.live) > 0 {
+	st.live[0], st.live = nil, st.live[1:]
+	if len(st.live) > 0 {
 		st.signal()
 	}
 	st.node.unsent.Add(-int64(message.Len()))

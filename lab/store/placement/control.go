@@ -202,7 +202,8 @@ func (s *server) commitsAfter(skip int) ([]control.Commit, error) {
 	s.mu.Unlock()
 	size := 0
 	for i, c := range commits {
-		if size += len(c.Key) + len(c.Value); size > maxReplyBytes {
+		size += len(c.Key) + len(c.Value)
+		if size > maxReplyBytes {
 			return commits[:i+1], nil
 		}
 	}

@@ -115,7 +115,8 @@ func (r *record) watch(id uint64) *bool {
 func (r *record) follow(e link.Event, shard topology.Shard) {
 	wait, waiting := r.waits[shard.ID]
 	if waiting && e.Kind == link.Served && e.At > wait.Since {
-		if wait.For = workload.Duration(e.At - wait.Since); wait.For > r.LongestWait.For {
+		wait.For = workload.Duration(e.At - wait.Since)
+		if wait.For > r.LongestWait.For {
 			r.LongestWait = wait
 		}
 		r.waits[shard.ID] = control.Wait{Span: wait.Span, Since: e.At}
@@ -145,7 +146,8 @@ func (r *record) reshaped(change *reshape) {
 			delete(r.waits, old.ID)
 		}
 		for _, shard := range swap.New {
-			if *r.watch(shard.ID) = watched; watched {
+			*r.watch(shard.ID) = watched
+			if watched {
 				r.waits[shard.ID] = control.Wait{Span: shard.Span, Since: since}
 			}
 		}

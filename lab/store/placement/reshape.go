@@ -75,7 +75,8 @@ func (s *server) afterHandoff() uint64 {
 // leader's peer if the node has none.
 func withLeader(old topology.Shard, node topology.Node) swap {
 	shard := old
-	if shard.Leader = node; !slices.Contains(old.Peers[:], node) {
+	shard.Leader = node
+	if !slices.Contains(old.Peers[:], node) {
 		shard.Peers[slices.Index(old.Peers[:], old.Leader)] = node
 		shard.ConfVer += 2
 	}

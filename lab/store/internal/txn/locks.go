@@ -60,7 +60,8 @@ func (d *Decision) checkStatus(r *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.CheckT
 	case r.CallerStartTs == workload.Never:
 		action = kvrpcpb.Action_MinCommitTSPushed
 	case lock.MinCommitTS != 0 && r.CallerStartTs != 0:
-		if action = kvrpcpb.Action_MinCommitTSPushed; lock.MinCommitTS <= r.CallerStartTs {
+		action = kvrpcpb.Action_MinCommitTSPushed
+		if lock.MinCommitTS <= r.CallerStartTs {
 			lock.MinCommitTS = max(r.CallerStartTs+1, r.CurrentTs)
 			d.write(workload.Prewrite, r.PrimaryKey, lock)
 		}
