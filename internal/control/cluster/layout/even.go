@@ -17,7 +17,7 @@ type Usage struct{ Use, Limit float64 }
 // A puller's use for each unit of weight is taken half from its own figures, which show wide rows, gateways' streams
 // and a slow processor, and half from the cluster's, which streams that have gone to a standby do not distort.
 func (l Layout) Measured(weights *Profile, usage map[string]Usage) Resource {
-	var meanUse float64
+	meanUse := 1e-9 // a resource that nobody uses has room for any weight, but not an infinite one
 	for _, u := range usage {
 		meanUse += u.Use / float64(len(usage))
 	}
