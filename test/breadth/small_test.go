@@ -44,11 +44,13 @@ writes: [{id: shop, range: [0, %[1]d], changes_per_s: %[2]d, zipf_s: 0}]
 // The pullers share up to eight cores, and they have the others. With two pullers, legs also probe.
 func BenchmarkSmallSubscriptions(b *testing.B) {
 	pullerCores := min(8, runtime.NumCPU()/2)
-	for _, size := range []struct{ count, pullers int }{{5000, 1}, {20_000, 1}, {20_000, 2}, {50_000, 1}, {50_000, 2}, {100_000, 1}} {
-		b.Run(fmt.Sprintf("count=%d,pullers=%d", size.count, size.pullers), func(b *testing.B) {
+	for _, size := range []struct{ count, streams, pullers int }{
+		{5000, 5000, 1}, {20_000, 20_000, 1}, {20_000, 20_000, 2}, {50_000, 50_000, 1}, {100_000, 50_000, 1}, {100_000, 100_000, 1},
+	} {
+		b.Run(fmt.Sprintf("count=%d,streams=%d,pullers=%d", size.count, size.streams, size.pullers), func(b *testing.B) {
 			r := start(b, fmt.Sprintf(smallScenario, size.count, min(size.count/5, 10_000), pullerCores/size.pullers, size.pullers))
 			leaveCores(b, pullerCores)
-			r.serveSmall(b, size.count)
+			r.serveSmall(b, size.count, size.streams)
 		})
 	}
 }
@@ -65,7 +67,7 @@ func leaveCores(b *testing.B, count int) {
 	b.Cleanup(func() { confine(all) })
 }
 
-func (r *rig) serveSmall(b *testing.B, count int) {
+func (r *rig) serveSmall(b *testing.B, count, streams int) {
 	subs := make([]*fairfeedv1.Subscription, count)
 	step(b, "create", func() {
 		each(count, func(i int) {
@@ -83,7 +85,7 @@ func (r *rig) serveSmall(b *testing.B, count int) {
 		clients[i] = must(client.New(client.Config{Addrs: r.servers}))
 		b.Cleanup(func() { _ = clients[i].Close() })
 	}
-	readers, stop := r.subscribeAll(b, "subscribe", clients[:], subs)
+	readers, stop := r.subscribeAll(b, "subscribe", clients[:], subs[:streams])
 	r.measure(b, readers)
 	stop()
 	if count <= mostConsumers {
