@@ -51,7 +51,17 @@ A quiet 32-core machine, with 8 cores and 8 GiB for the puller and 16 cores for 
 | Puller's memory | 4.1 to 4.8 GiB | 3.0 to 3.5 GiB |
 | Return | 34 to 41 s | 32 to 36 s |
 
-So most of the old minutes came from sharing eight cores. LIMIT
+So most of the old minutes came from sharing eight cores. "Now" is the commit "Let a leg rest from probes before its first message too".
+
+The limit of 100,000 subscriptions was run on a busy machine, with 8 cores and 12 GiB for the puller and 12 cores for the consumers. Every row was right.
+
+| Read by | Worst lag | Puller's cores | Its memory | Until all are fresh |
+|---|---|---|---|---|
+| 50,000 consumers, one run | 1.75 s | 1.9 | 4.5 GiB | 27 s |
+| And 50,000 peeks, two runs | **28 and 19 s** | 4.9, 4.7 | 3.9, 4.2 GiB | 90, 43 s |
+
+In the second of those, 58,000 streams were over 4 s late, and the nine that we looked at recovered. The profile shows legs being opened, so one pause probably had them all given up as silent.
+The others are peeks because 100,000 creates and as many takeovers pass the burst of the write budget, and would take a quarter of an hour.
 
 ## One message a tick for each connection
 
@@ -73,7 +83,7 @@ Large subscriptions would gain less. These are computed from `tenfold.yaml`, for
 | Messages a second, for each puller | 5,300 | 5,000 |
 | Rows in a standing leg's message, on average | 190 | 150 |
 | Probes a second, for each puller | 53 | 50 |
-| Lease renewals and acknowledgements a second, in all | 312 of each | 312 of each |
+| Lease renewals and acknowledgements a second, in all | up to 312 of each | The same |
 
 A standing subscription there has at most a dozen legs, among two dozen pullers, so few could share a message. A leg that is late already sends all its blocks as one, which is the only "larger under pressure" that we kept.
 In Larkspur's profile the whole way from the log to the socket is 11% of the pullers' CPU, and probes are 0.9%.
@@ -82,17 +92,21 @@ In Larkspur's profile the whole way from the log to the socket is 11% of the pul
 
 Every piece compared its pullers every two seconds, and several times a second while stalled. A batch would carry the same work, so we bounded the work:
 a puller asks each leg to rest for half a millisecond times its number of legs. That is nothing for Larkspur, and 12 s for 25,000.
-A leg that falls silent is still given up after 3 s. One that its puller serves late now waits out the rest before it can move.
+A leg that has spoken and falls silent is still given up after 3 s. One that its puller serves late now waits out the rest before it can move.
 
-TWO
+With 20,000 consumers on two pullers of two cores each, the worst lag was 2.2 s on both of two machines, and the pullers took 1.9 and 2.2 cores.
+The build before the rest did not finish in 170 s on either, but it lacks the later changes too. 50,000 on two pullers were not run again after the collapse below.
 
 ## What went wrong
 
 - **Opening collapsed** with 100,000 streams on one puller, and with 50,000 on two. Streams that waited for memory each polled the heap every 20 ms, which took half of the CPU, and their clients gave up on them after 3 s and opened more. They now queue.
-  Those legs also counted as stalled, and had not yet been told to rest. The plan now tells them.
+  Those legs also counted as stalled, and had not yet been told to rest. The plan now tells them, and such a leg is not given up until its rest is over.
+  Those three changes were measured only together.
 - **Joining two checks of a reader dropped a case.** After an import brought back an earlier generation, a puller cut off from etcd refused its consumers for good. The history check found it at seed 7103.
 
 ## Left
 
 **A narrow leg that returns from far behind looks at every block since.** Positions are up to minutes old among so many consumers, and a block comes every 10 ms, so that is up to 60% of the puller's CPU while they return.
 On disk it is far worse, since a look reads up to 32 KiB: with the log spilled, 90,000 legs had opened after four minutes. Merging old blocks into larger sorted runs would cure both, and was not built.
+
+**Silence is judged for each leg.** A pause of about 2 s in a crowded process can have thousands opened again, though their connection is well.
