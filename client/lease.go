@@ -154,7 +154,8 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		defer close(answers)
 		for {
 			var answer *pullerv1.HoldResponse
-			if answer, broken = stream.Recv(); broken != nil {
+			answer, broken = stream.Recv()
+			if broken != nil {
 				return
 			}
 			answers <- answer

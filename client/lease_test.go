@@ -25,7 +25,8 @@ func (f *fixture) cutShort(spoil func()) *client.Stream {
 	event := f.until(stream, isRows)
 	f.last -= rows
 	for range event.Changes() {
-		if f.last++; f.last == 10 {
+		f.last++
+		if f.last == 10 {
 			f.locked(spoil)
 			for count(event) == rows {
 				time.Sleep(5 * time.Millisecond)

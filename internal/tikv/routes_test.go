@@ -46,7 +46,8 @@ func TestRoutesPagesThroughEveryShard(t *testing.T) {
 	n := uint64(0)
 	for route, err := range connect(t, fake).Routes(t.Context(), keys.Set{keys.Everything}) {
 		want := Route{Range: span(key(n), key(n+1)), Shard: n, Version: 3, ConfVersion: 4, Node: 1, Peer: 100*n + 1}
-		if n++; err != nil || route != want {
+		n++
+		if err != nil || route != want {
 			t.Fatalf("got %+v and error %v, want %+v", route, err, want)
 		}
 	}

@@ -67,7 +67,8 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 	if err := r.checkComplete(r.span, message.ResolvedTs); err != nil {
 		return err
 	}
-	if r.ts = max(r.ts, message.ResolvedTs); r.ts >= r.until {
+	r.ts = max(r.ts, message.ResolvedTs)
+	if r.ts >= r.until {
 		return errFinished
 	}
 	return nil

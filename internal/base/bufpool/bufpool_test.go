@@ -27,7 +27,8 @@ func TestConcat(t *testing.T) {
 func TestGrowKeepsTheContents(t *testing.T) {
 	var grown, want []byte
 	for size := range 300 {
-		if grown = Grow(grown, size); cap(grown)-len(grown) < size {
+		grown = Grow(grown, size)
+		if cap(grown)-len(grown) < size {
 			t.Fatalf("no room for %d more bytes", size)
 		}
 		more := bytes.Repeat([]byte{byte(size)}, size)

@@ -111,7 +111,8 @@ func (c *Cursor) Read() (batch Batch, _ error) {
 	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks; blocks++ {
 		if len(ahead) == 0 {
 			var err error
-			if ahead, err = c.peek(space[:0]); len(ahead) == 0 {
+			ahead, err = c.peek(space[:0])
+			if len(ahead) == 0 {
 				return batch, err
 			}
 		}

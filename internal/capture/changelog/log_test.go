@@ -52,7 +52,8 @@ func newFixture(t *testing.T, dir string, diskBytes int64) *fixture {
 	running.Go(func() { f.Run(ctx) })
 	t.Cleanup(func() {
 		cancel()
-		if running.Wait(); len(f.files()) > 0 {
+		running.Wait()
+		if len(f.files()) > 0 {
 			t.Errorf("%v outlived the log", f.files())
 		}
 	})
@@ -110,7 +111,8 @@ func (f *fixture) step(r *reader) (more bool, err error) {
 		return false, err
 	}
 	for c := range change.All(batch.Changes) {
-		if r.got = append(r.got, c); c.CommitTS < batch.LowTS {
+		r.got = append(r.got, c)
+		if c.CommitTS < batch.LowTS {
 			f.t.Fatalf("a batch from %d holds a change at %d", batch.LowTS, c.CommitTS)
 		}
 	}

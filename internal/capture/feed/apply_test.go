@@ -42,7 +42,8 @@ func TestCatchUpInEveryInterleaving(t *testing.T) {
 			r.wantLogged("PUT b=1@110", "PUT b=2@120", "PUT b=3@135", "PUT b=4@145")
 			r.readSafepoint(0)
 			r.resolve(150, left)
-			if r.wantCoverage(left.Range, 100, 150); r.memoryBytes != 0 {
+			r.wantCoverage(left.Range, 100, 150)
+			if r.memoryBytes != 0 {
 				r.t.Fatalf("%d bytes are still held after %v", r.memoryBytes, rows)
 			}
 		})
@@ -161,7 +162,8 @@ func TestHistoryCollectedUnderACatchUp(t *testing.T) {
 
 		r.readSafepoint(150)
 		r.resolve(210, left)
-		if r.wantCoverage(left.Range, 150, 210); watch.GapTS() != 150 {
+		r.wantCoverage(left.Range, 150, 210)
+		if watch.GapTS() != 150 {
 			r.t.Fatalf("the watch has a gap at %d, want 150", watch.GapTS())
 		}
 	})
@@ -183,7 +185,8 @@ func TestCollectedPreviousValueIsNotLoggedAsNone(t *testing.T) {
 		if logged := r.published(); len(logged) != 2 || logged[0].CommitTS != 160 || logged[1].CommitTS != 170 {
 			r.t.Fatalf("logged %+v, want the two changes above the safepoint", logged)
 		}
-		if r.wantCoverage(left.Range, 150, 210); watch.GapTS() != 150 {
+		r.wantCoverage(left.Range, 150, 210)
+		if watch.GapTS() != 150 {
 			r.t.Fatalf("the watch has a gap at %d, want 150", watch.GapTS())
 		}
 	})

@@ -144,7 +144,8 @@ func TestSilentNodeIsGivenUpWhenItsShardsFailOver(t *testing.T) {
 		for i := range n.directory {
 			n.directory[i].Node = 2
 		}
-		if n.ticks(2); !errors.Is(n.cause, errFailedOver) {
+		n.ticks(2)
+		if !errors.Is(n.cause, errFailedOver) {
 			n.t.Fatalf("the stream ended with %v", n.cause)
 		}
 		n.nodes[1].markDown(n.cause)
@@ -163,7 +164,8 @@ func TestOrdinaryMovesOffASilentNodeAreNoFailover(t *testing.T) {
 		for _, s := range slices.Collect(n.nodes[1].shards.all())[:2] {
 			n.directory[s.route.Shard-1].Node = 2
 		}
-		if n.ticks(5 * ticksPerSecond); n.cause != nil {
+		n.ticks(5 * ticksPerSecond)
+		if n.cause != nil {
 			n.t.Fatalf("the stream ended with %v", n.cause)
 		}
 	})
@@ -180,7 +182,8 @@ func TestNodeWithOnlyACatchUpIsGivenUpWhenThatFailsOver(t *testing.T) {
 			t.Fatalf("a quiet catch-up led to the requests %+v, and the stream ended with %v", sent, n.cause)
 		}
 		r.directory[0].Node = 2
-		if n.ticks(2); !errors.Is(n.cause, errFailedOver) {
+		n.ticks(2)
+		if !errors.Is(n.cause, errFailedOver) {
 			t.Fatalf("the stream ended with %v", n.cause)
 		}
 	})

@@ -308,7 +308,8 @@ func (r *rig) wantRegistrations(node uint64, want ...string) {
 			got = append(got, fmt.Sprintf("%d from %d", request.Route.Shard, request.Checkpoint))
 		}
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
 		r.t.Fatalf("registered %q on node %d, want %q", got, node, want)
 	}
 }
@@ -346,7 +347,8 @@ func (r *rig) audit() {
 		if resolved != s.Published() {
 			r.t.Fatalf("%v is resolved to %d, and published as %d", s.Span(), resolved, s.Published())
 		}
-		if count[s.State()]++; s.State() == catchingUp && s.attempt.inDoubt {
+		count[s.State()]++
+		if s.State() == catchingUp && s.attempt.inDoubt {
 			inDoubt++
 		}
 		if s.rows.Recount() != 0 {

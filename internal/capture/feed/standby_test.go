@@ -36,7 +36,8 @@ func TestStandbyIsUrgentWhileItHasAReader(t *testing.T) {
 			r.t.Fatalf("queued %v, want %v", got, want)
 		}
 		watch.Close()
-		if r.SetStandby(set("a", "q")); r.queuedByClass()["standby"] != waiting {
+		r.SetStandby(set("a", "q"))
+		if r.queuedByClass()["standby"] != waiting {
 			r.t.Fatalf("without the reader, queued %v", r.queuedByClass())
 		}
 	})
@@ -54,7 +55,8 @@ func TestStandbysSkipIsNotTheStoresWord(t *testing.T) {
 		watch := r.Watch(keys.Set{left.Range}, followed, false)
 		r.wantRegistrations(1, fmt.Sprint("1 from ", served))
 		r.publishOnce()
-		if r.wantCoverage(left.Range, served, 0); watch.Mark().TS != 0 {
+		r.wantCoverage(left.Range, served, 0)
+		if watch.Mark().TS != 0 {
 			t.Fatalf("the watch is marked %+v", watch.Mark())
 		}
 		r.send(left, prewrite("b", "1", lockTS), initialized)

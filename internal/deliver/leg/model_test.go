@@ -109,9 +109,11 @@ func (m *model) commitLocked() {
 		}
 		block = change.Append(block, &change.Change{Key: []byte{byte(letter)}, CommitTS: now(), Op: fairfeedv1.Change_PUT})
 	}
-	if m.mark.TS = tso.Add(now(), -m.lag); len(block) > 0 {
+	m.mark.TS = tso.Add(now(), -m.lag)
+	if len(block) > 0 {
 		m.log.Append(block)
-		if m.mark.Blocks++; m.mark.Blocks%16 == 0 {
+		m.mark.Blocks++
+		if m.mark.Blocks%16 == 0 {
 			m.log.Stamp(keys.Timeline{{Range: keys.Everything, TS: m.mark.TS}})
 		}
 	}
@@ -207,7 +209,8 @@ func (storeOf) ReadPage(_ context.Context, r tikv.PageRequest) (tikv.Page, error
 func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
 	span, from, to := request.Span, request.From, request.To
 	s.m.locked(func() {
-		if s.m.fetches[span.Start]++; to > s.m.mark.TS {
+		s.m.fetches[span.Start]++
+		if to > s.m.mark.TS {
 			panic(fmt.Sprintf("history up to %d is not final yet", to))
 		}
 	})

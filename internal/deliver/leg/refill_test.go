@@ -48,7 +48,8 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 					if ends[errCrashed] < 20 || c.diskBytes < 1<<20 && ends[errRefillSent] < 6 {
 						t.Errorf("the legs ended with %v", ends)
 					}
-					if time.Sleep(time.Minute); m.refillDisk.Used() != 0 || service.config.Backfill.Gate.Used().Memory != 0 {
+					time.Sleep(time.Minute)
+					if m.refillDisk.Used() != 0 || service.config.Backfill.Gate.Used().Memory != 0 {
 						t.Errorf("%d bytes of disk and %v are left", m.refillDisk.Used(), service.config.Backfill.Gate.Used())
 					}
 				})

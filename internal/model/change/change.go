@@ -122,7 +122,8 @@ func Filter(encoded []byte, keep func(*Change) bool) []byte {
 			if kept == nil && (wanted || at > run) {
 				kept = make([]byte, 0, len(encoded)-run)
 			}
-			if kept, run = append(kept, encoded[run:at]...), at+n; wanted {
+			kept, run = append(kept, encoded[run:at]...), at+n
+			if wanted {
 				kept = Append(kept, &c)
 			}
 		}

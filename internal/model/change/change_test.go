@@ -84,7 +84,8 @@ func TestFilter(t *testing.T) {
 		var encoded, want []byte
 		for i, rest := 0, combination; i < 5; i, rest = i+1, rest/3 {
 			c := Change{Key: []byte{byte(i)}, PreviousValue: []byte("old"), CommitTS: uint64(rest % 3)}
-			if encoded = Append(encoded, &c); c.CommitTS == strip {
+			encoded = Append(encoded, &c)
+			if c.CommitTS == strip {
 				c.PreviousValue = nil
 			}
 			if c.CommitTS != drop {

@@ -150,7 +150,8 @@ func TestStandbysThatProveTooMuchOnlyAfterAWhileAreTriedEverLess(t *testing.T) {
 	for range 30 * time.Minute / step {
 		whole = (whole + step) * time.Duration(1-min(s.shed, 1))
 		overloaded := whole > 2*minCalm
-		if s.step(overloaded, true, 4); overloaded {
+		s.step(overloaded, true, 4)
+		if overloaded {
 			overloads++
 		}
 	}

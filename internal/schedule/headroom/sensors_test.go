@@ -73,7 +73,8 @@ func TestSocketsCountWhatWasSentAndForgetTheClosed(t *testing.T) {
 		sent += out.bytes
 	}
 	_ = server.Close()
-	if s.sense(); len(s.open) != 0 {
+	s.sense()
+	if len(s.open) != 0 {
 		t.Error("a closed connection is still sensed")
 	}
 }
@@ -97,7 +98,8 @@ func TestEchoesSeeOnlyAQueueThatAllShare(t *testing.T) {
 		for _, c := range []struct{ queue, slowNode time.Duration }{{0, 0}, {0, 300 * time.Millisecond}, {0, 2 * time.Second}, {0, 0}, {25 * time.Millisecond, 0}} {
 			queue.Store(int64(c.queue))
 			slowNode.Store(int64(c.slowNode))
-			if time.Sleep(5 * time.Second); e.least().delay.Round(time.Millisecond) != c.queue {
+			time.Sleep(5 * time.Second)
+			if e.least().delay.Round(time.Millisecond) != c.queue {
 				t.Errorf("with %+v the delay is %v", c, e.least().delay)
 			}
 		}

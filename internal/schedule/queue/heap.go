@@ -30,8 +30,11 @@ func (h *taskHeap[T]) remove(t *Task[T]) {
 	heir := meldSiblings(t.child)
 	if heir == nil {
 		heir = t.sibling
-	} else if heir.sibling = t.sibling; t.sibling != nil {
-		t.sibling.back = heir
+	} else {
+		heir.sibling = t.sibling
+		if t.sibling != nil {
+			t.sibling.back = heir
+		}
 	}
 	if heir != nil {
 		heir.back = t.back

@@ -96,7 +96,8 @@ func (b *borrower) tick() (silent []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, l := range b.links {
-		if l.silence++; l.silence > leaseTicks && l.reachable && l.addr != b.self {
+		l.silence++
+		if l.silence > leaseTicks && l.reachable && l.addr != b.self {
 			l.reachable, silent = false, append(silent, l.addr)
 			b.rehomeLocked()
 		}
@@ -115,7 +116,8 @@ func (b *borrower) receive(l *link, resp *peerv1.BorrowResponse, now time.Durati
 		l.grantsSeen++
 		if n := b.nodes[g.NodeId]; n != nil && n.home == l && g.Class < uint32(queue.Classes) {
 			lane := queue.Lane{Class: queue.Class(g.Class), Owner: g.Owner}
-			if n.touch(lane); prompt && !n.probe.unanswered {
+			n.touch(lane)
+			if prompt && !n.probe.unanswered {
 				n.use(lane, now+quantum)
 			}
 		}
@@ -123,7 +125,8 @@ func (b *borrower) receive(l *link, resp *peerv1.BorrowResponse, now time.Durati
 	if !prompt {
 		return
 	}
-	if l.silence = 0; !l.reachable {
+	l.silence = 0
+	if !l.reachable {
 		l.reachable = true
 		b.rehomeLocked()
 	}

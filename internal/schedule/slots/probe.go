@@ -22,7 +22,8 @@ func (b *borrower) nextProbes() (nodes []uint64) {
 	defer b.mu.Unlock()
 	for _, n := range b.nodes {
 		p := &n.probe
-		switch p.ticks++; {
+		p.ticks++
+		switch {
 		case p.pending:
 			n.setUnanswered(true)
 		case p.ticks < quietTicks:
