@@ -38,6 +38,7 @@ A message is handled by a thread that has just woken, with nothing in its cache.
 | A catch-up's rows are sorted by place, and held in reused buffers | 800 MiB/s, cold start | 3.4% and 8.2% | Each under 3% |
 | A large block is filled on several cores | The same: the one goroutine that sorts | 0.93 cores | 0.39 |
 | gRPC's buffers are not zeroed | Not measured alone | | |
+| A node's pending registrations go in one write | Larkspur's cold start | 13% | Not measured alone |
 
 With [the feed's own reader](pacing.md), and before the reused buffers and the parallel fill, these took `many-rows.yaml` at a million a second from 88 and 93 s to 58 to 66 s in eight runs, beside a store that took 129 to 148.
 On [third.yaml](scenarios/third.yaml) they took the puller from 0.58-0.61 of the store's CPU to 0.52-0.56.
@@ -47,7 +48,11 @@ On [third.yaml](scenarios/third.yaml) they took the puller from 0.58-0.61 of the
 Cycles were not the limit. A virtual machine writes about 600 MB a second to memory that it has not touched, and one goroutine did all of that for the log.
 A cold start must also go well above the live rate, since the shards that wait for their turn owe more each second. Below that it never ends, and the consumer falls off the log.
 
-Blocks are now filled in parallel, and their memory is reused, so the heap no longer cycles through the whole limit.
+Blocks are now filled in parallel, which with the reused buffers of catch-ups took the run from never starting to passing, and their memory is reused.
+On a quiet 32-core machine, as its first run, 800 MiB/s then had a longest lag of 0.97 s and a p99 of 0.26 s. Three million small changes had 0.26 s on 3.2 cores.
+
+Reuse did less for Larkspur than was hoped. A gateway's own legs must now copy what they keep, and at first half of the blocks found no spare of their size: a puller allocated 72 MB a second, against 74.
+Blocks now take the best fit, which was not measured alone.
 
 ## The collector and huge pages
 

@@ -33,7 +33,8 @@ So a store whose catch-ups take seconds gets none, and neither does a cold start
 | Once for each error (`2910892`) | 1.36 s | 2.01 s |
 | As often as it misses one (`d008ee3`) | 1.40 s | 1.36 s |
 
-The floor is near 1.33 s: a shard fails when its timestamp is a second old, has no route for 250 ms, and waits 80 ms for a slot.
+Whole Larkspur at that interval, on a quiet 32-core machine, gave **1.29 s**.
+The floor is about that: a shard fails when its timestamp is a second old, has no route for 200 to 250 ms, and waits up to 80 ms for a slot.
 A cold start still begins two or three intervals behind.
 
 ## What went wrong
@@ -41,3 +42,8 @@ A cold start still begins two or three intervals behind.
 - **Once is not enough.** A registration that crosses a round on the wire misses that one, and the late list costs it the next.
 - **A shard that had shed its locks was registered again for ever.** It cannot use its node's timestamp, and each new registration came just before the round that would have listed it. `TestSimulation` found that in two seeds.
 - **It fed an overload.** A catch-up overtakes the live queue, so on a stream that is behind every queued round seemed to have missed the shard: 2,629 registrations for 291 errors. A round now counts only if it is about as recent as the registration.
+
+## Still open
+
+The cost that is weighed is the catch-up alone, and not the wait for a slot. After a failover on a real TiKV every shard misses a round, so each with a quick catch-up goes through the queue twice.
+That loses if the queue is longer than an interval. It was not measured: the stand-in's failovers were run without `late_first_listing`.
