@@ -3,7 +3,7 @@
 ## The problem
 
 With 50,000 consumers of one shard each, lag was 50 to 144 s. That was on eight cores shared by the puller, the store and the consumers.
-The design review held that their cost is in each stream and not in each block. The obvious cure was one message a tick for each connection.
+A review of the code held that their cost is in each stream and not in each block. The obvious cure was one message a tick for each connection.
 
 `BenchmarkSmallSubscriptions` now pins the puller to cores of its own. The store resolves once a second, so the least possible worst lag is 1 s.
 It reports the worst lag of any consumer in 20 s, and how long all take to be fresh after closing and subscribing again (the return).

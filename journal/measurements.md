@@ -1,6 +1,6 @@
 # Earlier measurements
 
-Runs on builds up to `b953177`, with their commits, machines and profiles. [docs/performance.md](../docs/performance.md) has the current figure for each claim, and the commands.
+Runs on earlier builds, with their commits, machines and profiles. [docs/performance.md](../docs/performance.md) has the current figure for each claim, and the commands.
 
 Unless a section says otherwise, the store, the pullers and the consumers share one virtual machine with 32 AMD EPYC
 cores. A *quiet* machine ran nothing else, though its host had other
@@ -135,6 +135,8 @@ bin/fairfeed-lab run scenarios/larkspur.yaml --puller-bin PATH --set seed=201 --
 | Peak memory | 3.5 GiB; 3.7 GiB | **5.7 GiB; 5.8 GiB** |
 
 Part of the gain is bought with memory: the puller collects garbage less often, within its limit. In the run with 116 ms, the machine's cores waited over 50 s for their host's.
+
+A later pair, of one run each with seed 201 and [the work on CPU](cpu.md) done, gave `baseline` and that build: lag p99 0.71 and 0.52 s, rows in 67 and 38 ms, go-live 1.23 and 1.17, CPU 725 and 691 s, and memory 3.6 and 4.9 GiB.
 
 ## Ten minutes of faults
 

@@ -111,7 +111,7 @@ The layout gives a slow machine as much as a fast one.
 
 The whole was then run on 24 pullers, and [never went live](roofline.md). It has not been run since: by the roofline it needs all that these machines' tunnels can carry.
 [Half](scenarios/fivefold.yaml) and [three tenths](scenarios/threefold.yaml) were, on machines taken as they came: pullers of 6 cores, and the store on 28 of 4.
-**None reached time 0**, so none has a verdict, and no power was cut. Each was stopped once it could not finish within the wall limit or the machine time that was left.
+**None reached time 0**, so none has a verdict, and no power was cut. Each was stopped once it could not finish in the time allowed.
 
 | Part | Commit | Pullers, consumer machines | Stopped after | What was still behind |
 |---|---|---|---|---|
