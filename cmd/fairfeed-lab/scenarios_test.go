@@ -17,6 +17,9 @@ var quickScenarios = []string{
 	"store/empty", "store/imports", "store/odd-routes", "store/pipelined", "store/r-keys", "store/r-keys-without-pause",
 }
 
+// playedAlone would be starved by the others. Two fail if they outlast their store's short history, and one moves gigabytes.
+var playedAlone = []string{"changing-replica", "history-gone", "large-rows"}
+
 func skipOnFewCores(t *testing.T) {
 	const minCores = 8
 	if testing.Short() || runtime.GOMAXPROCS(0) < minCores && os.Getenv("CI") != "true" {
@@ -36,8 +39,7 @@ func TestQuickScenarios(t *testing.T) {
 	skipOnFewCores(t)
 	for _, name := range quickScenarios {
 		t.Run(name, func(t *testing.T) {
-			// Its store keeps ten seconds of history, which a consumer that is short of CPU would outlive.
-			if name != "history-gone" {
+			if !slices.Contains(playedAlone, name) {
 				t.Parallel()
 			}
 			path := "../../scenarios/" + name + ".yaml"
