@@ -69,7 +69,12 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		shape.editions.edits = append(shape.editions.edits, edit)
 		return shape.checkEdits()
 	}
-	if err := c.stage(ctx, a); err != nil {
+	err = c.stage(ctx, a)
+	// The cluster's hold follows acknowledgements, so it may have left the positions that were read above.
+	if status.Code(err) == codes.OutOfRange && c.acknowledgedSince(ctx, e) {
+		return c.Change(ctx, change, count)
+	}
+	if err != nil {
 		return nil, err
 	}
 	for {
@@ -93,6 +98,12 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		e = current
 		a.positions, a.replaces = e.carryPositions(shape, edit), e.progress
 	}
+}
+
+// acknowledgedSince reports whether the slowest position is now later than in e.
+func (c *Catalog) acknowledgedSince(ctx context.Context, e entry) bool {
+	current, err := c.refreshEntry(ctx, e.sub.Name)
+	return err == nil && current.progress.Slowest().TS > e.progress.Slowest().TS
 }
 
 func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }

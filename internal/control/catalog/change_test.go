@@ -121,6 +121,21 @@ func TestChangeUndoesNoAcknowledgement(t *testing.T) {
 	wantPosition(t, w.deaf().Acked(changed, 0), ts, span("0", "9"))
 }
 
+func TestChangeIsRefusedOnlyIfThePresentPositionsHistoryIsGone(t *testing.T) {
+	w := newWorld(t)
+	sub, ts := w.consume("orders"), w.fake.Advance(time.Second)
+	racing := func(ctx context.Context, _ keys.Set) (admission.Census, error) {
+		defer w.fake.Refuse(ts)
+		return admission.Census{}, w.Ack(ctx, "orders", token(sub, 0, ts))
+	}
+	changed := must(w.deaf().Change(w.ctx, Change{Name: "orders", Add: keys.Set{span("0", "9")}}, racing))
+	wantPosition(t, w.deaf().Acked(changed, 0), ts, span("0", "9"))
+
+	w.fake.Refuse(ts + 1)
+	_, err := w.Change(w.ctx, Change{Name: "orders", Remove: keys.Set{span("0", "9")}}, noCensus)
+	wantError(t, err, codes.OutOfRange, "is gone")
+}
+
 func TestPositionOfAnEditionThatAnImportUndidIsRefused(t *testing.T) {
 	w := newWorld(t)
 	w.consume("orders")
