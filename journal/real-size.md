@@ -37,3 +37,22 @@ Time to go live over the floor. One run each, with the logging on. The host's lo
 | And the last shards take turns | 1.161 | | 1.128 |
 
 No pair of runs isolates the turns: which shards move depends on timing, and that alone spreads the result by about 0.04. `TestANodesLastShardsEndTogether` shows the mechanism.
+
+Then on four new machines at `64a137f`, without the logging:
+
+| Ratio | Longest wait for a first page (the bound is 600 s) | Outcome |
+|---|---|---|
+| 1.135 | 528 s | Passed |
+| 1.140 | 309 s | Passed |
+| 1.153 | **633 s** | **Failed `task_wait`** |
+| 1.170 | 463 s | Passed |
+
+## What is left
+
+That wait was 394 to 515 s on `49b2120`, so it has always had a wide spread. We have the cause only from reading. A paced scan's status releases every shard before the furthest that has had a slot.
+A later slice that borrows an idle slot early thus releases shards whose turn is ten minutes off.
+
+| Option | Why not yet |
+|---|---|
+| Release only up to the first shard that has not begun | The check would pass by construction, and a shard that starves on a hung node would be called paced |
+| Give a released shard's first page an earlier due time | The true remedy. Its read may already be in line, or have no memory yet, so it is more than a small change |
