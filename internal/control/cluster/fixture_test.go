@@ -24,6 +24,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -136,11 +137,12 @@ type puller struct {
 
 // start runs a puller on a free port.
 func (f *fixture) start(prepare ...func(*puller)) *puller {
-	return f.startAt("127.0.0.1:0", prepare...)
+	return f.startOn(testtool.Listen(f.t), prepare...)
 }
 
-func (f *fixture) startAt(addr string, prepare ...func(*puller)) *puller {
-	listener := must(net.Listen("tcp", addr))
+func (f *fixture) startAt(addr string) *puller { return f.startOn(must(net.Listen("tcp", addr))) }
+
+func (f *fixture) startOn(listener net.Listener, prepare ...func(*puller)) *puller {
 	p := &puller{f: f, addr: listener.Addr().String()}
 	for _, do := range prepare {
 		do(p)
