@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -76,6 +77,23 @@ func TestReregistrationIsStrippedOfWhatIsLogged(t *testing.T) {
 		r.wantLogged("PUT b=2@130")
 		if r.nodes[1].locks.Len() != 0 {
 			r.t.Fatal("a prewrite outlived its registration")
+		}
+	})
+}
+
+func TestGapCountsForItsOwnShardOnly(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		r.send(left, commit("b", 120, 130))
+		both := keys.NewSet(left.Range, right.Range)
+		for _, c := range []struct {
+			set  keys.Set
+			ts   uint64
+			want float64
+		}{{both, 130, 0}, {both, 110, 0.5}, {keys.Set{right.Range}, 110, 0}, {both, 90, 1}, {keys.Set{keys.Everything}, 130, 1}} {
+			if got := r.ShareLacking(c.set, false, c.ts); got != c.want {
+				t.Errorf("of %v above %d it lacks %v, not %v", c.set, c.ts, got, c.want)
+			}
 		}
 	})
 }

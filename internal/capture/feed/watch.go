@@ -116,3 +116,14 @@ func (f *Feed) Coverage(set keys.Set, previousValues bool) (since, resolved uint
 	}
 	return since, f.table.LowestResolved(set)
 }
+
+// ShareLacking returns the share of set's shards of which the log was not given every change above ts.
+func (f *Feed) ShareLacking(set keys.Set, previousValues bool, ts uint64) float64 {
+	total := f.Count(set).Total
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if total == 0 || f.floorLocked(previousValues) > ts || f.table.HighestSince(set) == never {
+		return 1
+	}
+	return min(float64(f.table.CountSinceAbove(set, ts))/float64(total), 1)
+}

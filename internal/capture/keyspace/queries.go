@@ -45,6 +45,21 @@ func (t *Table[E]) HighestSince(set keys.Set) (since uint64) {
 	return since
 }
 
+// CountSinceAbove counts the entries that overlap set and whose Since is above ts.
+func (t *Table[E]) CountSinceAbove(set keys.Set, ts uint64) (count int) {
+	for c, ranges := range t.overlapping(set) {
+		if summarize(c).Since <= ts {
+			continue
+		}
+		for s := range within(c, ranges) {
+			if s.place().since > ts {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // Around sums up the leaf that holds s.
 func (t *Table[E]) Around(s E) *Summary { return summarize(s.place().leaf) }
 

@@ -51,9 +51,10 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 		resolved, delay = ts, coldStart
 	}
 	owed := backlog{behind: max(tso.Sub(resolved, ts), calmDetour)}
-	if since > ts { // however little the log lacks, a catch-up brings everything up to now
-		owed.fromStore = tso.Sub(max(since, resolved), ts)
-		delay += feedBytesPerByte*owed.fromStore + time.Duration(shards.Count(ranges).Total)*storeReadPerShard
+	if since > ts { // however little the log lacks of a shard, its catch-up brings everything up to now
+		share := shards.ShareLacking(ranges, sub.PreviousValues, ts)
+		owed.fromStore = time.Duration(share * float64(tso.Sub(max(since, resolved), ts)))
+		delay += feedBytesPerByte*owed.fromStore + time.Duration(share*float64(shards.Count(ranges).Total))*storeReadPerShard
 	}
 	if since > ts || request.Scanning {
 		delay += s.config.PlacementSilence()

@@ -42,6 +42,7 @@ type Feed interface {
 	Now() uint64
 	Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.Watch
 	Coverage(set keys.Set, previousValues bool) (since, resolved uint64)
+	ShareLacking(set keys.Set, previousValues bool, ts uint64) float64
 	Count(set keys.Set) *fairfeedv1.ShardCounts
 	Load(set keys.Set) []*peerv1.LoadSample
 	ChangesPerSecond() float64

@@ -215,7 +215,11 @@ func TestMalformedLegIsRefused(t *testing.T) {
 type covering struct {
 	Feed
 	since, resolved uint64
+	// lacking is the share of its shards that begin as late as since.
+	lacking float64
 }
+
+func (c covering) ShareLacking(keys.Set, bool, uint64) float64 { return c.lacking }
 
 func (c covering) Coverage(keys.Set, bool) (since, resolved uint64) { return c.since, c.resolved }
 
@@ -228,15 +232,17 @@ func TestProbeSaysWhatALegWouldCost(t *testing.T) {
 	for name, c := range map[string]struct {
 		since, resolved, wantResolved uint64
 		scanning                      bool
+		lacking                       float64
 		wantDelay                     time.Duration
 	}{
 		"the log has it all":         {since: at(-9), resolved: at(2), wantResolved: at(2)},
 		"the feed has only begun":    {since: at(-9), wantResolved: at(0), wantDelay: coldStart},
-		"the keys are not followed":  {wantResolved: tso.Add(at(5), -coldStart), wantDelay: coldStart + feedBytesPerByte*5*time.Second + cutOff},
-		"the log starts too late":    {since: at(1), resolved: at(2), wantResolved: at(2), wantDelay: feedBytesPerByte*2*time.Second + cutOff},
+		"the keys are not followed":  {lacking: 1, wantResolved: tso.Add(at(5), -coldStart), wantDelay: coldStart + feedBytesPerByte*5*time.Second + cutOff},
+		"the log starts too late":    {since: at(1), lacking: 1, resolved: at(2), wantResolved: at(2), wantDelay: feedBytesPerByte*2*time.Second + cutOff},
+		"a few shards have gaps":     {since: at(1), lacking: 0.125, resolved: at(2), wantResolved: at(2), wantDelay: feedBytesPerByte*time.Second/4 + cutOff},
 		"a scan needs the placement": {since: at(-9), resolved: at(2), scanning: true, wantResolved: at(2), wantDelay: cutOff},
 	} {
-		f.config.Feed = covering{Feed: feed.New(feed.Config{Now: at(5)}), since: c.since, resolved: c.resolved}
+		f.config.Feed = covering{Feed: feed.New(feed.Config{Now: at(5)}), since: c.since, resolved: c.resolved, lacking: c.lacking}
 		got := catalogtest.Must(f.Probe(t.Context(), &pullerv1.Leg{Reader: reader, ProgressTs: at(0), Scanning: c.scanning}))
 		if got.ResolvedTs != c.wantResolved || got.DelayMs != uint64(c.wantDelay.Milliseconds()) {
 			t.Errorf("%s: it answered %v", name, got)
