@@ -178,7 +178,9 @@ func (j *judge) noSilentStall(c scenario.Check) report.Check {
 	return worst(j.accepted(c.Subs), float64(c.Within), atMost, "s with no progress and no true reason", func(t *Trace) finding {
 		causes, uncounted := j.causes(t, fullSlots), append(j.during(t, scenario.PauseConsumer), pullerDown...)
 		previous, statuses := Sample{At: t.Answered}, t.Statuses
-		var silent, longest float64
+		var silent float64
+		var longest finding
+		var said []string
 		for _, s := range t.Samples {
 			if previous.Live() || t.Error != "" && s.At > t.ErrorAt {
 				break
@@ -186,17 +188,20 @@ func (j *judge) noSilentStall(c scenario.Check) report.Check {
 			if !uncounted.contains(s.At) {
 				silent += s.At - previous.At
 			}
-			longest = max(longest, silent)
+			if silent > max(longest.value, float64(c.Within)) {
+				longest.failure = fmt.Sprintf("silent until %.1f s, and last said %q", s.At, said)
+			}
+			longest.value = max(longest.value, silent)
 			news := s.Rows > previous.Rows && !s.LacksOnlyRows || s.SnapshotRows > previous.SnapshotRows || s.Watermark > previous.Watermark
 			for ; len(statuses) > 0 && statuses[0].At <= s.At; statuses = statuses[1:] {
-				news = news || j.explains(statuses[0], causes)
+				news, said = news || j.explains(statuses[0], causes), statuses[0].Reasons
 			}
 			previous = s
 			if news {
 				silent = 0
 			}
 		}
-		return finding{value: longest}
+		return longest
 	})
 }
 
