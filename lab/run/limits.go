@@ -113,8 +113,27 @@ func (p *puller) limitLink(mbitS float64) [2]action {
 	return [2]action{swap, swap}
 }
 
-func (r *pullerRole) sampleLink(p *puller) {
-	sample, err := p.link.sample(r.now())
+// linkMeter returns what samples a puller's link, or nil if that has no limit. A puller
+// that has a machine to itself may be behind a limit that the lab did not set.
+func (r *pullerRole) linkMeter(p *puller) func(at float64) (judge.LinkSample, error) {
+	if p.link != nil {
+		return p.link.sample
+	}
+	if r.Of < r.scenario.MaxPullers() || r.Of == 1 {
+		return nil
+	}
+	uplink, _ := shaper.FindUplink() // With none, no claim about the link is confirmed.
+	if uplink == nil {
+		return nil
+	}
+	return func(at float64) (judge.LinkSample, error) {
+		in, out, err := uplink.Flows()
+		return judge.LinkSample{At: at, BytesPerS: uplink.BytesPerS, Flows: [2]shaper.Flow{in, out}}, err
+	}
+}
+
+func (r *pullerRole) sampleLink(p *puller, meter func(at float64) (judge.LinkSample, error)) {
+	sample, err := meter(r.now())
 	if err != nil {
 		r.abort(fmt.Errorf("measuring the link of %s: %w", p.name, err))
 	}

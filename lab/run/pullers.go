@@ -293,8 +293,8 @@ func (r *pullerRole) observe(ctx context.Context) {
 	for _, p := range r.mine() {
 		sampling.Go(func() { clock.Every(ctx, usageGap, func() { p.sampleUsage(r.now()) }) })
 		sampling.Go(func() { clock.Every(ctx, runtimeGap, func() { p.sampleRuntime(ctx, r.now()) }) })
-		if p.link != nil {
-			sampling.Go(func() { clock.Every(ctx, linkGap, func() { r.sampleLink(p) }) })
+		if meter := r.linkMeter(p); meter != nil {
+			sampling.Go(func() { clock.Every(ctx, linkGap, func() { r.sampleLink(p, meter) }) })
 		}
 	}
 }

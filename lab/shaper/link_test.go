@@ -66,7 +66,15 @@ func TestALinkLimitsDelaysAndCounts(t *testing.T) {
 				t.Errorf("transfer %d took %v; in %+v, out %+v, %v", i, took, in, out, err)
 			}
 		}
+		if uplink := must(FindUplink()); uplink.BytesPerS != mbitS*1e6/8 {
+			t.Errorf("found a limit of %v bytes a second", uplink.BytesPerS)
+		} else if in, out, err := uplink.Flows(); in.Bytes < size || out.Bytes < size || err != nil {
+			t.Errorf("the hub's end took in %+v and sent %+v: %v", in, out, err)
+		}
 		link.Close()
+		if uplink := must(FindUplink()); uplink != nil {
+			t.Errorf("found %+v, with no limit left", uplink)
+		}
 		if devices := must(net.Interfaces()); len(devices) != 1 {
 			t.Errorf("left behind: %v", devices)
 		}
