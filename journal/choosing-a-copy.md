@@ -35,3 +35,12 @@ One run each, on virtual machines that were 85 to 95% busy. The changes were mad
 | After | 0.5 s | Back under 1 s within 15 s of each fault, but for two stalls of a minute |
 
 Those two stalls were shards that went silent during their catch-up: see [silent-nodes.md](silent-nodes.md). [headroom.md](headroom.md#separate-machines) has the full size.
+
+## A gap in one shard
+
+"If the log lacks any of a backlog, all of it costs three times over" was right for one shard, and wrong for a slice. In `larkspur-faults.yaml` a puller loses a third of the nodes for 15 s, and in four of six full-size runs lag then reached 17 to 28 s.
+We first blamed the hosts, since three of those runs were short of CPU. The plot of the fourth showed that only streams over the range with real transaction clients had stalled, each some seconds after it had moved to the standby.
+
+Such clients invert a key's commits every few seconds, and each time the log has a gap in that one shard. The standby then quoted a read of all 40,000 shards of the slice, at 1 ms each. So the stream went back to the cut-off owner, and stayed, as it was now behind the gap.
+
+A gap is now priced by the share of the shards that have it. In the next run that fault cost 1.2 s. `TestProbeSaysWhatALegWouldCost` and `TestGapCountsForItsOwnShardOnly` hold the rule.

@@ -91,7 +91,31 @@ Its finished slices also go live and take spare capacity from the rest. A standb
 
 ## Results
 
-`tight-links.yaml` meets every goal, and is live after 78 to 151 s.
+On 8-core virtual machines as they came, at `4015201`. The cases have three seeds each, and the variants one run. Every row was right.
+
+| Case | Worst standing lag p99 | The newcomer is live after | Missed |
+|---|---|---|---|
+| `tight-links` | 0.53, 0.56 and 0.61 s | 116 to 128 s | The lag goal of 0.6 s, once |
+| `tight-links-lose-a-puller` | 0.27 to 0.53 s | 114 to 139 s | |
+| `tight-links-too-many` | 0.28 to 0.30 s | | See below |
+| `busy-store` | 1.3 to 1.4 s | 37 to 41 s | |
+| `stuttering-node` | 2.1 to 2.2 s | | |
+| `tombstone-catch-up`, `many-snapshots-at-once`, `snapshot-cut-from-placement` | 0.21 s at most | 22, 20 and 4 s | |
+
+| Variant in `overload/` | Lag p99 | Time to go live over what the spare capacity allows (the goal is 1.25) |
+|---|---|---|
+| `inbound-bound` | 0.30 s | 1.12 |
+| `wide-fan-out` | 0.35 s | 1.12 |
+| `thin-links` | 0.63 s | 1.24 |
+| `uneven-links` | **3.5 s**; under 1.4 s in the runs before | **1.32** |
+| `skewed-writes` | **0.78 s** | **1.46**, and 5 s late |
+| `long-round-trips` | 0.51 s | **1.96** |
+
+`tight-cpu`, `slow-machine`, `false-pressure`, `links-shrink` and `starvation.yaml` pass. In earlier runs of that day `tight-links` took 1.14 to 1.81 times what the spare capacity allows.
+
+`tight-links-too-many` failed `no_silent_stall` in all eight runs on links made outside the lab. The youngest newcomers got nothing for up to 139 s, as the order of sacrifice says, and blamed the outbound links.
+Those carried about 88% of their limit over the whole run, but the lab had no record of a link that it had not made, so it could not confirm the reason. It now reads the limit and the counters from the kernel.
+On one slow machine the oldest newcomer was live only after 228 s, against a bound of 200; it took 113 to 137 s in four other runs.
 
 ## Separate machines
 
