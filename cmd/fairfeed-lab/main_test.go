@@ -109,6 +109,14 @@ func TestEveryEventIsPlayed(t *testing.T) {
 	lab(t, 0, "run", "testdata/every-event.yaml", "--only", untimed)
 }
 
+// The pause leaves a call of the handover unanswered when placement is killed.
+func TestAGracefulRestartOutlivesPlacement(t *testing.T) {
+	lab(t, 0, "run", "testdata/tiny.yaml", "--only", "safety,drained", "--set", `timeline=[
+		{at_s: 0.5, do: rolling_restart, nodes: [0, 1], step_s: 2, down_s: 0.3},
+		{at_s: 0.7, do: pause_placement, for_s: 1},
+		{at_s: 1.2, do: kill_placement, for_s: 0.6}]`)
+}
+
 func TestPullersBehindLimitedLinks(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "links.json")
 	out, err := labCommand(t, "run", "testdata/tiny.yaml", "--report", path, "--set", "pullers={count: 2, link_mbit_s: [50, 20], pinned_cores: 1}",

@@ -7,6 +7,9 @@ import (
 	"runtime"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/fairfeed/fairfeed/lab/judge"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 	"github.com/fairfeed/fairfeed/lab/scenario"
@@ -67,12 +70,21 @@ func (r *storeRole) plan(e scenario.Event) {
 func (r *storeRole) planGracefulRestart(e scenario.Event, n int, at scenario.Seconds) {
 	const handover = time.Second
 	node, back := r.nodes[n], at+scenario.Seconds(handover.Seconds())+e.Down
+	// A handover that the loss of placement cuts short goes on with the leaders that are left.
+	handOver := func(ctx context.Context, move func(context.Context, int, time.Duration) error) error {
+		for {
+			err := move(ctx, n, handover)
+			if status.Code(err) != codes.Unavailable {
+				return err
+			}
+		}
+	}
 	r.schedule.add(e, at, node.name, func(ctx context.Context) error {
 		defer node.kill()
-		return r.store.HandOff(ctx, n, handover)
+		return handOver(ctx, r.store.HandOff)
 	})
 	r.schedule.add(e, back, node.name, node.start)
-	r.schedule.add(e, back, node.name, func(ctx context.Context) error { return r.store.TakeBack(ctx, n, handover) })
+	r.schedule.add(e, back, node.name, func(ctx context.Context) error { return handOver(ctx, r.store.TakeBack) })
 }
 
 func (*storeRole) observe(context.Context) {}
