@@ -43,4 +43,4 @@ We first blamed the hosts, since three of those runs were short of CPU. The plot
 
 Such clients invert a key's commits every few seconds, and each time the log has a gap in that one shard. The standby then quoted a read of all 40,000 shards of the slice, at 1 ms each. So the stream went back to the cut-off owner, and stayed, as it was now behind the gap.
 
-A gap is now priced by the share of the shards that have it. In the next run that fault cost 1.2 s. `TestProbeSaysWhatALegWouldCost` and `TestGapCountsForItsOwnShardOnly` hold the rule.
+A gap is now priced by the share of the shards that have it. In the next run that fault cost 1.2 s. That the other three runs had this cause is an inference. `TestProbeSaysWhatALegWouldCost` and `TestGapCountsForItsOwnShardOnly` hold the rule.

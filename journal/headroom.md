@@ -115,7 +115,7 @@ On 8-core virtual machines as they came, at `4015201`. The cases have three seed
 
 `tight-links-too-many` failed `no_silent_stall` in all eight runs on links made outside the lab. The youngest newcomers got nothing for up to 139 s, as the order of sacrifice says, and blamed the outbound links.
 Those carried about 88% of their limit over the whole run, but the lab had no record of a link that it had not made, so it could not confirm the reason. It now reads the limit and the counters from the kernel.
-On one slow machine the oldest newcomer was live only after 228 s, against a bound of 200; it took 113 to 137 s in four other runs.
+Two of three seeds then passed, with the oldest newcomer live after 91 and 93 s. The third had the slowest machine: it was live after 210 s, against a bound of 200, and for 16 s blamed a link that was not full.
 
 ## Separate machines
 
