@@ -29,7 +29,7 @@ func (p *Puller) collectGarbage(ctx context.Context) {
 		metrics.Read(heap)
 		live, used, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		p.hugePages.follow(goal)
-		log, _ := p.log.Size()
+		log := p.log.HeapBytes()
 		if live != last.live {
 			last = collection{live: live, log: uint64(log)}
 		}

@@ -141,6 +141,13 @@ func (l *Log) Size() (memoryBytes, diskBytes int64) {
 	return l.mu.memoryBytes, l.mu.diskBytes
 }
 
+// HeapBytes returns its memory, with the spare blocks that outlast a backlog for a while.
+func (l *Log) HeapBytes() int64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mu.memoryBytes + l.mu.spareBytes
+}
+
 // DiskError returns why the disk has lately failed, been full or been too slow, or nil. Reaching its limit is no failure.
 func (l *Log) DiskError() error {
 	l.mu.RLock()

@@ -413,6 +413,9 @@ func TestBlockIsReusedOnlyOnceItsBatchesAreRecycled(t *testing.T) {
 			t.Fatal("a batch was overwritten before it was recycled")
 		}
 		first.Recycle()
+		if changes, _ := l.Size(); l.HeapBytes() <= changes {
+			t.Fatal("a spare block is not counted")
+		}
 		if _, third := next(3); &third.Changes[0] != &first.Changes[0] {
 			t.Fatal("a recycled block's memory was not reused")
 		}
