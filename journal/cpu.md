@@ -6,6 +6,22 @@ Larkspur cost its three pullers 1,185 CPU seconds, and the goal was 600. One pul
 
 Shares below are of `perf` profiles, with the kernel. A machine's speed varied by a fifth between runs, so totals are given beside the store's CPU in the same run, which did not change.
 
+**The goal was missed.** These are whole runs of `larkspur.yaml`, in turn on one 32-core machine. Each build ran with its own lab, since the Go client's protocol has changed.
+In a run marked † the host withheld over 50 core-seconds; in the first, 748.
+
+| | `1092ed5` | `92e84f1` |
+|---|---|---|
+| Pullers' CPU | 1,400†, 1,302†, 1,289 s | 1,239†, 1,216†, 1,161 s |
+| The store's CPU | 1,639†, 1,490†, 1,395 s | 1,515†, 1,488†, 1,389 s |
+| Lag p99 | 2.63†, 0.52†, 0.51 s | 0.51†, 0.50†, 0.51 s |
+| Row latency p99 | 1,163†, 52†, 28 ms | 31†, 33†, 26 ms |
+| Go-live, over the floor | 1.34†, 1.14†, 1.10 | 1.10†, 1.10†, 1.08 |
+| Cold start | 18.2†, 7.9†, 6.3 s | **10.8†, 9.9†, 9.7 s** |
+
+So the gain is 7 to 10%, and the cold start is slower, which was not traced.
+Against [`baseline`](baseline.md) on one lab, with one puller of eight cores, every consumer through the gateway and one run each: 691 s against 725, lag p99 0.52 s against 0.71,
+rows in 38 ms against 67, go-live 1.17 against 1.23, and 4.9 GiB against 3.6.
+
 ## The roofline
 
 What a whole run of 180 s must do, at the prices that these 32-core virtual machines charge. It is arithmetic on measured prices.
