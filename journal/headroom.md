@@ -111,6 +111,9 @@ On 8-core virtual machines as they came, at `4015201`. The cases have three seed
 | `skewed-writes` | **0.78 s** | **1.46**, and 5 s late |
 | `long-round-trips` | 0.51 s | **1.96** |
 
+The same three seeds and machines again, after [the price of a gap](choosing-a-copy.md#a-gap-in-one-shard) changed, gave `tight-links` 0.54, **0.74** and **0.61** s, and 99, 142 and **191** s. So it passed three runs of six.
+The slow go-live had been seen once before that change, and is not explained.
+
 `tight-cpu`, `slow-machine`, `false-pressure`, `links-shrink` and `starvation.yaml` pass. In earlier runs of that day `tight-links` took 1.14 to 1.81 times what the spare capacity allows.
 
 `tight-links-too-many` failed `no_silent_stall` in all eight runs on links made outside the lab. The youngest newcomers got nothing for up to 139 s, as the order of sacrifice says, and blamed the outbound links.
