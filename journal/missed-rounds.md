@@ -47,3 +47,5 @@ A cold start still begins two or three intervals behind.
 
 The cost that is weighed is the catch-up alone, and not the wait for a slot. After a failover on a real TiKV every shard misses a round, so each with a quick catch-up goes through the queue twice.
 That loses if the queue is longer than an interval. It was not measured: the stand-in's failovers were run without `late_first_listing`.
+
+It was suspected when a frozen node came to cost 4.3 to 4.8 s in `larkspur-faults.yaml`, where the goal is 4.5. With the second registration turned off, two runs cut to 120 s gave 5.77 and 4.01 s, so that miss does not need it.
