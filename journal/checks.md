@@ -187,3 +187,62 @@ The check is now on p99, which forgives three samples. A puller that misses a ro
 A heartbeat could then still settle which flush came last (`03c8417`). Since that fix, 23 runs have been right, seed 191 among them.
 
 That was weak evidence, and there were two more wrong answers. See [pipelined.md](pipelined.md).
+
+## Sinks in the history check
+
+Read afresh, the manual made one large set of promises that the check left out: those of sinks. The `sinks` extra now judges a webhook, Kafka and files by what their readers hold.
+Besides the faults planted in records, three were planted in real pullers:
+
+| Planted | Result |
+|---|---|
+| A sink writes no `clear` | Caught in all three destinations |
+| It drops the transactions of one timestamp in 101, or in 1,009 | Caught in all three. One of the two runs with 1,009 passed; we did not count whether it had dropped any |
+| It acknowledges before it flushes | **Missed**, in its one run. That shows only if its process dies between the two |
+
+The extra had two faults of its own at first. Its webhook refused the trial request of a create, and it took a sink's present position for the one whose history had gone.
+
+## The last round
+
+Every run had an 8-core machine, shared by two seeds of the history check or four of a campaign. Rounds on earlier builds found these:
+
+| Found | By | Whose fault | Now |
+|---|---|---|---|
+| A rolling stream ended with `OUT_OF_RANGE`, though the log had taken it 11 s past the safepoint | History seeds 7019 and 7029 | The product's | Mended in `e967bac` |
+| Keys that were added for their changes only were scanned | History seed 7010 | The product's | Mended in `24fb5ad` |
+| A true claim of overload failed, since another clause named a silent puller | The overload campaign's 1025 and 1033 | The judge's | Each clause is judged by itself, so a false claim cannot borrow an address either |
+| Resident memory doubled, since the log's spare blocks outlived the collection that follows a backlog | The soak | The product's | Mended in `fd49b62` |
+| With `--heavy-bytes 262144`, a flapping consumer of 64 MiB pullers never caught up | History seeds 7222 and 7228, of ten | A known limit | Unchanged |
+
+These ran on `92e84f1`, unless they say otherwise. No run lost a row or gave a wrong one.
+
+| Run | Result |
+|---|---|
+| `history --extras all --seeds 9000-9099` | All pass: 462,321 transactions, 28 million rows and 23,714 faults. Five took over 30 s to be fresh, and the slowest 55 s |
+| The same, 9200-9223, on `4ba2bf9` | 23 pass. **9209 broke `fenced`** |
+| Pullers built with `-race`: history seeds 9100-9109, and the overload campaign's 2201-2212 | No race. The ten pass. Of the twelve, seven fail `retry_rate`, and three of those freshness |
+| `campaign scenarios/overload/campaign.yaml --seeds 2001-2200` | **48 pass.** 98 fail only `retry_rate`. In all, 140 fail that, 48 freshness, 21 the drain, 6 `no_silent_stall` and 3 `over_capacity` |
+| The same, 2301-2340, on `4ba2bf9` | **11 pass.** 28 fail `retry_rate`, 6 freshness, 2 the drain and 2 `over_capacity` |
+| `campaign --seeds 2001-2040` | **29 pass.** 11 fail freshness, 5 of them the drain, and one `no_silent_stall` |
+| `campaign --seeds 80` | **Fails** freshness and the drain |
+| History seeds 100, 60018 and 90021, as [first played](small-pullers.md#the-seeds-that-were-left-unexplained), with `--extras none` | All pass. 90021 was fresh after 56 s, and the others only once the writers had stopped |
+| The same three with the default extras, which about double the subscriptions | **All break `delivered`**, and nothing else |
+
+No check was changed for these failures:
+
+- **`retry_rate`** allows one registration in 5 s behind a transaction. In all 38 cases that we traced, the two came on different streams. History reads have their own, and a restarted puller cannot know of the first.
+  So the clause is wrong among random faults, and fails on `49b2120` too. Counting only within a stream would hide a puller that reconnects in a loop, and we found no replacement as strict.
+- **Freshness.** In six late seeds we logged every use of a slot. One or two nodes did nearly all the work, and the busiest was 84 to 91% busy from about the last fault to the last page.
+  So the store's speed accounts for most of the time, but not all: a seed that misses by a second or two might have passed. Of seeds 1001-1020, 14 were late on `49b2120`, and 9 on `c8a12d1`.
+- **False reasons** are the product's. On earlier builds a scan that waited for slots blamed a puller's memory or links. We did not trace the cases that are left.
+- **Seed 9209.** A peek's connection reopened within a second of a delete and an import. A peek has no session, and its position was of the imported generation, so it read on, correctly.
+  The manual allows such a position, and also says that a delete ends a stream. We left the check demanding the latter.
+
+### The soak
+
+`flat` was not changed. It counts the warm-up, but what it caught here was real.
+
+| Build | `flat`, bound 1.2 | Peak resident, GiB |
+|---|---|---|
+| `c8a12d1` | 1.145 | 0.37 |
+| `24fb5ad`, which reuses the log's blocks | **1.342** | 0.73 |
+| `92e84f1`, on two machines | **1.470** and **1.551** | 0.73 in both |
