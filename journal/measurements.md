@@ -242,3 +242,16 @@ or outlast the check's patience and break `delivered`. These have done so on fou
 
 With `--extras all`, 77 of 78 new seeds passed at `b953177`, on 8-core machines. Some even seeds were still not fresh after two minutes, and 5026 broke `delivered`.
 On earlier builds, so have 2036, 4056 and `--seed 412 --fault-gap 700ms`.
+
+## Locks that a lost node strands
+
+In `larkspur-faults.yaml`, a frozen node may cost 4.5 s. `1092ed5` takes 3.9 to 4.1 s. Seven full runs from `d75a2ff` to `b45ad9f` took 4.3 to 6.3 s, and five of them missed; in most, other work or the host took some of the CPU.
+One miss, of 4.8 s, came on a quiet machine on which `1092ed5` had just taken 4.1 s. So it is a regression, and we have not found its cause.
+
+In the three plots that we read, most streams are back near 1 s after about 4 s. Those over the range with real transaction clients stay at 3.5 s for the whole freeze, which is a lock's 3 s of life and a sweep. Every miss is a spike of about a second on that plateau.
+
+| Suspect | Evidence |
+|---|---|
+| The second registration after [a missed round](missed-rounds.md) | Ruled out: without it, two shortened runs took 5.8 and 4.0 s |
+| A first try at a lock has 250 ms for a slot, a route, a connection and the call, and a second waits for the next sweep | Three of the runs that missed logged such a time-out, and one did not. Not tried: leaving the wait for a slot out of the 250 ms |
+| Locks are reported by the sweep once they are 3 s old. `1092ed5` set a timer for each transaction's expiry | Not tried |
