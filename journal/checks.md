@@ -210,7 +210,7 @@ Every run had an 8-core machine, shared by two seeds of the history check or fou
 | A rolling stream ended with `OUT_OF_RANGE`, though the log had taken it 11 s past the safepoint | History seeds 7019 and 7029 | The product's | Mended in `e967bac` |
 | Keys that were added for their changes only were scanned | History seed 7010 | The product's | Mended in `24fb5ad` |
 | A true claim of overload failed, since another clause named a silent puller | The overload campaign's 1025 and 1033 | The judge's | Each clause is judged by itself, so a false claim cannot borrow an address either |
-| Resident memory doubled, since the log's spare blocks outlived the collection that follows a backlog | The soak | The product's | Mended in `fd49b62` |
+| Resident memory doubled, since the log's spare blocks outlived the collection that follows a backlog | The soak | The product's | [Only partly mended](#the-soak) |
 | With `--heavy-bytes 262144`, a flapping consumer of 64 MiB pullers never caught up | History seeds 7222 and 7228, of ten | A known limit | Unchanged |
 
 These ran on `92e84f1`, unless they say otherwise. No run lost a row or gave a wrong one.
@@ -246,3 +246,7 @@ No check was changed for these failures:
 | `c8a12d1` | 1.145 | 0.37 |
 | `24fb5ad`, which reuses the log's blocks | **1.342** | 0.73 |
 | `92e84f1`, on two machines | **1.470** and **1.551** | 0.73 in both |
+| The same, counting spare blocks in deciding when to collect, as `fd49b62` does | **1.286** and 1.189 | 0.73 and 0.64 |
+
+**The soak has not passed twice running.** Every other check held in all six runs. We took the last change for a cure, since no puller had passed 381 MiB after seven minutes.
+But the peaks came back later, so the spares are not the whole cause, or counting them is not enough. `fd49b62` itself was not soaked.
