@@ -10,13 +10,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// provisionalTTL bounds what a puller that dies in mid-acceptance leaves behind:
-// its GC hold expires, and its chunks are swept.
-const provisionalTTL = gchold.MaxProvisionalTTL
+// provisionalTTL is when the GC hold and the chunks of a puller that died in mid-acceptance are swept.
+const provisionalTTL = 10 * time.Minute
 
 var errTooSlow = status.Errorf(codes.Unavailable, "storing the subscription took more than %s; try again", provisionalTTL)
 
@@ -33,7 +31,7 @@ type acceptance struct {
 	positions, replaces Progress
 	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.
 	prepare func(now uint64) error
-	// upload is the revision of the marker on the chunks, if there are any.
+	// upload is the revision of the marker by which the hold and the chunks are swept, unless a is published.
 	upload int64
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
 	tombstone int64
@@ -72,7 +70,7 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
 	if latest := slices.Max(needed); latest > now {
 		return inFuture(latest, now)
 	}
-	if err = c.placeHold(ctx, now, slices.Min(needed)); err == nil {
+	if err = c.placeHold(ctx, a, slices.Min(needed)); err == nil {
 		err = c.upload(ctx, a)
 	}
 	if err != nil {
@@ -147,24 +145,25 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	return c.cachedAs(sub), nil
 }
 
-// abandon undoes stage. What it cannot undo expires.
+// abandon undoes stage. What it cannot undo is swept.
 func (c *Catalog) abandon(ctx context.Context, a *acceptance) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	c.tryRelease(ctx, a.head.AcceptTs)
 	if a.upload == 0 {
 		return
 	}
-	if err := c.dropUpload(ctx, a.head.AcceptTs); err != nil {
+	acceptTS := a.head.AcceptTs
+	c.tryRelease(ctx, acceptTS)
+	if err := c.dropUpload(ctx, acceptTS, retireHoldOp(acceptTS, acceptTS)); err != nil {
 		c.logger.Warn("cannot delete unused ranges yet", "subscription", a.name, "error", err)
 	}
 }
 
-// dropUpload deletes chunks, unless a head has claimed them.
-func (c *Catalog) dropUpload(ctx context.Context, acceptTS uint64) error {
+// dropUpload deletes chunks and runs ops, unless a head has claimed them.
+func (c *Catalog) dropUpload(ctx context.Context, acceptTS uint64, ops ...clientv3.Op) error {
 	marker := uploadKey(acceptTS)
 	_, err := c.commit(ctx, conditions(clientv3.Compare(clientv3.ModRevision(marker), ">", 0)),
-		clientv3.OpDelete(marker), clientv3.OpDelete(chunksPrefix(acceptTS), clientv3.WithPrefix()))
+		append(ops, clientv3.OpDelete(marker), clientv3.OpDelete(chunksPrefix(acceptTS), clientv3.WithPrefix()))...)
 	return err
 }
 

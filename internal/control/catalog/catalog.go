@@ -61,6 +61,7 @@ type Catalog struct {
 	holds   *gchold.Holds
 	logger  *slog.Logger
 	writes  *writeQueue
+	returns returns
 	etcdTLS *tls.Config
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
@@ -107,6 +108,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { c.follow(ctx) })
 	group.Go(func() { c.followQuota(ctx) })
+	group.Go(func() { c.storeReturns(ctx) })
 	c.commitWrites(ctx)
 	group.Wait()
 	return context.Cause(c.readable)

@@ -27,7 +27,7 @@ import (
 //	live/subscriptions/NAME/head        Head
 //	live/subscriptions/NAME/part/N      Progress; absent until the first acknowledgement
 //	shapes/ACCEPT_TS/N                  a chunk of a large Shape
-//	uploads/ACCEPT_TS                   these chunks have no Head yet
+//	uploads/ACCEPT_TS                   this GC hold and these chunks have no Head yet
 //	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //	tombstones/NAME                     Tombstone
 //

@@ -61,7 +61,7 @@ func TestStoredFormat(t *testing.T) {
 	}
 	orders := old.Cached("orders")
 	expiry := func(c *Catalog) uint64 {
-		return c.holds.KeptUntil(c.entry("orders").need(), &catalogv1.Hold{ExpireTs: math.MaxUint64}, 0)
+		return c.holds.KeptUntil(c.entry("orders").need(), &catalogv1.Hold{ExpireTs: math.MaxUint64})
 	}
 	if !reflect.DeepEqual(orders.Census, census) || old.ScanCap() != 4 || old.Cached("wide").Failure != "history is gone" ||
 		expiry(old) != expiry(w.Catalog) {

@@ -19,7 +19,7 @@ import (
 // Hold returns until when the store holds the history that sub needs, if it does at the store's time now.
 func (c *Catalog) Hold(sub *Subscription, now uint64) (until time.Time, kept bool) {
 	placed, _ := c.placedHold()
-	expiry := c.holds.KeptUntil(entry{sub: sub, progress: c.Progress(sub)}.need(), placed, now)
+	expiry := c.holds.KeptUntil(entry{sub: sub, progress: c.Progress(sub)}.need(), placed)
 	return tso.Time(expiry), expiry > now && sub.Failure == ""
 }
 
@@ -31,19 +31,15 @@ func (c *Catalog) CollectorLifetime() time.Duration {
 // LongestHold returns how long the history above a fresh timestamp can be kept.
 func (c *Catalog) LongestHold() time.Duration { return c.holds.Longest(holdLedger{c}.Placed()) }
 
-// NoteReturn renews the hold for a consumer that is back at the store's time now, and needs
-// time to catch up. It writes in the background, and only after a long absence.
-func (c *Catalog) NoteReturn(sub *Subscription, part uint32, now uint64) {
-	progress := c.Progress(sub)[part]
-	if tso.Sub(now, progress.advanceTS) > c.HoldTTL()/8 {
-		progress.advanceTS = now
-		c.writes.offer(progressWrite(sub, int(part), progress))
-	}
-}
-
 // placeHold places an acceptance's provisional hold, and checks that it came in time: the store does not say so itself.
-func (c *Catalog) placeHold(ctx context.Context, acceptTS, ts uint64) error {
-	lowest, err := c.holds.Place(ctx, acceptTS, ts, c.holds.ProvisionalTTL())
+// The hold lasts as long as the reply will promise, since no keeper may run after it. So it is marked for sweeping first.
+func (c *Catalog) placeHold(ctx context.Context, a *acceptance, ts uint64) error {
+	marked, err := c.commit(ctx, nil, clientv3.OpPut(uploadKey(a.head.AcceptTs), ""))
+	if err != nil {
+		return err
+	}
+	a.upload = marked.Header.Revision
+	lowest, err := c.holds.Place(ctx, a.head.AcceptTs, ts, c.holds.TTL())
 	if err != nil {
 		return err
 	}
@@ -57,7 +53,7 @@ func (c *Catalog) placeHold(ctx context.Context, acceptTS, ts uint64) error {
 	return nil
 }
 
-// tryRelease releases a hold that will be swept or soon expire anyway.
+// tryRelease releases a hold that will be swept anyway.
 func (c *Catalog) tryRelease(ctx context.Context, id uint64) {
 	if err := c.holds.Release(ctx, id); err != nil {
 		c.logger.Warn("cannot release a GC hold yet", "hold", gchold.Name(id), "error", err)

@@ -316,3 +316,72 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 		t.Errorf("etcd has %d records, want the meta and the hold's alone", records)
 	}
 }
+
+func TestNewSubscriptionIsHeldAsPromisedThoughNoKeeperEverRuns(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	w.wantPromise(sub, DefaultHoldTTL)
+	w.fake.Advance(DefaultHoldTTL - time.Hour)
+	w.wantHeld(sub.StartTS)
+	w.wantPromise(sub, time.Hour)
+
+	acked := w.fake.Advance(0)
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, acked)))
+	w.lead(newUpkeep(w.Catalog), 0)
+	w.wantHeld(acked)
+}
+
+func TestHoldOfAFailedCreateIsSweptThoughItArrivesLate(t *testing.T) {
+	w := newWorld(t)
+	land := w.fake.DelayNextHold()
+	request := spec("orders", 1, span("a", "z"))
+	err := w.stage(w.ctx, &acceptance{
+		name: "orders", shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
+		head: &catalogv1.Head{Spec: request.Options, Sessions: []uint64{0}},
+	})
+	wantError(t, err, codes.Unavailable, "did not answer")
+	land()
+	w.lead(newUpkeep(w.Catalog), 2*retireGrace)
+	w.wantHeld()
+}
+
+func TestEveryReturnRenewsTheHoldThoughOtherPartsAreTakenOverMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 2, span("a", "z"))
+	// This puller has not heard of the second takeover when it first writes.
+	first := must(w.TakeOver(w.ctx, "orders", 0, nil))
+	behind := w.deaf()
+	must(w.TakeOver(w.ctx, "orders", 1, nil))
+	now := w.fake.Advance(time.Hour)
+	behind.NoteReturn(first, 0, now)
+	check(t, behind.commitBatch(w.ctx, behind.writes.takeBatch()))
+
+	catalogtest.Background(t, behind.Run)
+	for deadline := time.Now().Add(time.Minute); w.Progress(first)[0].advanceTS != now; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the return was never stored")
+		}
+	}
+}
+
+func TestAnotherPullerKeepsTheHoldWhileTheChosenOneCannot(t *testing.T) {
+	w := newWorld(t)
+	sub, chosen, other := w.consume("orders"), newUpkeep(w.Catalog), newUpkeep(w.Catalog)
+	rounds := func(chosenRuns bool) (acked uint64) {
+		for range 5 {
+			acked = w.fake.Advance(gchold.RenewInterval)
+			check(t, w.Ack(w.ctx, "orders", token(sub, 0, acked)))
+			if chosenRuns {
+				w.lead(chosen, 0)
+			}
+			check(t, other.round(w.ctx, false))
+		}
+		return acked
+	}
+	for _, chosenRuns := range []bool{true, false, true} {
+		w.wantHeld(rounds(chosenRuns))
+		if other.keeper.Leads() == chosenRuns {
+			t.Fatalf("the chosen puller runs: %t, and the other leads: %t", chosenRuns, other.keeper.Leads())
+		}
+	}
+}

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	roundInterval = time.Second
+	maxRoundInterval = time.Second
 	// A round changes at most roundCalls failures, and sweeps as many markers of each kind.
 	roundCalls  = 1000
 	concurrency = 16
@@ -34,17 +34,26 @@ const (
 type upkeep struct {
 	*Catalog
 	keeper *gchold.Keeper
+	// The record of the hold has had seenRevision since the store's time seenAt.
+	seenRevision int64
+	seenAt       uint64
 }
 
-func newUpkeep(c *Catalog) *upkeep { return &upkeep{c, gchold.NewKeeper(c.holds, holdLedger{c})} }
+func newUpkeep(c *Catalog) *upkeep {
+	return &upkeep{Catalog: c, keeper: gchold.NewKeeper(c.holds, holdLedger{c})}
+}
 
-// RunUpkeep keeps the cluster's GC hold and every subscription's failure up to date whenever
-// leading reports true. Two leaders at once do no harm. It returns nil when ctx ends.
-func (c *Catalog) RunUpkeep(ctx context.Context, leading func() bool) error {
+func (c *Catalog) roundInterval() time.Duration {
+	return min(maxRoundInterval, max(c.HoldTTL()/8, maxRoundInterval/10))
+}
+
+// RunUpkeep keeps the cluster's GC hold and every subscription's failure up to date while chosen reports
+// true, or while the chosen puller does not. Two leaders at once do no harm. It returns nil when ctx ends.
+func (c *Catalog) RunUpkeep(ctx context.Context, chosen func() bool) error {
 	u := newUpkeep(c)
 	failing := false
-	for wait.Sleep(ctx, min(roundInterval, max(c.HoldTTL()/8, roundInterval/10))) {
-		err := u.round(ctx, leading())
+	for wait.Sleep(ctx, c.roundInterval()) {
+		err := u.round(ctx, chosen())
 		if err != nil && !failing && ctx.Err() == nil {
 			c.logger.Warn("cannot maintain GC holds; retrying", "error", err)
 		}
@@ -53,13 +62,17 @@ func (c *Catalog) RunUpkeep(ctx context.Context, leading func() bool) error {
 	return nil
 }
 
-func (u *upkeep) round(ctx context.Context, leading bool) error {
-	if err := u.keeper.StepDown(ctx); err != nil || !leading {
+func (u *upkeep) round(ctx context.Context, chosen bool) error {
+	if err := u.keeper.StepDown(ctx); err != nil {
 		return err
 	}
 	now, err := u.Now(ctx)
 	if err != nil {
+		u.seenAt = 0 // The leader may be no better off.
 		return err
+	}
+	if !chosen && !u.keeper.Leads() && !u.keeper.Neglected(now, u.unrenewedFor(now)) {
+		return nil
 	}
 	safepoint, err := u.safepoint(ctx)
 	if err != nil {
@@ -68,6 +81,14 @@ func (u *upkeep) round(ctx context.Context, leading bool) error {
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
 	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
 	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now))
+}
+
+// unrenewedFor returns for how long this puller has seen the record of the hold go unwritten.
+func (u *upkeep) unrenewedFor(now uint64) time.Duration {
+	if _, revision := u.placedHold(); revision != u.seenRevision || u.seenAt == 0 {
+		u.seenRevision, u.seenAt = revision, now
+	}
+	return tso.Sub(now, u.seenAt)
 }
 
 func (u *upkeep) updateFailures(ctx context.Context, stale []entry) error {
@@ -90,6 +111,9 @@ func (u *upkeep) sweep(ctx context.Context, now uint64) error {
 			return err
 		}),
 		u.sweepMarkers(ctx, uploadsPrefix, tso.Add(now, -provisionalTTL), func(ctx context.Context, _ string, acceptTS uint64) error {
+			if err := u.holds.Release(ctx, acceptTS); err != nil {
+				return err
+			}
 			return u.dropUpload(ctx, acceptTS)
 		}))
 }

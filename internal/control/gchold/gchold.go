@@ -3,7 +3,7 @@
 // The store collects old versions of its rows, but not those above a GC hold. There are two kinds:
 //
 //   - The cluster's hold stands at the lowest position that has not expired. One puller moves it, with a Keeper.
-//   - A new subscription, or a seek, places a short hold of its own, until the cluster's covers it.
+//   - A new subscription, or a seek, places a provisional hold of its own, until the cluster's covers it.
 //
 // Each hold is named by a timestamp that nobody else has. All times are the store's.
 package gchold

@@ -93,6 +93,19 @@ func (k *Keeper) StepDown(ctx context.Context) error {
 	return nil
 }
 
+// Leads reports whether this puller's term stood at the last StepDown.
+func (k *Keeper) Leads() bool { return k.term.id != 0 }
+
+// Neglected reports whether the leader has failed to move or renew the hold, if its record has not been written for so long.
+// A leader that reaches etcd and not the store stays a member, and nothing else would replace it.
+func (k *Keeper) Neglected(now uint64, unwritten time.Duration) bool {
+	if unwritten < 2*k.holds.RenewEvery() {
+		return false
+	}
+	needed, _ := k.lowestNeeded(k.ledger.Needs(), now, 0)
+	return needed != 0 || k.ledger.Placed().Ts != 0
+}
+
 // Lead is the leader's part of a round. It begins a term if need be, and moves or renews the hold when that is due.
 func (k *Keeper) Lead(ctx context.Context, now, safepoint uint64) error {
 	if k.term.id == 0 {
@@ -166,7 +179,7 @@ func (k *Keeper) endTerm() {
 // unreleased returns the acceptances that may still have a hold of their own. Those are the recent
 // ones, or all of them until the cluster's hold is the sole one: catalog format 1 kept a hold for each.
 func (k *Keeper) unreleased(needs []Need, now uint64, sole bool) (acceptances []uint64) {
-	mayStand := func(acceptTS uint64) bool { return !sole || tso.Sub(now, acceptTS) < k.holds.ProvisionalTTL() }
+	mayStand := func(acceptTS uint64) bool { return !sole || tso.Sub(now, acceptTS) < k.holds.ttl }
 	maps.DeleteFunc(k.released, func(acceptTS uint64, _ bool) bool { return !mayStand(acceptTS) })
 	for _, need := range needs {
 		if mayStand(need.AcceptTS) && !k.released[need.AcceptTS] {
@@ -201,7 +214,7 @@ func (k *Keeper) isDue(placed, next *catalogv1.Hold, now uint64) bool {
 	case next.Ts == 0:
 		return false
 	}
-	return tso.Sub(now, k.term.placedAt) >= min(interval, k.holds.ttl/8)
+	return tso.Sub(now, k.term.placedAt) >= min(interval, k.holds.RenewEvery())
 }
 
 // place writes the term's hold. If the store says that it is too late for some positions, it holds the rest.

@@ -8,9 +8,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// MaxProvisionalTTL bounds the hold that a puller leaves behind if it dies while it accepts a subscription.
-const MaxProvisionalTTL = 10 * time.Minute
-
 // Position is one part's acknowledged position, as far as holds are concerned.
 type Position struct {
 	// TS is the timestamp above which the part needs history.
@@ -33,8 +30,8 @@ func (h *Holds) TTL() time.Duration { return h.ttl }
 // MaxAge bounds the age of a held position: one TTL for its consumer to be away, and one to catch up.
 func (h *Holds) MaxAge() time.Duration { return 2 * h.ttl }
 
-// ProvisionalTTL returns the lifetime of the hold that an acceptance places for itself.
-func (h *Holds) ProvisionalTTL() time.Duration { return min(MaxProvisionalTTL, h.ttl) }
+// RenewEvery returns the longest time between two writes of the cluster's hold, while there is one.
+func (h *Holds) RenewEvery() time.Duration { return min(RenewInterval, h.ttl/8) }
 
 // expiry returns when a position stops counting towards the cluster's hold.
 func (h *Holds) expiry(need Need, p Position) uint64 {
@@ -44,7 +41,7 @@ func (h *Holds) expiry(need Need, p Position) uint64 {
 // KeptUntil returns the timestamp until which the store keeps all that need asks for. It promises
 // no more than placed, the record of the cluster's hold, shows to have been done, and nothing
 // if the collector ignores holds.
-func (h *Holds) KeptUntil(need Need, placed *catalogv1.Hold, now uint64) uint64 {
+func (h *Holds) KeptUntil(need Need, placed *catalogv1.Hold) uint64 {
 	if CollectorLifetime(placed) > 0 {
 		return 0
 	}
@@ -52,13 +49,9 @@ func (h *Holds) KeptUntil(need Need, placed *catalogv1.Hold, now uint64) uint64 
 	for _, p := range need.Positions {
 		expiry, slowest = min(expiry, h.expiry(need, p)), min(slowest, p.TS)
 	}
-	var vouched uint64
+	vouched := tso.Add(need.AcceptTS, h.ttl) // The provisional hold stands until the cluster's covers it.
 	if placed.Ts <= slowest {
-		vouched = placed.ExpireTs
-	}
-	if tso.Sub(now, need.AcceptTS) < h.ProvisionalTTL() {
-		// The provisional hold stands, and the keeper is about to take over from it.
-		vouched = max(vouched, tso.Add(need.AcceptTS, h.ttl))
+		vouched = max(vouched, placed.ExpireTs)
 	}
 	return min(expiry, vouched)
 }
