@@ -12,6 +12,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -29,6 +30,8 @@ const (
 type answer struct {
 	*pullerv1.ProbeResponse
 	refused bool
+	// final says that the puller would end the stream, as after a change of the subscription.
+	final bool
 }
 
 // ready reports whether a move to that puller would cost nothing.
@@ -46,8 +49,11 @@ func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMov
 //
 // A snapshot also goes to a puller that has far more room and nothing to read, since pages cost far more than registrations.
 // It does so once, and ends there: a puller that it has left soon seems to have room again, and would draw it back.
+//
+// If its puller is gone and no other would serve it, it goes to one that would end it. That leg then brings the reason.
 func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 	here := answers[current]
+	gone := here.ProbeResponse == nil && !here.final && (here.refused || at.silent > goneAfter)
 	for i, other := range answers {
 		switch {
 		case i == current || other.ProbeResponse == nil:
@@ -62,6 +68,9 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.Unheard <= here.Unheard:
 			return i, true
 		}
+	}
+	if ending := slices.IndexFunc(answers, func(a answer) bool { return a.final }); gone && ending >= 0 {
+		return ending, false
 	}
 	return current, false
 }
@@ -129,7 +138,7 @@ func (p *piece) probe(ctx context.Context, candidates []string, current int, at 
 	for i, candidate := range candidates {
 		probes.Go(func() {
 			response, err := p.merger.Cluster.Probe(ctx, candidate, leg)
-			answers[i] = answer{response, status.Code(err) == codes.Unavailable && ctx.Err() == nil}
+			answers[i] = answer{response, status.Code(err) == codes.Unavailable && ctx.Err() == nil, Final(err) && !protocol.IsTooOld(err)}
 			p.merger.layouts.heardOf(response.GetLayoutVersion())
 		})
 	}

@@ -26,6 +26,7 @@ type delivered struct {
 	charged int64
 	entries []byte
 	// expected indexes the entries that were there when the last replay began. It is empty once that is over.
+	// Until then those entries are kept whatever the memory, since the next replay's index is built from them too.
 	expected seen.Set
 	// trimAt is the size at which entries are next trimmed, so that trimming costs little per change.
 	trimAt int
@@ -121,7 +122,10 @@ func (d *delivered) add(encoded []byte, progress keys.Progress) (highTS uint64) 
 	d.trim(progress)
 	// A record that is larger than the free memory is dropped, so that one held-back stream cannot cost the others theirs.
 	if d.charged > d.memory.Free() {
-		d.forget(func(_ []byte, ts uint64) bool {
+		d.forget(func(key []byte, ts uint64) bool {
+			if d.expected.Check(seen.Hash(key), ts) == seen.Repeat {
+				return false
+			}
 			d.lostTS = max(d.lostTS, ts)
 			return true
 		})

@@ -27,8 +27,10 @@ func (p *piece) beginReplay(ctx context.Context, ranges keys.Set) error {
 
 // rewind tells the consumer that the changes of set above ts will come again, and so forgets having delivered them.
 func (p *piece) rewind(ctx context.Context, set keys.Set, ts uint64) error {
-	if err := p.hand(ctx, report{rewind: &fairfeedv1.Rewind{Ranges: set.Proto(), Ts: ts}}); err != nil {
-		return err
+	for _, some := range set.EventSized() {
+		if err := p.hand(ctx, report{rewind: &fairfeedv1.Rewind{Ranges: some.Proto(), Ts: ts}}); err != nil {
+			return err
+		}
 	}
 	p.delivered.forget(func(key []byte, at uint64) bool { return at > ts && set.Contains(string(key)) })
 	return nil

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -14,9 +13,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
-
-// eventBytes keeps an event within every gRPC client's default limit.
-const eventBytes = 1 << 20
 
 // Open admits a consumer. It checks everything before it takes over, so a bad request fences nobody.
 func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
@@ -157,31 +153,19 @@ func preface(start catalog.Resumption, part catalog.Part) (events []*fairfeedv1.
 	if start.Reassigned {
 		// Keys that are not followed are left out too: a part that comes back has missed their removal.
 		whole := keys.Set{keys.Everything}
-		for _, unfollowed := range eventSized(whole.Subtract(part.Ranges)) {
+		for _, unfollowed := range whole.Subtract(part.Ranges).EventSized() {
 			kept := part.Territory.Intersect(whole.Subtract(unfollowed)).Proto()
 			events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Reassigned{Reassigned: kept}})
 		}
 	}
 	if bounds := start.Clear.Bounds(); len(bounds) > 0 {
-		for _, some := range eventSized(bounds) {
+		for _, some := range bounds.EventSized() {
 			cleared := start.Clear.Intersect(some).Proto()
 			cleared.BeforeTs = start.ClearTS
 			events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Clear{Clear: cleared}})
 		}
 	}
 	return events
-}
-
-// eventSized cuts set into pieces that each fit in an event. An empty set is one piece.
-func eventSized(set keys.Set) (pieces []keys.Set) {
-	first, size := 0, 0
-	for i, r := range set {
-		if size >= eventBytes {
-			pieces, first, size = append(pieces, set[first:i]), i, 0
-		}
-		size += proto.Size(r.Proto())
-	}
-	return append(pieces, set[first:])
 }
 
 // admit returns reader's subscription, or why it may not read.
