@@ -14,6 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -119,6 +120,14 @@ func (c sinkCatalog) Strays(s sink.Sink, part int, session uint64) (client.Keys,
 		return client.Keys{}, err
 	}
 	return c.Catalog.Strays(sub, part), nil
+}
+
+func (c sinkCatalog) Followed(ctx context.Context, s sink.Sink) (own, others keys.Set, _ error) {
+	sub, err := c.Refresh(ctx, s.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	return sub.Ranges, c.FollowedByOthers(sub), stillHas(s)(sub)
 }
 
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {

@@ -16,6 +16,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -99,6 +100,9 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,
 		Confirm: func(ctx context.Context) error { return d.host.Catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
 		Refuse:  func(c *change.Change, reason error) error { return d.refuse(ctx, target, turn, c, reason) },
+
+		Followed: func(ctx context.Context) (own, others keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
+		Disk:     d.host.Disk,
 	})
 	if err != nil {
 		return err

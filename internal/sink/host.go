@@ -19,6 +19,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -44,6 +45,8 @@ type Catalog interface {
 	Bind(ctx context.Context, sink Sink, found destination.Identity) (destination.Identity, error)
 	// Strays returns the keys that the part's owner must first delete, since only an earlier state of the subscription can have left them.
 	Strays(sink Sink, part int, session uint64) (client.Keys, error)
+	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.
+	Followed(ctx context.Context, sink Sink) (own, others keys.Set, err error)
 }
 
 // Turn is what a part's new owner starts with.

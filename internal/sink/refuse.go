@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -31,20 +32,32 @@ func (d *delivery) refuse(ctx context.Context, target Target, turn Turn, c *chan
 	}
 	d.host.refused.Inc()
 	d.logger.Warn("a sink left out a row", "row", row, "reason", reason, "outcome", outcome)
-	d.record(fairfeedv1.SinkStatus_DELIVERING, fmt.Errorf("%s was left out, and %s: %w", row, outcome, reason))
+	d.recordError(fmt.Errorf("%s was left out, and %s: %w", row, outcome, reason))
 	return nil
 }
 
-// spell writes a key so that the command line reads it back, between single quotes.
-func spell(key []byte) (text []byte) {
-	for _, b := range key {
-		if b < ' ' || b > '~' || b == '"' || b == '\'' || b == '\\' {
+// recordError leaves the part's state as it is, since only a flush shows that the destination works.
+func (d *delivery) recordError(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.state.Error, d.state.ErrorTime = describe(err), time.Now()
+	d.host.changed.Raise()
+}
+
+// spell writes a key so that the command line reads it back, between single quotes. That
+// takes a leading - for a flag, hex: for a prefix to digits, and a space or a quotation mark at either end for a slip.
+func spell(key []byte) string {
+	var text []byte
+	for i, b := range key {
+		atEnd := (i == 0 || i == len(key)-1) && (b == ' ' || b == '`')
+		opening := i == 0 && (b == '-' || bytes.HasPrefix(key, []byte("hex:")))
+		if b < ' ' || b > '~' || b == '"' || b == '\'' || b == '\\' || atEnd || opening {
 			text = fmt.Appendf(text, `\x%02x`, b)
 		} else {
 			text = append(text, b)
 		}
 	}
-	return text
+	return string(text)
 }
 
 // passes reports whether the operator has passed a refused row. That covers the key's changes up to the time of the request.

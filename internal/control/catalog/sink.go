@@ -10,11 +10,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 )
-
-// maxPassedKeys keeps the head small, since each takeover rewrites it.
-const maxPassedKeys = 50
 
 // Sink returns the URI to which the cluster delivers s, or "". Its version rises whenever it is set.
 func (s *Subscription) Sink() (uri string, version uint64) {
@@ -42,6 +38,7 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 // acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one.
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
 	return c.seek(ctx, checked, c.Progress(checked).Slowest().TS, snapshot, rolling, census, func(head *catalogv1.Head) error {
+		leaveTopic(head)
 		head.SinkIdentity = nil
 		return checked.setSink(head, uri)
 	})
@@ -63,24 +60,8 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.
 func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.SinkIdentity, check func(*Subscription) error) (*Subscription, error) {
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
-		head.SinkIdentity = cmp.Or(head.SinkIdentity, found)
+		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place), found)
 		return check(sub)
-	})
-}
-
-// PassKey lets a sink leave out the rows of key that its destination has refused so far, and starts it again.
-func (c *Catalog) PassKey(ctx context.Context, name string, key []byte) (*Subscription, error) {
-	now, err := c.Now(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
-		if head.Spec.Sink == "" {
-			return status.Errorf(codes.FailedPrecondition, "subscription %q has no sink", name)
-		}
-		passed := append(head.PassedKeys, &fairfeedv1.PassedKey{Key: change.NamedKey(key), Ts: now})
-		head.PassedKeys = passed[max(len(passed)-maxPassedKeys, 0):]
-		return sub.setSink(head, head.Spec.Sink)
 	})
 }
 

@@ -56,10 +56,13 @@ func (s *Service) checkChange(ctx context.Context, change catalog.Change) error 
 		}
 	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
+	if err == nil && len(change.Add) > 0 {
+		err = s.checkTopicHasRoom(ctx, newKeys{sub.Name, sub.Options().Sink, s.topicOf(ctx, sub), change.Add.Subtract(sub.Ranges)})
+	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err
 	}
 	spec := sub.Options()
 	spec.Parts = uint32(change.Parts)
-	return s.checkSink(ctx, spec, sub.ID)
+	return s.checkSink(ctx, spec, sub.ID, nil)
 }

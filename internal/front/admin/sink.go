@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Sinks is what the service needs of the processes that run sinks. Its errors are gRPC statuses.
@@ -27,12 +28,16 @@ type Sinks interface {
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }
 
-func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) error {
+// checkSink tries spec's sink, which is about to gain the keys added.
+func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64, added keys.Set) error {
 	if spec.Sink == "" {
 		return nil
 	}
-	_, err := s.cfg.Sinks.Check(ctx, spec, id)
-	return err
+	found, err := s.cfg.Sinks.Check(ctx, spec, id)
+	if err != nil {
+		return err
+	}
+	return s.checkTopicHasRoom(ctx, newKeys{spec.Name, spec.Sink, found.GetPlace(), added})
 }
 
 // validateSinks keeps secrets out of the catalog. It tries no destination, since a restore must work while one is down.
@@ -98,16 +103,23 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	}
 	known := sub.SinkIdentity()
 	samePlace := known != nil && known.Place == found.Place
+	written := sub.LeftTopic(found.Place)
+	if samePlace {
+		written = known
+	}
 	switch {
-	case samePlace && known.Shape != found.Shape:
+	case written != nil && written.Shape != found.Shape:
 		return status.Errorf(codes.FailedPrecondition,
-			"the destination has rows written with %s, and readers could not tell them from rows with %s; choose an empty one", known.Shape, found.Shape)
+			"the destination has rows written with %s, and readers could not tell them from rows with %s; choose an empty one", written.Shape, found.Shape)
 	case samePlace && hadSink, found.Delivered && (samePlace || known == nil):
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
 		_, err = s.cfg.Catalog.SetSink(ctx, sub, uri)
 		return err
 	case found.Delivered:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
+	}
+	if err := s.checkTopicHasRoom(ctx, newKeys{sub.Name, uri, found.Place, sub.Ranges}); err != nil {
+		return err
 	}
 	return s.moveSink(ctx, sub, uri, changesOnly)
 }

@@ -28,7 +28,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
-	if err := s.checkSink(ctx, req.Spec, 0); err != nil {
+	if err := s.checkSink(ctx, req.Spec, 0, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
 	var census admission.Census

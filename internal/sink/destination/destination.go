@@ -9,6 +9,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -91,6 +92,10 @@ type Part struct {
 	Session uint64
 	// Confirm asks etcd, and fails unless Session is still the part's owner.
 	Confirm func(context.Context) error
+	// Followed asks etcd for the keys that the subscription follows, and those that other sinks deliver to the same destination.
+	Followed func(context.Context) (own, others keys.Set, err error)
+	// Disk takes what outgrows a writer's memory.
+	Disk *scratch.Disk
 	// Report is told each error that the writer retries by itself.
 	Report func(error)
 	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row

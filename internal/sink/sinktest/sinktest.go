@@ -16,6 +16,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -27,7 +28,8 @@ func Part(session uint64) destination.Part {
 	return destination.Part{
 		Source: Source, Generation: 1, Count: 1, Session: session,
 		Confirm: func(context.Context) error { return nil }, Report: func(error) {},
-		Pace: new(destination.Pace),
+		Pace:     new(destination.Pace),
+		Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
 		Refuse: func(c *change.Change, reason error) error {
 			return destination.Permanentf("key %.200q at %d: %w", c.Key, c.CommitTS, reason)
 		},

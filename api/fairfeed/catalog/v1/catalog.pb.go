@@ -163,7 +163,9 @@ type Head struct {
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
 	// Whether a part that has yet to acknowledge must first delete from the destination the keys that are not followed.
-	HasStrays     bool `protobuf:"varint,42,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
+	HasStrays bool `protobuf:"varint,42,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
+	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
+	LeftTopics    []*v1.SinkIdentity `protobuf:"bytes,60,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *Head) GetHasStrays() bool {
 		return x.HasStrays
 	}
 	return false
+}
+
+func (x *Head) GetLeftTopics() []*v1.SinkIdentity {
+	if x != nil {
+		return x.LeftTopics
+	}
+	return nil
 }
 
 // What does not change within an acceptance, and may be large.
@@ -971,7 +980,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xc3\x06\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xff\x06\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1003,7 +1012,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
 	"\n" +
-	"has_strays\x18* \x01(\bR\thasStrays\"\xfc\x02\n" +
+	"has_strays\x18* \x01(\bR\thasStrays\x12:\n" +
+	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
+	"leftTopics\"\xfc\x02\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -1090,21 +1101,22 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	12, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
 	13, // 1: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	14, // 2: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	15, // 3: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	4,  // 4: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	8,  // 5: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	16, // 6: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	10, // 7: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	9,  // 8: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	11, // 9: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	15, // 10: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	15, // 11: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	15, // 12: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 3: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	15, // 4: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	4,  // 5: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	8,  // 6: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	16, // 7: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	10, // 8: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	9,  // 9: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	11, // 10: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	15, // 11: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	15, // 12: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	15, // 13: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"slices"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// A topic, unlike a folder or a table, may hold several subscriptions' rows, and a sink may come back to one that it has left.
+
+// maxLeftTopics keeps the head small, since each takeover rewrites it.
+const maxLeftTopics = 32
+
+// FollowedByOthers returns the keys that other sinks deliver to sub's destination.
+func (c *Catalog) FollowedByOthers(sub *Subscription) (followed keys.Set) {
+	place := sub.SinkIdentity().GetPlace()
+	for _, other := range c.All() {
+		if place != "" && other.ID != sub.ID && other.head.Spec.Sink != "" && other.SinkIdentity().GetPlace() == place {
+			followed = followed.Union(other.Ranges)
+		}
+	}
+	return followed
+}
+
+// Uncleared returns the keys that sub does not follow, and that its sink may have yet to delete.
+func (c *Catalog) Uncleared(sub *Subscription) keys.Set {
+	e := entry{sub: sub, progress: c.Progress(sub)}
+	if e.hasStrays() {
+		return keys.Set{keys.Everything}.Subtract(sub.Ranges).Subtract(c.FollowedByOthers(sub))
+	}
+	cleared, _ := sub.shape.editions.since(e.progress.oldestEdition())
+	return cleared.Subtract(sub.Ranges)
+}
+
+// LeftTopic returns the identity that a topic had when s's sink left it, or nil.
+func (s *Subscription) LeftTopic(place string) *fairfeedv1.SinkIdentity {
+	for _, left := range s.head.LeftTopics {
+		if left.Place == place {
+			return left
+		}
+	}
+	return nil
+}
+
+// leaveTopic remembers how the sink's destination was written, if that is a topic.
+func leaveTopic(head *catalogv1.Head) {
+	left := head.SinkIdentity
+	if left.GetPartitions() == 0 {
+		return
+	}
+	all := append(slices.DeleteFunc(head.LeftTopics, func(earlier *fairfeedv1.SinkIdentity) bool { return earlier.Place == left.Place }), left)
+	head.LeftTopics = all[max(len(all)-maxLeftTopics, 0):]
+}

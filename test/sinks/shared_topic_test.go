@@ -1,0 +1,50 @@
+package sinks
+
+import (
+	"testing"
+)
+
+func startTopics(t *testing.T) (*rig, *brokers) {
+	t.Parallel()
+	if !have(t, "kcat") {
+		t.Skip("kcat is not installed")
+	}
+	r := startQuietRig(t)
+	return r, startKafka(r, direct)
+}
+
+func TestEachKeyOfATopicHasOneOwner(t *testing.T) {
+	r, kafka := startTopics(t)
+	uri := kafka.uri("shared", quickFiles)
+	r.put("moved/1", "v")
+	r.create("former", uri, "--prefix", "moved/")
+	r.create("heir", uri)
+	r.create("apart", kafka.uri("apart", quickFiles), "--prefix", "moved/")
+	r.awaitDelivery("former", "heir", "apart")
+	add := []string{"subscription", "change", "heir", "--add-prefix", "moved/", "--timeout", "1m"}
+	const overlap = `subscription "former" delivers the keys from "moved/"`
+	r.fails(overlap, add...)
+	r.fails(overlap, "subscription", "create", "third", "--prefix", "moved/", "--sink", uri)
+	r.fails(overlap, "subscription", "update", "apart", "--sink", uri)
+
+	r.run("subscription", "pause", "former")
+	r.awaitStopped("former")
+	r.run("subscription", "change", "former", "--remove-prefix", "moved/", "--force")
+	r.fails(`subscription "former" has yet to delete its rows`, add...)
+	r.run("subscription", "resume", "former")
+	r.awaitDelivery("former")
+	r.run(add...)
+	r.awaitDelivery("former", "heir")
+	expectCopy(t, kafka, "shared", table{"moved/1": "v"})
+}
+
+func TestAReturnToATopicInAnotherShapeIsRefused(t *testing.T) {
+	r, kafka := startTopics(t)
+	r.create("shop", kafka.uri("first", quickFiles))
+	r.awaitDelivery("shop")
+	r.run("subscription", "update", "shop", "--sink", kafka.uri("second", quickFiles))
+	r.awaitDelivery("shop")
+	r.fails("could not tell them", "subscription", "update", "shop", "--sink", kafka.uri("first", quickFiles+"&value-format=base64"))
+	r.run("subscription", "update", "shop", "--sink", kafka.uri("first", quickFiles))
+	r.awaitDelivery("shop")
+}
