@@ -611,8 +611,8 @@ type Subscription struct {
 	// Where the current generation began.
 	StartTs    uint64 `protobuf:"varint,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// When it was last changed in place, as a timestamp. A seek returns it to 0, unless
-	// its consumers have yet to hear of keys that were removed or divided anew.
+	// When it was last changed in place, as a timestamp. A seek that carries
+	// clears or scans into its generation counts as a change. Any other may lower it.
 	Edition uint64             `protobuf:"varint,21,opt,name=edition,proto3" json:"edition,omitempty"`
 	State   Subscription_State `protobuf:"varint,5,opt,name=state,proto3,enum=fairfeed.v1.Subscription_State" json:"state,omitempty"`
 	// What the subscription waits for, or why it failed, in words.
@@ -2089,9 +2089,18 @@ type ExportedSubscription struct {
 	// Set once its sink has opened the destination.
 	SinkIdentity *SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	// Whether its sink has yet to delete the keys that an earlier state of it left at the destination.
-	HasStrays     bool `protobuf:"varint,41,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasStrays  bool         `protobuf:"varint,41,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
+	PassedKeys []*PassedKey `protobuf:"bytes,42,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
+	// As in Opened. Every export of format 3 has it.
+	Epoch uint64 `protobuf:"varint,18,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Whether an earlier generation had a snapshot, if the spec asks for none.
+	HadSnapshot bool `protobuf:"varint,19,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	// Covers the keys that have left a part, where edits no longer tell of that.
+	FormerKeys []*KeyRange `protobuf:"bytes,20,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// Set if the spec's rate is no longer the one that it was created with.
+	CreatedScanRowsPerSecond *uint64 `protobuf:"varint,21,opt,name=created_scan_rows_per_second,json=createdScanRowsPerSecond,proto3,oneof" json:"created_scan_rows_per_second,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ExportedSubscription) Reset() {
@@ -2243,6 +2252,41 @@ func (x *ExportedSubscription) GetHasStrays() bool {
 	return false
 }
 
+func (x *ExportedSubscription) GetPassedKeys() []*PassedKey {
+	if x != nil {
+		return x.PassedKeys
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ExportedSubscription) GetHadSnapshot() bool {
+	if x != nil {
+		return x.HadSnapshot
+	}
+	return false
+}
+
+func (x *ExportedSubscription) GetFormerKeys() []*KeyRange {
+	if x != nil {
+		return x.FormerKeys
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetCreatedScanRowsPerSecond() uint64 {
+	if x != nil && x.CreatedScanRowsPerSecond != nil {
+		return *x.CreatedScanRowsPerSecond
+	}
+	return 0
+}
+
 // What tells a sink's destination from another.
 type SinkIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2318,7 +2362,11 @@ type Edit struct {
 	// The keys that were added with no scan.
 	UnscannedAdds []*KeyRange `protobuf:"bytes,6,rep,name=unscanned_adds,json=unscannedAdds,proto3" json:"unscanned_adds,omitempty"`
 	// The keys of rescan whose part had passed the edition before a later change of parts.
-	Passed        []*KeyRange `protobuf:"bytes,7,rep,name=passed,proto3" json:"passed,omitempty"`
+	Passed []*KeyRange `protobuf:"bytes,7,rep,name=passed,proto3" json:"passed,omitempty"`
+	// Whether it stands for all the changes since the edit before it.
+	Merged bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
+	// Whether parts are told which keys they have, although the division stays.
+	Reassigns     bool `protobuf:"varint,9,opt,name=reassigns,proto3" json:"reassigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2400,6 +2448,20 @@ func (x *Edit) GetPassed() []*KeyRange {
 		return x.Passed
 	}
 	return nil
+}
+
+func (x *Edit) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
+}
+
+func (x *Edit) GetReassigns() bool {
+	if x != nil {
+		return x.Reassigns
+	}
+	return false
 }
 
 // Its ranges stand for the subscription's keys within them.
@@ -2779,8 +2841,8 @@ type SubscribeResponse_Clear struct {
 }
 
 type SubscribeResponse_Reassigned struct {
-	// The keys were divided anew, and this part now has no others than these. If it has a copy
-	// of its own, delete the others. If the parts share one, do nothing. It comes like clear.
+	// This part has no other keys than these, and its copy may: they were divided anew, or it is being rebuilt.
+	// If it has a copy of its own, delete the others. If it shares one, do nothing. It comes like clear.
 	// It lists only keys that are followed now. With very many ranges there are several, and each holds by itself.
 	Reassigned *PartKeys `protobuf:"bytes,8,opt,name=reassigned,proto3,oneof"`
 }
@@ -4250,7 +4312,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
 	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xfd\x04\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\x8d\a\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4272,13 +4334,21 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x12forgotten_division\x18\x11 \x01(\x04R\x11forgottenDivision\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x12\x1d\n" +
 	"\n" +
-	"has_strays\x18) \x01(\bR\thasStrays\"Z\n" +
+	"has_strays\x18) \x01(\bR\thasStrays\x127\n" +
+	"\vpassed_keys\x18* \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
+	"passedKeys\x12\x14\n" +
+	"\x05epoch\x18\x12 \x01(\x04R\x05epoch\x12!\n" +
+	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x126\n" +
+	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
+	"formerKeys\x12C\n" +
+	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01B\x1f\n" +
+	"\x1d_created_scan_rows_per_second\"Z\n" +
 	"\fSinkIdentity\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\tR\x05shape\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
-	"partitions\"\xae\x02\n" +
+	"partitions\"\xe4\x02\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
@@ -4286,7 +4356,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\adivided\x18\x04 \x01(\bR\adivided\x12-\n" +
 	"\x06rescan\x18\x05 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\x12<\n" +
 	"\x0eunscanned_adds\x18\x06 \x03(\v2\x15.fairfeed.v1.KeyRangeR\runscannedAdds\x12-\n" +
-	"\x06passed\x18\a \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06passed\"\x97\x02\n" +
+	"\x06passed\x18\a \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06passed\x12\x16\n" +
+	"\x06merged\x18\b \x01(\bR\x06merged\x12\x1c\n" +
+	"\treassigns\x18\t \x01(\bR\treassigns\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
@@ -4551,65 +4623,67 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	31, // 30: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
 	30, // 31: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
 	29, // 32: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	5,  // 33: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	5,  // 34: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	5,  // 35: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	5,  // 36: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	5,  // 37: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	5,  // 38: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 39: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	34, // 40: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	35, // 41: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	37, // 42: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	38, // 43: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	39, // 44: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	40, // 45: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	7,  // 46: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	7,  // 47: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	36, // 48: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	3,  // 49: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	5,  // 50: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	47, // 51: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	49, // 52: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	50, // 53: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	51, // 54: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	46, // 55: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	4,  // 56: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	15, // 57: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	48, // 58: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	52, // 59: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	5,  // 60: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	17, // 61: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	18, // 62: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	20, // 63: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	21, // 64: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	22, // 65: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	23, // 66: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	24, // 67: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	26, // 68: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	27, // 69: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	32, // 70: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	41, // 71: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	43, // 72: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	44, // 73: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	9,  // 74: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	19, // 75: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	9,  // 76: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 77: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 78: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 79: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	25, // 80: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	27, // 81: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	19, // 82: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	33, // 83: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	42, // 84: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	45, // 85: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	45, // 86: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	74, // [74:87] is the sub-list for method output_type
-	61, // [61:74] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	12, // 33: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	5,  // 34: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	5,  // 35: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	5,  // 36: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	5,  // 37: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	5,  // 38: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	5,  // 39: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	5,  // 40: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 41: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	34, // 42: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	35, // 43: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	37, // 44: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	38, // 45: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	39, // 46: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	40, // 47: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	7,  // 48: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	7,  // 49: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	36, // 50: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	3,  // 51: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	5,  // 52: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	47, // 53: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	49, // 54: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	50, // 55: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	51, // 56: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	46, // 57: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	4,  // 58: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	15, // 59: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	48, // 60: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	52, // 61: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	5,  // 62: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	17, // 63: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	18, // 64: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	20, // 65: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	21, // 66: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	22, // 67: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	23, // 68: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	24, // 69: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	26, // 70: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	27, // 71: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	32, // 72: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	41, // 73: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	43, // 74: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	44, // 75: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	9,  // 76: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	19, // 77: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	9,  // 78: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 79: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 80: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 81: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	25, // 82: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	27, // 83: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	19, // 84: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	33, // 85: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	42, // 86: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	45, // 87: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	45, // 88: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	76, // [76:89] is the sub-list for method output_type
+	63, // [63:76] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -4618,6 +4692,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		return
 	}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),

@@ -52,7 +52,8 @@ type FairfeedClient interface {
 	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
 	// positions stay. Open streams begin again with Opened, but a change of parts ends them with ABORTED.
 	ChangeSubscription(ctx context.Context, in *ChangeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
-	// Starts a new generation at a timestamp. Open streams end with ABORTED.
+	// Starts a new generation at a timestamp. Open streams end with ABORTED. The clears and
+	// the scans that are not acknowledged carry over, and a rescan after that timestamp is repeated.
 	SeekSubscription(ctx context.Context, in *SeekSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	DeleteSubscription(ctx context.Context, in *DeleteSubscriptionRequest, opts ...grpc.CallOption) (*DeleteSubscriptionResponse, error)
 	ExportSubscriptions(ctx context.Context, in *ExportSubscriptionsRequest, opts ...grpc.CallOption) (*Export, error)
@@ -230,7 +231,8 @@ type FairfeedServer interface {
 	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
 	// positions stay. Open streams begin again with Opened, but a change of parts ends them with ABORTED.
 	ChangeSubscription(context.Context, *ChangeSubscriptionRequest) (*Subscription, error)
-	// Starts a new generation at a timestamp. Open streams end with ABORTED.
+	// Starts a new generation at a timestamp. Open streams end with ABORTED. The clears and
+	// the scans that are not acknowledged carry over, and a rescan after that timestamp is repeated.
 	SeekSubscription(context.Context, *SeekSubscriptionRequest) (*Subscription, error)
 	DeleteSubscription(context.Context, *DeleteSubscriptionRequest) (*DeleteSubscriptionResponse, error)
 	ExportSubscriptions(context.Context, *ExportSubscriptionsRequest) (*Export, error)

@@ -159,6 +159,8 @@ type Head struct {
 	SinkVersion uint64 `protobuf:"varint,22,opt,name=sink_version,json=sinkVersion,proto3" json:"sink_version,omitempty"`
 	// Whether a subscription of this name had lately been deleted when this one was created.
 	HasPredecessor bool `protobuf:"varint,26,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
+	// Whether an earlier generation had a snapshot, if the spec asks for none.
+	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -354,6 +356,13 @@ func (x *Head) GetHasPredecessor() bool {
 	return false
 }
 
+func (x *Head) GetHadSnapshot() bool {
+	if x != nil {
+		return x.HadSnapshot
+	}
+	return false
+}
+
 func (x *Head) GetSinkIdentity() *v1.SinkIdentity {
 	if x != nil {
 		return x.SinkIdentity
@@ -395,8 +404,10 @@ type Shape struct {
 	Edits       []*v1.Edit `protobuf:"bytes,6,rep,name=edits,proto3" json:"edits,omitempty"`
 	// The edition that last divided the keys anew, if that is no longer among edits.
 	ForgottenDivision uint64 `protobuf:"varint,7,opt,name=forgotten_division,json=forgottenDivision,proto3" json:"forgotten_division,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Covers the keys that have left a part, where edits no longer tell of that.
+	FormerKeys    []*v1.KeyRange `protobuf:"bytes,8,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shape) Reset() {
@@ -476,6 +487,13 @@ func (x *Shape) GetForgottenDivision() uint64 {
 		return x.ForgottenDivision
 	}
 	return 0
+}
+
+func (x *Shape) GetFormerKeys() []*v1.KeyRange {
+	if x != nil {
+		return x.FormerKeys
+	}
+	return nil
 }
 
 type Census struct {
@@ -658,8 +676,17 @@ type Tombstone struct {
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Edition    uint64                 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
-	// The keys of which its sink may have rows, unless they are too many to list.
-	Delivered     []*v1.KeyRange `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
+	// The keys that it followed or had yet to clear, unless they are too many to list.
+	Delivered []*v1.KeyRange `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
+	// Covers all the keys that it ever followed. If empty, they may be any.
+	EverFollowed []*v1.KeyRange `protobuf:"bytes,5,rep,name=ever_followed,json=everFollowed,proto3" json:"ever_followed,omitempty"`
+	// The removed keys whose clear was not acknowledged, unless they are too many to list.
+	Uncleared []*v1.KeyRange `protobuf:"bytes,6,rep,name=uncleared,proto3" json:"uncleared,omitempty"`
+	// The place of its sink, if it had one.
+	SinkPlace string `protobuf:"bytes,7,opt,name=sink_place,json=sinkPlace,proto3" json:"sink_place,omitempty"`
+	// Whether it ever had a snapshot, and whether the store had lost some of its data.
+	HadSnapshot   bool `protobuf:"varint,8,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	Lost          bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +747,41 @@ func (x *Tombstone) GetDelivered() []*v1.KeyRange {
 		return x.Delivered
 	}
 	return nil
+}
+
+func (x *Tombstone) GetEverFollowed() []*v1.KeyRange {
+	if x != nil {
+		return x.EverFollowed
+	}
+	return nil
+}
+
+func (x *Tombstone) GetUncleared() []*v1.KeyRange {
+	if x != nil {
+		return x.Uncleared
+	}
+	return nil
+}
+
+func (x *Tombstone) GetSinkPlace() string {
+	if x != nil {
+		return x.SinkPlace
+	}
+	return ""
+}
+
+func (x *Tombstone) GetHadSnapshot() bool {
+	if x != nil {
+		return x.HadSnapshot
+	}
+	return false
+}
+
+func (x *Tombstone) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // The cluster's GC hold, as the leading puller last placed it.
@@ -980,7 +1042,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xff\x06\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa2\a\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1007,14 +1069,15 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x06edited\x18\x18 \x01(\bR\x06edited\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
-	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12>\n" +
+	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12!\n" +
+	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
 	"\n" +
 	"has_strays\x18* \x01(\bR\thasStrays\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
-	"leftTopics\"\xfc\x02\n" +
+	"leftTopics\"\xb4\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -1022,7 +1085,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vterritories\x18\x04 \x03(\v2$.fairfeed.catalog.v1.Shape.TerritoryR\vterritories\x12!\n" +
 	"\fbase_edition\x18\x05 \x01(\x04R\vbaseEdition\x12'\n" +
 	"\x05edits\x18\x06 \x03(\v2\x11.fairfeed.v1.EditR\x05edits\x12-\n" +
-	"\x12forgotten_division\x18\a \x01(\x04R\x11forgottenDivision\x1a8\n" +
+	"\x12forgotten_division\x18\a \x01(\x04R\x11forgottenDivision\x126\n" +
+	"\vformer_keys\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
+	"formerKeys\x1a8\n" +
 	"\tTerritory\x12+\n" +
 	"\x05spans\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\"\xbb\x03\n" +
 	"\x06Census\x12\x16\n" +
@@ -1049,14 +1114,20 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
-	"\asession\x18\b \x01(\x04R\asession\"\x8a\x01\n" +
+	"\asession\x18\b \x01(\x04R\asession\"\xd1\x02\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aedition\x18\x03 \x01(\x04R\aedition\x123\n" +
-	"\tdelivered\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tdelivered\"\xb9\x01\n" +
+	"\tdelivered\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tdelivered\x12:\n" +
+	"\rever_followed\x18\x05 \x03(\v2\x15.fairfeed.v1.KeyRangeR\feverFollowed\x123\n" +
+	"\tuncleared\x18\x06 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tuncleared\x12\x1d\n" +
+	"\n" +
+	"sink_place\x18\a \x01(\tR\tsinkPlace\x12!\n" +
+	"\fhad_snapshot\x18\b \x01(\bR\vhadSnapshot\x12\x12\n" +
+	"\x04lost\x18\t \x01(\bR\x04lost\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -1106,17 +1177,20 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	4,  // 5: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
 	8,  // 6: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
 	16, // 7: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	10, // 8: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	9,  // 9: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	11, // 10: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	15, // 11: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	15, // 12: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	15, // 13: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 8: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	10, // 9: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	9,  // 10: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	11, // 11: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	15, // 12: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	15, // 13: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	15, // 14: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	15, // 15: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	15, // 16: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
