@@ -1638,7 +1638,9 @@ type UpdateSubscriptionRequest struct {
 	// With sink: another destination gets no snapshot, because it has the rows or needs none.
 	ChangesOnly bool `protobuf:"varint,5,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// Lets the sink go on without the rows of this key that its destination has refused.
-	PassKey       []byte `protobuf:"bytes,6,opt,name=pass_key,json=passKey,proto3" json:"pass_key,omitempty"`
+	PassKey []byte `protobuf:"bytes,6,opt,name=pass_key,json=passKey,proto3" json:"pass_key,omitempty"`
+	// As in a seek.
+	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,6 +1717,13 @@ func (x *UpdateSubscriptionRequest) GetPassKey() []byte {
 	return nil
 }
 
+func (x *UpdateSubscriptionRequest) GetIfEpoch() uint64 {
+	if x != nil && x.IfEpoch != nil {
+		return *x.IfEpoch
+	}
+	return 0
+}
+
 type ChangeSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1728,7 +1737,9 @@ type ChangeSubscriptionRequest struct {
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither the keys that are added nor those that change parts. Once the call has
 	// succeeded, every later change to the added keys is delivered. Repeat it after UNAVAILABLE.
-	ChangesOnly   bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	ChangesOnly bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// As in a seek.
+	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1816,13 @@ func (x *ChangeSubscriptionRequest) GetChangesOnly() bool {
 	return false
 }
 
+func (x *ChangeSubscriptionRequest) GetIfEpoch() uint64 {
+	if x != nil && x.IfEpoch != nil {
+		return *x.IfEpoch
+	}
+	return 0
+}
+
 type SeekSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1813,7 +1831,10 @@ type SeekSubscriptionRequest struct {
 	// Whether to deliver the rows as of ts first.
 	Snapshot bool `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Whether to deliver a rolling snapshot beside the changes after ts.
-	Rolling       bool `protobuf:"varint,4,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	Rolling bool `protobuf:"varint,4,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	// Acts only if this is the subscription's epoch, and otherwise fails with ABORTED, which names that. Begin with 0.
+	// A try that arrives after its repeat then changes nothing. The Go client and a gateway set it for you.
+	IfEpoch       *uint64 `protobuf:"varint,5,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,9 +1897,18 @@ func (x *SeekSubscriptionRequest) GetRolling() bool {
 	return false
 }
 
+func (x *SeekSubscriptionRequest) GetIfEpoch() uint64 {
+	if x != nil && x.IfEpoch != nil {
+		return *x.IfEpoch
+	}
+	return 0
+}
+
 type DeleteSubscriptionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a seek.
+	IfEpoch       *uint64 `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,6 +1948,13 @@ func (x *DeleteSubscriptionRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteSubscriptionRequest) GetIfEpoch() uint64 {
+	if x != nil && x.IfEpoch != nil {
+		return *x.IfEpoch
+	}
+	return 0
 }
 
 type DeleteSubscriptionResponse struct {
@@ -2573,8 +2610,9 @@ type SubscribeRequest struct {
 	// From an earlier Opened event: reconnects as that consumer, and fails if
 	// another has taken over. Without it, this consumer takes over. That fences the old
 	// consumer's acknowledgements at once. Rows follow when it has stopped, or after 5 s.
+	// With a session and no position, Opened brings a new session, and the earlier positions can no longer be acknowledged.
 	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
-	// Reads without taking over. Its positions serve only to resume a peek.
+	// Reads without taking over, and so has no session. Its positions serve only to resume a peek.
 	Peek bool `protobuf:"varint,6,opt,name=peek,proto3" json:"peek,omitempty"`
 	// Takes over only from this session, 0 being none, and otherwise fails with ABORTED.
 	// A request that a frozen puller gets to late then cannot fence a later one.
@@ -4280,31 +4318,39 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\x86\x02\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xb3\x02\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
 	"\x14scan_rows_per_second\x18\x03 \x01(\x04H\x01R\x11scanRowsPerSecond\x88\x01\x01\x12\x17\n" +
 	"\x04sink\x18\x04 \x01(\tH\x02R\x04sink\x88\x01\x01\x12!\n" +
 	"\fchanges_only\x18\x05 \x01(\bR\vchangesOnly\x12\x19\n" +
-	"\bpass_key\x18\x06 \x01(\fR\apassKeyB\t\n" +
+	"\bpass_key\x18\x06 \x01(\fR\apassKey\x12\x1e\n" +
+	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01B\t\n" +
 	"\a_pausedB\x17\n" +
 	"\x15_scan_rows_per_secondB\a\n" +
-	"\x05_sink\"\xe3\x01\n" +
+	"\x05_sinkB\v\n" +
+	"\t_if_epoch\"\x90\x02\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
 	"\x06remove\x18\x03 \x01(\v2\x11.fairfeed.v1.KeysR\x06remove\x12)\n" +
 	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
-	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\"s\n" +
+	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1e\n" +
+	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
+	"\t_if_epoch\"\xa0\x01\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x18\n" +
-	"\arolling\x18\x04 \x01(\bR\arolling\"/\n" +
+	"\arolling\x18\x04 \x01(\bR\arolling\x12\x1e\n" +
+	"\bif_epoch\x18\x05 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
+	"\t_if_epoch\"\\\n" +
 	"\x19DeleteSubscriptionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x1c\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
+	"\t_if_epoch\"\x1c\n" +
 	"\x1aDeleteSubscriptionResponse\"\x1c\n" +
 	"\x1aExportSubscriptionsRequest\"\xb1\x01\n" +
 	"\x06Export\x12%\n" +
@@ -4692,6 +4738,9 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		return
 	}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[17].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{

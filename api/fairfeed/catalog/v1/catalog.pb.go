@@ -159,6 +159,8 @@ type Head struct {
 	SinkVersion uint64 `protobuf:"varint,22,opt,name=sink_version,json=sinkVersion,proto3" json:"sink_version,omitempty"`
 	// Whether a subscription of this name had lately been deleted when this one was created.
 	HasPredecessor bool `protobuf:"varint,26,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
+	// By part, the session of a consumer that was given the next one without a takeover.
+	RenewedFrom map[uint32]uint64 `protobuf:"bytes,30,rep,name=renewed_from,json=renewedFrom,proto3" json:"renewed_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -354,6 +356,13 @@ func (x *Head) GetHasPredecessor() bool {
 		return x.HasPredecessor
 	}
 	return false
+}
+
+func (x *Head) GetRenewedFrom() map[uint32]uint64 {
+	if x != nil {
+		return x.RenewedFrom
+	}
+	return nil
 }
 
 func (x *Head) GetHadSnapshot() bool {
@@ -884,7 +893,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +905,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +938,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +950,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +992,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1004,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1051,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa2\a\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xb1\b\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1069,7 +1078,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x06edited\x18\x18 \x01(\bR\x06edited\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
-	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12!\n" +
+	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
+	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
 	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
@@ -1077,7 +1087,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"has_strays\x18* \x01(\bR\thasStrays\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
-	"leftTopics\"\xb4\x03\n" +
+	"leftTopics\x1a>\n" +
+	"\x10RenewedFromEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -1148,7 +1161,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Settings)(nil),            // 1: fairfeed.catalog.v1.Settings
@@ -1158,39 +1171,41 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Progress)(nil),            // 5: fairfeed.catalog.v1.Progress
 	(*Tombstone)(nil),           // 6: fairfeed.catalog.v1.Tombstone
 	(*Hold)(nil),                // 7: fairfeed.catalog.v1.Hold
-	(*Shape_Territory)(nil),     // 8: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 9: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 10: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 11: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 12: fairfeed.v1.SubscriptionSpec
-	(*v1.SinkIdentity)(nil),     // 13: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 14: fairfeed.v1.PassedKey
-	(*v1.KeyRange)(nil),         // 15: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 16: fairfeed.v1.Edit
+	nil,                         // 8: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),     // 9: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 10: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 11: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 12: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 13: fairfeed.v1.SubscriptionSpec
+	(*v1.SinkIdentity)(nil),     // 14: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 15: fairfeed.v1.PassedKey
+	(*v1.KeyRange)(nil),         // 16: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 17: fairfeed.v1.Edit
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	12, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	13, // 1: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	14, // 2: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	13, // 3: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	15, // 4: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	4,  // 5: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	8,  // 6: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	16, // 7: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	15, // 8: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	10, // 9: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	9,  // 10: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	11, // 11: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	15, // 12: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	15, // 13: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	15, // 14: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	15, // 15: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	15, // 16: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	8,  // 1: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	14, // 2: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	15, // 3: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	14, // 4: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	16, // 5: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	4,  // 6: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	9,  // 7: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	17, // 8: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	16, // 9: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	11, // 10: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	10, // 11: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	12, // 12: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	16, // 13: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	16, // 14: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	16, // 15: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	16, // 16: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	16, // 17: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -1204,7 +1219,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,9 @@ type HoldRequest struct {
 	Take    map[uint64]*Reader     `protobuf:"bytes,1,rep,name=take,proto3" json:"take,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Release []uint64               `protobuf:"varint,2,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// Whether to renew all the others.
-	Renew         bool `protobuf:"varint,3,opt,name=renew,proto3" json:"renew,omitempty"`
+	Renew bool `protobuf:"varint,3,opt,name=renew,proto3" json:"renew,omitempty"`
+	// For the released leases that a successor has displaced.
+	Handed        map[uint64]*Handed `protobuf:"bytes,4,rep,name=handed,proto3" json:"handed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,66 @@ func (x *HoldRequest) GetRenew() bool {
 	return false
 }
 
+func (x *HoldRequest) GetHanded() map[uint64]*Handed {
+	if x != nil {
+		return x.Handed
+	}
+	return nil
+}
+
+// The last batch of changes that a consumer took, and may have stored. These are as in its position.
+type Handed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	SnapshotRows  uint64                 `protobuf:"varint,2,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handed) Reset() {
+	*x = Handed{}
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handed) ProtoMessage() {}
+
+func (x *Handed) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handed.ProtoReflect.Descriptor instead.
+func (*Handed) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Handed) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *Handed) GetSnapshotRows() uint64 {
+	if x != nil {
+		return x.SnapshotRows
+	}
+	return 0
+}
+
 type HoldResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the leases that were taken or renewed last, from when the request was sent.
@@ -96,7 +158,7 @@ type HoldResponse struct {
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +170,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +183,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HoldResponse) GetValidMs() uint32 {
@@ -139,14 +201,16 @@ func (x *HoldResponse) GetDisplaced() []uint64 {
 }
 
 type AwaitTurnResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the consumer that was displaced has said how far it came.
+	Handed        *Handed `protobuf:"bytes,1,opt,name=handed,proto3" json:"handed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AwaitTurnResponse) Reset() {
 	*x = AwaitTurnResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +222,7 @@ func (x *AwaitTurnResponse) String() string {
 func (*AwaitTurnResponse) ProtoMessage() {}
 
 func (x *AwaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +235,14 @@ func (x *AwaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*AwaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AwaitTurnResponse) GetHanded() *Handed {
+	if x != nil {
+		return x.Handed
+	}
+	return nil
 }
 
 // A subscription's current sessions, by part. Any lower one has been displaced.
@@ -190,7 +261,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +273,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +286,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fence) GetName() string {
@@ -266,7 +337,7 @@ type VacateRequest struct {
 
 func (x *VacateRequest) Reset() {
 	*x = VacateRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +349,7 @@ func (x *VacateRequest) String() string {
 func (*VacateRequest) ProtoMessage() {}
 
 func (x *VacateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +362,7 @@ func (x *VacateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacateRequest.ProtoReflect.Descriptor instead.
 func (*VacateRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VacateRequest) GetFence() *Fence {
@@ -326,14 +397,17 @@ type VacateResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Occupied bool                   `protobuf:"varint,1,opt,name=occupied,proto3" json:"occupied,omitempty"`
 	// This puller's id as a grantor, or 0 if it has told a peer under that id that it had lost etcd.
-	WitnessId     int64 `protobuf:"varint,2,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	WitnessId int64 `protobuf:"varint,2,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	// The part's latest consumer that has lately left this puller, and how far that said it came.
+	LeftSession   uint64  `protobuf:"varint,3,opt,name=left_session,json=leftSession,proto3" json:"left_session,omitempty"`
+	Handed        *Handed `protobuf:"bytes,4,opt,name=handed,proto3" json:"handed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VacateResponse) Reset() {
 	*x = VacateResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +419,7 @@ func (x *VacateResponse) String() string {
 func (*VacateResponse) ProtoMessage() {}
 
 func (x *VacateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +432,7 @@ func (x *VacateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacateResponse.ProtoReflect.Descriptor instead.
 func (*VacateResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VacateResponse) GetOccupied() bool {
@@ -375,6 +449,20 @@ func (x *VacateResponse) GetWitnessId() int64 {
 	return 0
 }
 
+func (x *VacateResponse) GetLeftSession() uint64 {
+	if x != nil {
+		return x.LeftSession
+	}
+	return 0
+}
+
+func (x *VacateResponse) GetHanded() *Handed {
+	if x != nil {
+		return x.Handed
+	}
+	return nil
+}
+
 type WitnessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller knows the catalog up to this revision.
@@ -385,7 +473,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +485,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +498,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WitnessRequest) GetRevision() int64 {
@@ -431,7 +519,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +531,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +544,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WitnessResponse) GetFences() []*Fence {
@@ -482,7 +570,7 @@ type HearRequest struct {
 
 func (x *HearRequest) Reset() {
 	*x = HearRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +582,7 @@ func (x *HearRequest) String() string {
 func (*HearRequest) ProtoMessage() {}
 
 func (x *HearRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +595,7 @@ func (x *HearRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HearRequest.ProtoReflect.Descriptor instead.
 func (*HearRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HearRequest) GetRevision() int64 {
@@ -525,7 +613,7 @@ type HearResponse struct {
 
 func (x *HearResponse) Reset() {
 	*x = HearResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +625,7 @@ func (x *HearResponse) String() string {
 func (*HearResponse) ProtoMessage() {}
 
 func (x *HearResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,25 +638,33 @@ func (x *HearResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HearResponse.ProtoReflect.Descriptor instead.
 func (*HearResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{10}
 }
 
 var File_fairfeed_puller_v1_lease_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\xd1\x01\n" +
+	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\xed\x02\n" +
 	"\vHoldRequest\x12=\n" +
 	"\x04take\x18\x01 \x03(\v2).fairfeed.puller.v1.HoldRequest.TakeEntryR\x04take\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\x12\x14\n" +
-	"\x05renew\x18\x03 \x01(\bR\x05renew\x1aS\n" +
+	"\x05renew\x18\x03 \x01(\bR\x05renew\x12C\n" +
+	"\x06handed\x18\x04 \x03(\v2+.fairfeed.puller.v1.HoldRequest.HandedEntryR\x06handed\x1aS\n" +
 	"\tTakeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x05value:\x028\x01\x1aU\n" +
+	"\vHandedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x05value:\x028\x01\"=\n" +
+	"\x06Handed\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
+	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\"G\n" +
 	"\fHoldResponse\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x1c\n" +
-	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\"\x13\n" +
-	"\x11AwaitTurnResponse\"\x90\x01\n" +
+	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\"G\n" +
+	"\x11AwaitTurnResponse\x122\n" +
+	"\x06handed\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\"\x90\x01\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1a\n" +
@@ -579,11 +675,13 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"K\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa2\x01\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
 	"\boccupied\x18\x01 \x01(\bR\boccupied\x12\x1d\n" +
 	"\n" +
-	"witness_id\x18\x02 \x01(\x03R\twitnessId\",\n" +
+	"witness_id\x18\x02 \x01(\x03R\twitnessId\x12!\n" +
+	"\fleft_session\x18\x03 \x01(\x04R\vleftSession\x122\n" +
+	"\x06handed\x18\x04 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\",\n" +
 	"\x0eWitnessRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"n\n" +
 	"\x0fWitnessResponse\x121\n" +
@@ -611,41 +709,47 @@ func file_fairfeed_puller_v1_lease_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_lease_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(*HoldRequest)(nil),       // 0: fairfeed.puller.v1.HoldRequest
-	(*HoldResponse)(nil),      // 1: fairfeed.puller.v1.HoldResponse
-	(*AwaitTurnResponse)(nil), // 2: fairfeed.puller.v1.AwaitTurnResponse
-	(*Fence)(nil),             // 3: fairfeed.puller.v1.Fence
-	(*VacateRequest)(nil),     // 4: fairfeed.puller.v1.VacateRequest
-	(*VacateResponse)(nil),    // 5: fairfeed.puller.v1.VacateResponse
-	(*WitnessRequest)(nil),    // 6: fairfeed.puller.v1.WitnessRequest
-	(*WitnessResponse)(nil),   // 7: fairfeed.puller.v1.WitnessResponse
-	(*HearRequest)(nil),       // 8: fairfeed.puller.v1.HearRequest
-	(*HearResponse)(nil),      // 9: fairfeed.puller.v1.HearResponse
-	nil,                       // 10: fairfeed.puller.v1.HoldRequest.TakeEntry
-	(*Reader)(nil),            // 11: fairfeed.puller.v1.Reader
+	(*Handed)(nil),            // 1: fairfeed.puller.v1.Handed
+	(*HoldResponse)(nil),      // 2: fairfeed.puller.v1.HoldResponse
+	(*AwaitTurnResponse)(nil), // 3: fairfeed.puller.v1.AwaitTurnResponse
+	(*Fence)(nil),             // 4: fairfeed.puller.v1.Fence
+	(*VacateRequest)(nil),     // 5: fairfeed.puller.v1.VacateRequest
+	(*VacateResponse)(nil),    // 6: fairfeed.puller.v1.VacateResponse
+	(*WitnessRequest)(nil),    // 7: fairfeed.puller.v1.WitnessRequest
+	(*WitnessResponse)(nil),   // 8: fairfeed.puller.v1.WitnessResponse
+	(*HearRequest)(nil),       // 9: fairfeed.puller.v1.HearRequest
+	(*HearResponse)(nil),      // 10: fairfeed.puller.v1.HearResponse
+	nil,                       // 11: fairfeed.puller.v1.HoldRequest.TakeEntry
+	nil,                       // 12: fairfeed.puller.v1.HoldRequest.HandedEntry
+	(*Reader)(nil),            // 13: fairfeed.puller.v1.Reader
 }
 var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
-	10, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
-	3,  // 1: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
-	3,  // 2: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
-	11, // 3: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
-	0,  // 4: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
-	11, // 5: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
-	4,  // 6: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
-	6,  // 7: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
-	8,  // 8: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
-	1,  // 9: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
-	2,  // 10: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
-	5,  // 11: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
-	7,  // 12: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
-	9,  // 13: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
+	12, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
+	1,  // 2: fairfeed.puller.v1.AwaitTurnResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	4,  // 3: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
+	1,  // 4: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	4,  // 5: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
+	13, // 6: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
+	1,  // 7: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
+	0,  // 8: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
+	13, // 9: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
+	5,  // 10: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
+	7,  // 11: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
+	9,  // 12: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
+	2,  // 13: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
+	3,  // 14: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
+	6,  // 15: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
+	8,  // 16: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
+	10, // 17: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_lease_proto_init() }
@@ -660,7 +764,7 @@ func file_fairfeed_puller_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_lease_proto_rawDesc), len(file_fairfeed_puller_v1_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

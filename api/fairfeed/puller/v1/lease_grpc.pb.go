@@ -33,7 +33,7 @@ const (
 // Keeps a consumer and its successor from handling rows at the same time. Any puller grants leases.
 type LeasesClient interface {
 	// Holds the leases of all of one client's streams. Each request is answered.
-	// When the call ends, the leases are given up.
+	// A client that closes its side gives the leases up. If the call breaks, they last until they lapse.
 	Hold(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HoldRequest, HoldResponse], error)
 	// Returns once every earlier consumer of the reader's keys has stopped, or its lease has lapsed.
 	AwaitTurn(ctx context.Context, in *Reader, opts ...grpc.CallOption) (*AwaitTurnResponse, error)
@@ -113,7 +113,7 @@ func (c *leasesClient) Hear(ctx context.Context, in *HearRequest, opts ...grpc.C
 // Keeps a consumer and its successor from handling rows at the same time. Any puller grants leases.
 type LeasesServer interface {
 	// Holds the leases of all of one client's streams. Each request is answered.
-	// When the call ends, the leases are given up.
+	// A client that closes its side gives the leases up. If the call breaks, they last until they lapse.
 	Hold(grpc.BidiStreamingServer[HoldRequest, HoldResponse]) error
 	// Returns once every earlier consumer of the reader's keys has stopped, or its lease has lapsed.
 	AwaitTurn(context.Context, *Reader) (*AwaitTurnResponse, error)
