@@ -252,7 +252,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type LossForecast_Verdict int32
@@ -302,7 +302,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -2136,8 +2136,10 @@ type ExportedSubscription struct {
 	FormerKeys []*KeyRange `protobuf:"bytes,20,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// Set if the spec's rate is no longer the one that it was created with.
 	CreatedScanRowsPerSecond *uint64 `protobuf:"varint,21,opt,name=created_scan_rows_per_second,json=createdScanRowsPerSecond,proto3,oneof" json:"created_scan_rows_per_second,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Set for a sink of files or PostgreSQL, once it has acknowledged.
+	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportedSubscription) Reset() {
@@ -2324,6 +2326,157 @@ func (x *ExportedSubscription) GetCreatedScanRowsPerSecond() uint64 {
 	return 0
 }
 
+func (x *ExportedSubscription) GetSinkReceipts() *SinkReceipts {
+	if x != nil {
+		return x.SinkReceipts
+	}
+	return nil
+}
+
+// What a sink's destination must hold.
+type SinkReceipts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By part number, also for parts that a change has ended.
+	Parts []*SinkReceipt `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The epoch at which the sink last moved to another destination, or 0.
+	MovedAt uint64 `protobuf:"varint,2,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	// In the catalog, the epoch that they were carried into.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReceipts) Reset() {
+	*x = SinkReceipts{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReceipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReceipts) ProtoMessage() {}
+
+func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
+func (*SinkReceipts) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SinkReceipts) GetParts() []*SinkReceipt {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *SinkReceipts) GetMovedAt() uint64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
+}
+
+func (x *SinkReceipts) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// How much one part has given a destination that stores its positions.
+type SinkReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These name the last checkpoint that brought an epoch, a clear or rows of a snapshot.
+	Epoch   uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Serial  uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The timestamp of the last checkpoint that brought changes.
+	Ts uint64 `protobuf:"varint,4,opt,name=ts,proto3" json:"ts,omitempty"`
+	// Set if a release that wrote no receipts acknowledged it. Then epoch and ts are the position's edition and timestamp.
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReceipt) Reset() {
+	*x = SinkReceipt{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReceipt) ProtoMessage() {}
+
+func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
+func (*SinkReceipt) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SinkReceipt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // What tells a sink's destination from another.
 type SinkIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2337,7 +2490,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2502,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2515,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -2410,7 +2563,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2575,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2588,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -2521,7 +2674,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2686,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2699,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -2627,7 +2780,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2792,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2805,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -2737,7 +2890,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2902,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2915,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -2922,7 +3075,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3087,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3100,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -3001,7 +3154,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3166,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3179,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -3050,7 +3203,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3215,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3228,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Change) GetKey() []byte {
@@ -3129,7 +3282,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3294,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3307,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -3187,7 +3340,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3352,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3365,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -3233,7 +3386,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3398,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3411,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -3285,7 +3438,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3450,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3463,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -3330,7 +3483,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3495,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3508,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AckRequest) GetName() string {
@@ -3380,7 +3533,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3545,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3558,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 type GetClusterStatusRequest struct {
@@ -3419,7 +3572,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3584,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3597,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -3464,7 +3617,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3629,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3642,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -3517,7 +3670,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3682,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3695,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -3621,7 +3774,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3786,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3799,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -3691,7 +3844,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3856,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3869,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -3810,7 +3963,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3975,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3988,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -3870,7 +4023,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +4035,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +4048,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -3927,7 +4080,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4092,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4105,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4009,7 +4162,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4174,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4187,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -4089,7 +4242,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4254,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4267,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -4358,7 +4511,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
 	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\x8d\a\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xcd\a\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4387,8 +4540,21 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x126\n" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
 	"formerKeys\x12C\n" +
-	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01B\x1f\n" +
-	"\x1d_created_scan_rows_per_second\"Z\n" +
+	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12>\n" +
+	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
+	"\x1d_created_scan_rows_per_second\"o\n" +
+	"\fSinkReceipts\x12.\n" +
+	"\x05parts\x18\x01 \x03(\v2\x18.fairfeed.v1.SinkReceiptR\x05parts\x12\x19\n" +
+	"\bmoved_at\x18\x02 \x01(\x04R\amovedAt\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x85\x01\n" +
+	"\vSinkReceipt\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x0e\n" +
+	"\x02ts\x18\x04 \x01(\x04R\x02ts\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"Z\n" +
 	"\fSinkIdentity\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\tR\x05shape\x12\x1e\n" +
@@ -4578,7 +4744,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(Subscription_State)(0),             // 1: fairfeed.v1.Subscription.State
@@ -4609,31 +4775,33 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*ExportSubscriptionsRequest)(nil),  // 26: fairfeed.v1.ExportSubscriptionsRequest
 	(*Export)(nil),                      // 27: fairfeed.v1.Export
 	(*ExportedSubscription)(nil),        // 28: fairfeed.v1.ExportedSubscription
-	(*SinkIdentity)(nil),                // 29: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 30: fairfeed.v1.Edit
-	(*ExportedPart)(nil),                // 31: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 32: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 33: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 34: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 35: fairfeed.v1.Changes
-	(*Change)(nil),                      // 36: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 37: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 38: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 39: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 40: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 41: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 42: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 43: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 44: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 45: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 46: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 47: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 48: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 49: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 50: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 51: fairfeed.v1.QueueStatus
-	(*Headroom_Resource)(nil),           // 52: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 53: google.protobuf.Timestamp
+	(*SinkReceipts)(nil),                // 29: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 30: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 31: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 32: fairfeed.v1.Edit
+	(*ExportedPart)(nil),                // 33: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 34: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 35: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 36: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 37: fairfeed.v1.Changes
+	(*Change)(nil),                      // 38: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 39: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 40: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 41: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 42: fairfeed.v1.Heartbeat
+	(*AckRequest)(nil),                  // 43: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 44: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 45: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 46: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 47: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 48: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 49: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 50: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 51: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 52: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 53: fairfeed.v1.QueueStatus
+	(*Headroom_Resource)(nil),           // 54: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 55: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	5,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -4642,19 +4810,19 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	5,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,  // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
 	8,  // 5: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	53, // 6: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	55, // 6: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 7: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	10, // 8: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	13, // 9: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	15, // 10: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	16, // 11: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	53, // 12: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	55, // 12: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	12, // 13: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	5,  // 14: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
 	5,  // 15: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
 	11, // 16: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	2,  // 17: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	53, // 18: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	55, // 18: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
 	14, // 19: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	5,  // 20: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
 	5,  // 21: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
@@ -4665,71 +4833,73 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	6,  // 26: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
 	28, // 27: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
 	8,  // 28: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	53, // 29: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	31, // 30: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	30, // 31: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	29, // 32: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	55, // 29: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	33, // 30: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	32, // 31: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	31, // 32: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	12, // 33: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	5,  // 34: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	5,  // 35: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	5,  // 36: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	5,  // 37: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	5,  // 38: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	5,  // 39: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	5,  // 40: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 41: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	34, // 42: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	35, // 43: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	37, // 44: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	38, // 45: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	39, // 46: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	40, // 47: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	7,  // 48: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	7,  // 49: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	36, // 50: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	3,  // 51: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	5,  // 52: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	47, // 53: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	49, // 54: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	50, // 55: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	51, // 56: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	46, // 57: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	4,  // 58: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	15, // 59: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	48, // 60: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	52, // 61: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	5,  // 62: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	17, // 63: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	18, // 64: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	20, // 65: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	21, // 66: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	22, // 67: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	23, // 68: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	24, // 69: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	26, // 70: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	27, // 71: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	32, // 72: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	41, // 73: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	43, // 74: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	44, // 75: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	9,  // 76: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	19, // 77: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	9,  // 78: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 79: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 80: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 81: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	25, // 82: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	27, // 83: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	19, // 84: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	33, // 85: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	42, // 86: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	45, // 87: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	45, // 88: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	76, // [76:89] is the sub-list for method output_type
-	63, // [63:76] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	29, // 35: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	30, // 36: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	5,  // 37: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	5,  // 38: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	5,  // 39: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	5,  // 40: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	5,  // 41: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	5,  // 42: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 43: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	36, // 44: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	37, // 45: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	39, // 46: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	40, // 47: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	41, // 48: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	42, // 49: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	7,  // 50: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	7,  // 51: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	38, // 52: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	3,  // 53: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	5,  // 54: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	49, // 55: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	51, // 56: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	52, // 57: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	53, // 58: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	48, // 59: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	4,  // 60: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	15, // 61: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	50, // 62: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	54, // 63: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	5,  // 64: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	17, // 65: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	18, // 66: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	20, // 67: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	21, // 68: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	22, // 69: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	23, // 70: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	24, // 71: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	26, // 72: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	27, // 73: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	34, // 74: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	43, // 75: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	45, // 76: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	46, // 77: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	9,  // 78: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	19, // 79: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	9,  // 80: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 81: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 82: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 83: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	25, // 84: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	27, // 85: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	19, // 86: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	35, // 87: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	44, // 88: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	47, // 89: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	47, // 90: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	78, // [78:91] is the sub-list for method output_type
+	65, // [65:78] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -4742,8 +4912,8 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -4753,14 +4923,14 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_Clear)(nil),
 		(*SubscribeResponse_Reassigned)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[39].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

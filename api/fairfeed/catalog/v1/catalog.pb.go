@@ -168,6 +168,8 @@ type Head struct {
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
 	// Whether a part that has yet to acknowledge must first delete from the destination the keys that are not followed.
 	HasStrays bool `protobuf:"varint,42,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
+	// What the destination had been given before this acceptance. A part's own receipt replaces its entry.
+	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
 	LeftTopics    []*v1.SinkIdentity `protobuf:"bytes,60,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -393,6 +395,13 @@ func (x *Head) GetHasStrays() bool {
 	return false
 }
 
+func (x *Head) GetSinkReceipts() *v1.SinkReceipts {
+	if x != nil {
+		return x.SinkReceipts
+	}
+	return nil
+}
+
 func (x *Head) GetLeftTopics() []*v1.SinkIdentity {
 	if x != nil {
 		return x.LeftTopics
@@ -588,7 +597,9 @@ type Progress struct {
 	// The last edition that is acknowledged. The scans of later ones are in owed already.
 	Edition uint64 `protobuf:"varint,7,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The session that acknowledged it, or 0 if that is not known.
-	Session       uint64 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	// What a destination of files or PostgreSQL must hold for this position to be its own.
+	Receipt       *v1.SinkReceipt `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +688,13 @@ func (x *Progress) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *Progress) GetReceipt() *v1.SinkReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 // What is remembered for a day of a subscription that was deleted.
@@ -1051,7 +1069,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xb1\b\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf1\b\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1085,7 +1103,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
 	"\n" +
-	"has_strays\x18* \x01(\bR\thasStrays\x12:\n" +
+	"has_strays\x18* \x01(\bR\thasStrays\x12>\n" +
+	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
@@ -1117,7 +1136,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aSection\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\x04R\x06shards\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x81\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xb5\x02\n" +
 	"\bProgress\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12)\n" +
@@ -1127,7 +1146,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
-	"\asession\x18\b \x01(\x04R\asession\"\xd1\x02\n" +
+	"\asession\x18\b \x01(\x04R\asession\x122\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xd1\x02\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1179,33 +1199,37 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*v1.SubscriptionSpec)(nil), // 13: fairfeed.v1.SubscriptionSpec
 	(*v1.SinkIdentity)(nil),     // 14: fairfeed.v1.SinkIdentity
 	(*v1.PassedKey)(nil),        // 15: fairfeed.v1.PassedKey
-	(*v1.KeyRange)(nil),         // 16: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 17: fairfeed.v1.Edit
+	(*v1.SinkReceipts)(nil),     // 16: fairfeed.v1.SinkReceipts
+	(*v1.KeyRange)(nil),         // 17: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 18: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 19: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	13, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
 	8,  // 1: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
 	14, // 2: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	15, // 3: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	14, // 4: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	16, // 5: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	4,  // 6: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	9,  // 7: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	17, // 8: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	16, // 9: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	11, // 10: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	10, // 11: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	12, // 12: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	16, // 13: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	16, // 14: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	16, // 15: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	16, // 16: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	16, // 17: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 4: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	14, // 5: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	17, // 6: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	4,  // 7: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	9,  // 8: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	18, // 9: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	17, // 10: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	11, // 11: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	10, // 12: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	12, // 13: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	17, // 14: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	19, // 15: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	17, // 16: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	17, // 17: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	17, // 18: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	17, // 19: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

@@ -92,7 +92,9 @@ type CheckSinkResponse struct {
 	Place string `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
 	Shape string `protobuf:"bytes,3,opt,name=shape,proto3" json:"shape,omitempty"`
 	// Whether it holds checkpoints of the subscription.
-	Delivered     bool `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivered bool `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The epoch of the newest of them, or 0 if that is not known.
+	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *CheckSinkResponse) GetDelivered() bool {
 	return false
 }
 
+func (x *CheckSinkResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
@@ -163,12 +172,13 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x10CheckSinkRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12'\n" +
-	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\"w\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\"\x8d\x01\n" +
 	"\x11CheckSinkResponse\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x03 \x01(\tR\x05shape\x12\x1c\n" +
-	"\tdelivered\x18\x04 \x01(\bR\tdelivered2]\n" +
+	"\tdelivered\x18\x04 \x01(\bR\tdelivered\x12\x14\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch2]\n" +
 	"\x05Sinks\x12T\n" +
 	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
