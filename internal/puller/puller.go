@@ -25,6 +25,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/quorum"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
@@ -183,7 +184,7 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	if etcd.TLS, err = config.StoreTLS.Load(); err != nil {
 		return err
 	}
-	if p.etcd, err = clientv3.New(etcd); err != nil {
+	if p.etcd, err = quorum.NewClient(etcd); err != nil {
 		return fmt.Errorf("connecting to etcd: %w", err)
 	}
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
