@@ -130,7 +130,7 @@ func (r *read) acquire() (*slots.Ticket, error) {
 // so cancelling could break the cap. A call that is no longer wanted therefore gets grace to finish. If it
 // does not, it is cancelled, and its slot is held for that long again.
 //
-// A call is also cancelled if the node sends nothing for the task's patience; heard renews that. A deadline
+// A call is also cancelled if the node sends nothing for the task's patience, or after its leader has left; heard renews that. A deadline
 // would travel as a header that differs on every call, and cost a hundredth of a puller's CPU to compress.
 func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard func()) error) error {
 	defer r.job.status.count(reading)()
@@ -139,10 +139,12 @@ func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard f
 	patience := readPatience << min(r.task.failures, 4)
 	stalled := time.AfterFunc(patience, cancel)
 	defer stalled.Stop()
+	leader := watchLeader(ctx, r.job.pool, r.task, cancel)
 
-	err := call(ctx, func() { stalled.Reset(patience) })
+	err := call(ctx, func() { stalled.Reset(patience); leader.heard() })
+	r.task.deserted = leader.stop() && err != nil
 	switch refusal, _ := errors.AsType[*tikv.ShardError](err); {
-	case r.job.lenient.Err() != nil:
+	case r.job.lenient.Err() != nil || r.task.deserted:
 		time.AfterFunc(r.job.request.Source.grace(), ticket.Release)
 	case refusal != nil && refusal.Reason == tikv.Busy:
 		ticket.Refused()

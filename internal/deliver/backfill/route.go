@@ -45,6 +45,8 @@ type task struct {
 	retryAt    time.Time
 	// begun says that it has had a page. If it has not, it may be hurried.
 	begun, hurried bool
+	// deserted says that its last read went unanswered until the shard's leader had left the node.
+	deserted bool
 
 	snapshot snapshotState
 	history  historyState
@@ -164,6 +166,10 @@ func (r *router) retry(t *task, waitingFor string) {
 	t.retryAt = time.Now().Add(backoff.Delay(t.failures))
 	r.retries = append(r.retries, t)
 	r.status.setTrouble(waitingFor)
+	if t.deserted {
+		t.deserted = false
+		r.leave(t.node)
+	}
 }
 
 func (r *router) poll(ctx context.Context) {
@@ -285,17 +291,20 @@ func (r *router) leaveSilentNodes(ctx context.Context) {
 		return
 	}
 	routes, _, _ := r.pool.Store.Lookup(ctx, keys.NewSet(ranges...), tikv.MaxLookup)
-	r.nodes = slices.DeleteFunc(r.nodes, func(n *node) bool {
-		key, sampled := samples[n.id]
-		moved := func(route tikv.Route) bool { return route.Range.Contains(key) && route.Node != 0 && route.Node != n.id }
-		if !sampled || !slices.ContainsFunc(routes, moved) {
-			return false
+	for _, n := range slices.Clone(r.nodes) {
+		if key, sampled := samples[n.id]; sampled && hasLeft(routes, key, n.id) {
+			r.leave(n)
 		}
-		waitingFor := fmt.Sprintf("new leaders for the shards of node %d", n.id)
-		n.recall(setback(waitingFor))
-		for _, t := range n.ready {
-			r.retry(t, waitingFor)
-		}
-		return true
-	})
+	}
+}
+
+// leave looks up all tasks again that wait for n.
+func (r *router) leave(n *node) {
+	r.nodes = slices.DeleteFunc(r.nodes, func(other *node) bool { return other == n })
+	waitingFor := fmt.Sprintf("new leaders for the shards of node %d", n.id)
+	n.recall(setback(waitingFor))
+	for _, t := range n.ready {
+		r.retry(t, waitingFor)
+	}
+	n.ready = nil
 }

@@ -37,7 +37,7 @@ func TestQueuedShardsFollowASilentNodesFailover(t *testing.T) {
 				store.routes[i].Node = max(store.routes[i].Node, 2)
 			}
 		})
-		// Only the reads that the node has swallowed must run out of patience.
+		// Only the reads that the node has swallowed wait longer.
 		after := drain(job, 2*time.Second)
 		if left := shards - before - after; after == 0 || left != f.Slots.Cap() {
 			t.Errorf("%d shards were read before the failover and %d after it, which leaves %d", before, after, left)

@@ -49,6 +49,8 @@ type fakeStore struct {
 	rowsSent map[bool]int
 	// frozen, unless 0, is a node that answers nothing.
 	frozen uint64
+	// hung, unless 0, is a node that answers probes and no reads.
+	hung uint64
 }
 
 func newFakeStore(seed uint64, shards int) *fakeStore {
@@ -136,6 +138,10 @@ func (s *fakeStore) probe(ctx context.Context, node uint64) {
 // serve takes the time of one read, and refuses a stale route.
 func (s *fakeStore) serve(ctx context.Context, route tikv.Route, span keys.Range) (err error) {
 	s.probe(ctx, route.Node)
+	if route.Node == s.hung {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	time.Sleep(time.Duration(1+s.roll(30)) * time.Millisecond)
 	if s.troubled() {
 		s.split(s.roll(keyCount))
