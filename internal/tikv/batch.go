@@ -5,6 +5,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -59,6 +60,8 @@ type Event struct {
 	Group, Shard uint64
 	Rows         []Row
 	Err          *ShardError
+	// Skipped says that its rows were too many bytes to hold. The registration goes on, and has a hole.
+	Skipped bool
 }
 
 // Resolved says that the listed registrations have sent every commit at or below TS.
@@ -131,6 +134,8 @@ func (b *Batch) decodeEvent(data []byte) (err error) {
 			failure, at = takeBytes(data, at, 5, failure)
 		}
 		if at == began {
+			number, _, _ := protowire.ConsumeTag(data[at:])
+			event.Skipped = event.Skipped || number == skippedField
 			at, err = skipField(data, at)
 		}
 	}

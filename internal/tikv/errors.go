@@ -21,6 +21,9 @@ const (
 	ClusterMismatch Reason = "cluster_id_mismatch"
 )
 
+// EventTooLarge is the puller's own reason for ending a registration whose rows it has skipped.
+const EventTooLarge Reason = "event_too_large"
+
 // ShardError is a storage node's refusal, with any hint that came with it.
 type ShardError struct {
 	Reason Reason

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -18,6 +19,12 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/health"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -35,12 +42,15 @@ type fakeStore struct {
 
 	address string
 	// nodeAddress, if set, is where the node is said to be instead.
-	nodeAddress string
-	regions     []*metapb.Region
-	safepoint   *pdpb.GetGCSafePointResponse
-	etcd        fakeEtcd
-	scan        func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
-	feed        func(cdcpb.ChangeData_EventFeedV2Server) error
+	nodeAddress        string
+	regions            []*metapb.Region
+	safepoint          *pdpb.GetGCSafePointResponse
+	etcd               fakeEtcd
+	scan               func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
+	compresses, secure bool
+	// failsOnce makes the node fail the next question about a transaction.
+	failsOnce atomic.Bool
+	feed      func(cdcpb.ChangeData_EventFeedV2Server) error
 	// locks belong to dead transactions, except that of aliveTS.
 	locks   []*kvrpcpb.LockInfo
 	aliveTS uint64
@@ -65,7 +75,12 @@ func connect(t *testing.T, fake *fakeStore) *Store {
 		t.Fatal(err)
 	}
 	fake.address = listener.Addr().String()
-	server := grpc.NewServer()
+	config, credentials := Config{PD: []string{fake.address}}, insecure.NewCredentials()
+	if fake.secure {
+		config.TLS, credentials = selfSigned(t)
+	}
+	server := grpc.NewServer(grpc.Creds(credentials))
+	healthv1.RegisterHealthServer(server, health.NewServer())
 	pdpb.RegisterPDServer(server, fake)
 	etcdserverpb.RegisterKVServer(server, &fake.etcd)
 	tikvpb.RegisterTikvServer(server, fake)
@@ -74,7 +89,7 @@ func connect(t *testing.T, fake *fakeStore) *Store {
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 
-	store, err := Connect(t.Context(), Config{PD: []string{fake.address}})
+	store, err := Connect(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +118,11 @@ func region(id uint64, start, end string) *metapb.Region {
 var wholeRoute = Route{Range: keys.Everything, Shard: 1, Version: 3, ConfVersion: 4, Node: 1, Peer: 101}
 
 func (f *fakeStore) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
-	m := &pdpb.Member{MemberId: 1, ClientUrls: []string{"http://" + f.address}}
+	scheme := "http://"
+	if f.secure {
+		scheme = "https://"
+	}
+	m := &pdpb.Member{MemberId: 1, ClientUrls: []string{scheme + f.address}}
 	return &pdpb.GetMembersResponse{Header: fakeHeader, Members: []*pdpb.Member{m}, Leader: m, EtcdLeader: m}, nil
 }
 
@@ -161,7 +180,10 @@ func (f *fakeStore) EventFeedV2(stream cdcpb.ChangeData_EventFeedV2Server) error
 	return f.feed(stream)
 }
 
-func (f *fakeStore) KvScan(_ context.Context, r *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
+func (f *fakeStore) KvScan(ctx context.Context, r *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
+	if f.compresses {
+		return f.scan(r), grpc.SetSendCompressor(ctx, gzip.Name)
+	}
 	return f.scan(r), nil
 }
 
@@ -173,6 +195,13 @@ func (f *fakeStore) KvScanLock(_ context.Context, r *kvrpcpb.ScanLockRequest) (*
 }
 
 func (f *fakeStore) KvCheckTxnStatus(_ context.Context, r *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	if f.failsOnce.Swap(false) {
+		return nil, status.Error(codes.Unavailable, "the node has stalled")
+	}
+	if r.Context.Peer.StoreId != wholeRoute.Node {
+		leader := &metapb.Peer{Id: wholeRoute.Peer, StoreId: wholeRoute.Node}
+		return &kvrpcpb.CheckTxnStatusResponse{RegionError: &errorpb.Error{NotLeader: &errorpb.NotLeader{RegionId: r.Context.RegionId, Leader: leader}}}, nil
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.judgedAt = r.CurrentTs

@@ -171,7 +171,10 @@ func (s *Store) transactional() (*tikv.KVStore, error) {
 	defer s.locks.Unlock()
 	if s.locks.client == nil {
 		// Its defaults suit a busy SQL server: four connections and thirty goroutines a node.
-		config.UpdateGlobal(func(c *config.Config) { c.TiKVClient.GrpcConnectionCount, c.TiKVClient.MaxBatchSize = 1, 0 })
+		config.UpdateGlobal(func(c *config.Config) {
+			c.TiKVClient.GrpcConnectionCount, c.TiKVClient.MaxBatchSize = 1, 0
+			c.Security = s.config.TLS.security() // for its probe of a node that has failed a call
+		})
 		// Without the codec it caches the boundaries in a node's errors still encoded,
 		// and then resolves a lock near one in the wrong shard, which succeeds.
 		placement := tikv.NewCodecPDClient(tikv.ModeTxn, borrowedPD{s.pd})

@@ -29,6 +29,8 @@ type Route struct {
 	// Node is 0 while the shard has no leader.
 	Node uint64
 	Peer uint64
+	// RoundedEnd says that the shard's own end is no encoded key, and lies just before that of Range.
+	RoundedEnd bool
 }
 
 // Lookup returns, in key order, the routes of the first limit shards that
@@ -72,10 +74,12 @@ func (s *Store) Lookup(ctx context.Context, set keys.Set, limit int) (routes []R
 // newRoute gives an empty range to a shard that can hold no transactional key.
 func newRoute(region *metapb.Region, leader *metapb.Peer) Route {
 	span := keys.Range{Start: firstKeyFrom(region.GetStartKey()), End: keys.Infinity}
-	if end := region.GetEndKey(); len(end) > 0 {
+	end := region.GetEndKey()
+	if len(end) > 0 {
 		span.End = firstKeyFrom(end)
 	}
 	return Route{
+		RoundedEnd:  len(end) > 0 && !bytes.Equal(end, encodeKey(span.End)),
 		Range:       span,
 		Shard:       region.GetId(),
 		Version:     region.GetRegionEpoch().GetVersion(),

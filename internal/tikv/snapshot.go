@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +21,10 @@ import (
 // busyThreshold has a node refuse a page, as busy, while its reads queue for longer than this.
 const busyThreshold = time.Second
 
-// PageTooLargeError means that a page of so many bytes exceeded its MaxBytes, and was not read.
+// maxGuessedPageBytes keeps a guess at a page's size from passing for that of a row too large to deliver.
+const maxGuessedPageBytes = 32 << 20
+
+// PageTooLargeError means that a page of so many bytes exceeded its MaxBytes, and was not read. The size of a compressed one is a guess.
 type PageTooLargeError struct{ Bytes int }
 
 func (e *PageTooLargeError) Error() string {
@@ -80,11 +84,14 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		Context: r.Route.context(), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
 		Limit: uint32(r.MaxRows), Version: r.TS, KeyOnly: r.KeyOnly,
 	}
+	if r.Route.RoundedEnd && r.Span.End == r.Route.Range.End {
+		request.EndKey = nil // A node refuses an end past the shard's, and stops there by itself.
+	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	s.giveWayToTransactions(request.Context)
 	codec := new(pageCodec)
 	response, err := scan(ctx, conn, request, r.Answering, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
-	switch size := overReceiveLimit(err); {
+	switch size := overReceiveLimit(err, r.MaxBytes); {
 	case size > 0:
 		return Page{}, &PageTooLargeError{Bytes: size}
 	case status.Code(err) == codes.ResourceExhausted:
@@ -134,10 +141,15 @@ func (s *Store) giveWayToTransactions(read *kvrpcpb.Context) {
 }
 
 // overReceiveLimit returns the size of a reply that this client refused, or 0. A node gives the same code for other reasons.
-func overReceiveLimit(err error) (bytes int) {
-	if refusal := status.Convert(err); refusal.Code() == codes.ResourceExhausted {
-		_, _ = fmt.Sscanf(refusal.Message(), "grpc: received message larger than max (%d", &bytes) // leaves 0 for any other
+func overReceiveLimit(err error, limit int) (bytes int) {
+	refusal := status.Convert(err)
+	if refusal.Code() != codes.ResourceExhausted {
+		return 0
 	}
+	if strings.HasPrefix(refusal.Message(), "grpc: received message after decompression larger than max") {
+		return max(limit+1, min(2*limit, maxGuessedPageBytes))
+	}
+	_, _ = fmt.Sscanf(refusal.Message(), "grpc: received message larger than max (%d", &bytes) // leaves 0 for any other
 	return bytes
 }
 

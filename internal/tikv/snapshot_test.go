@@ -1,11 +1,14 @@
 package tikv
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func TestReadPage(t *testing.T) {
@@ -63,5 +66,44 @@ func TestAPageThatTheNodeIsServingOutlastsADisconnect(t *testing.T) {
 	page, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 2, MaxBytes: 1 << 10})
 	if err != nil || len(page.Rows) != 1 {
 		t.Fatalf("got %+v and error %v", page, err)
+	}
+}
+
+func TestCompressedPageBeyondItsMemoryIsTooLargeAndNotBusy(t *testing.T) {
+	store := connect(t, &fakeStore{compresses: true, scan: func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+		return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b"), Value: make([]byte, 20<<10)}}}
+	}})
+	request := PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 1, MaxBytes: 1 << 10}
+	for range 10 {
+		page, err := store.ReadPage(t.Context(), request)
+		if len(page.Rows) == 1 {
+			return
+		}
+		large, ok := errors.AsType[*PageTooLargeError](err)
+		if !ok {
+			t.Fatalf("with room for %d bytes, the error is %v", request.MaxBytes, err)
+		}
+		request.MaxBytes = large.Bytes
+	}
+	t.Fatal("the sizes that the errors give never fit the page")
+}
+
+func TestPageNeverEndsPastItsShardsBoundary(t *testing.T) {
+	odd := region(1, "", "m")
+	odd.EndKey = odd.EndKey[:len(odd.EndKey)-1]
+	store := connect(t, &fakeStore{scan: func(r *kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+		if len(r.EndKey) > 0 && bytes.Compare(encodeKey(string(r.EndKey)), odd.EndKey) > 0 {
+			return &kvrpcpb.ScanResponse{Error: &kvrpcpb.KeyError{Abort: "InvalidReqRange"}}
+		}
+		if len(r.EndKey) == 0 && string(r.StartKey) != "c" {
+			t.Errorf("a page from %q that ends within its shard has no end", r.StartKey)
+		}
+		return new(kvrpcpb.ScanResponse)
+	}})
+	for _, wanted := range []keys.Range{span("a", "c"), span("c", "m")} {
+		page, err := store.ReadPage(t.Context(), PageRequest{Route: newRoute(odd, odd.Peers[0]), Span: wanted, MaxRows: 2, MaxBytes: 1 << 10})
+		if err != nil || page.End != wanted.End {
+			t.Errorf("a page of %v ends at %q, with error %v", wanted, page.End, err)
+		}
 	}
 }

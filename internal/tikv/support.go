@@ -64,7 +64,7 @@ func (s *Store) learnAPIVersion(ctx context.Context) {
 		}
 		asked[route.Node] = true
 		asking.Go(func() {
-			if response, err := s.get(ctx, route, others.SpanIn(route.Range).Start); err == nil {
+			if response, err := s.get(ctx, route, others.SpanIn(route.Range).Start); err == nil && response.RegionError == nil {
 				refused := wrongKeyMode.MatchString(response.GetError().GetAbort())
 				s.hasKeyspaces.CompareAndSwap(nil, &refused)
 				cancel()

@@ -34,6 +34,8 @@ type Quirks struct {
 	TiFlash    bool   `yaml:"tiflash"`
 	// UnencodedBoundary is the initial shard whose start key cannot be decoded, or 0.
 	UnencodedBoundary int `yaml:"unencoded_boundary"`
+	// CompressPages makes nodes gzip snapshot pages.
+	CompressPages bool `yaml:"compress_pages"`
 }
 
 // The values of Quirks.RKeyWrites: what a live write to a key that begins with r does to the feed.

@@ -58,6 +58,11 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 		}
 		return nil
 	}
+	if event.Skipped { // A catch-up brings the same rows in small messages.
+		n.withdrawLocked(s)
+		n.effects.rejections = append(n.effects.rejections, rejection{s, &tikv.ShardError{Reason: tikv.EventTooLarge}})
+		return nil
+	}
 	if event.Err != nil {
 		switch event.Err.Reason {
 		case tikv.Duplicate, tikv.Incompatible, tikv.ClusterMismatch:

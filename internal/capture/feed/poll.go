@@ -98,7 +98,7 @@ func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	next := attempt{hinted: true, pollUntil: a.pollUntil}
 	switch {
 	case result.To < request.Goal:
-		if tso.Sub(request.Goal, result.To) >= locks.Lifetime {
+		if tso.Sub(request.Goal, result.To) >= locks.Lifetime || f.agedUnseen(result.To) {
 			next.cause = heldByTransaction
 			f.resolver.Report(s.route, result.To)
 		}
@@ -112,7 +112,9 @@ func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	}
 	// The period counts from the timestamp that this poll aimed at. If the node had resolved that,
 	// the next poll comes just after one of its later rounds, and can aim at that round's timestamp.
-	next.began = time.Now().Add(max(period-tso.Sub(f.Now(), request.Goal), 0) + tickInterval)
+	// After an outage of placement the goal can be far ahead of Now, which has stood still.
+	sinceGoal := max(tso.Sub(f.Now(), request.Goal), 0)
+	next.began = time.Now().Add(max(period-sinceGoal, 0) + tickInterval)
 	*a = next
 	s.SetState(polled)
 	f.wakeAtLocked(s, a.began)

@@ -174,3 +174,22 @@ func TestIdlePollsSpareTheNode(t *testing.T) {
 		})
 	}
 }
+
+func TestPollThatAimsAheadOfAStoppedClockIsSoonFollowedByAnother(t *testing.T) {
+	store, above := &polledStore{lockTS: never, small: true}, route(1, 1, 1, "s", "z")
+	withPolls(t, plentyOfMemory, set("r", "z"), store, func(r *rig) {
+		r.initializeAll()
+		r.reroute()
+		// Placement was away for a minute. The node has heard from it again, and the feed has not.
+		back := tso.Add(r.Now(), time.Minute)
+		r.resolve(back, above)
+		r.reroute()
+		r.wantCoverage(span("r", "s"), 100, back)
+
+		r.now.Store(tso.Add(back, time.Second))
+		r.resolve(r.Now(), above)
+		r.pass(maxPollPeriod)
+		r.reroute()
+		r.wantCoverage(span("r", "s"), 100, r.Now())
+	})
+}

@@ -109,13 +109,18 @@ func (n *node) isRetiredLocked(s *shard) bool {
 	return retired
 }
 
+// withdrawLocked stops hearing the registration of s, and asks the node to end it.
+func (n *node) withdrawLocked(s *shard) {
+	n.shards.remove(s.route.Name())
+	n.retired[registration{s.group, s.route.Name()}] = struct{}{}
+	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Deregister: true})
+	n.wakeSender.Raise()
+}
+
 // deregisterLocked forgets the registration of s. It also tells the node, unless the node ended it.
 func (n *node) deregisterLocked(s *shard) {
 	if n.shards.has(s) {
-		n.shards.remove(s.route.Name())
-		n.retired[registration{s.group, s.route.Name()}] = struct{}{}
-		n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Deregister: true})
-		n.wakeSender.Raise()
+		n.withdrawLocked(s)
 	}
 	n.registrations--
 	s.nameGroup()

@@ -171,3 +171,27 @@ func TestARareErrorPassesACrowdOfPolls(t *testing.T) {
 		r.wantRegistrations(1, "2 from 100")
 	})
 }
+
+func TestShardWhoseRowsWereSkippedGetsThemByACatchUp(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.resolve(105, left)
+		old := r.groups[left.Shard]
+		r.receive(1, tikv.Batch{Events: []tikv.Event{
+			{Group: old, Shard: left.Shard, Skipped: true},
+			{Group: old, Shard: left.Shard, Rows: []tikv.Row{committed("b", "2", 120)}},
+		}})
+		r.resolve(130, left)
+		r.wantLogged()
+		r.wantCoverage(left.Range, 100, 105)
+		if sent := r.requests(1); len(sent) != 1 || !sent[0].Deregister {
+			t.Fatalf("the node was sent %+v", sent)
+		}
+		r.reroute()
+		r.wantRegistrations(1, "1 from 105")
+		r.receive(1, tikv.Batch{Resolved: tikv.Resolved{Group: old, TS: 140, Shards: []uint64{left.Shard}}})
+		r.send(left, committed("b", "2", 120), committed("b", "1", 110), initialized)
+		r.readSafepoint(0)
+		r.wantLogged("PUT b=1@110", "PUT b=2@120")
+	})
+}

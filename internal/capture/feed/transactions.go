@@ -132,13 +132,22 @@ func (n *node) reportLocksLocked(s *shard) (oldest time.Duration) {
 	var last uint64
 	for startTS, seenTS := range s.rows.OpenLocks() {
 		age := n.heldForLocked(seenTS)
-		if startTS != last && age >= locks.Lifetime {
+		if startTS != last && (age >= locks.Lifetime || n.feed.agedUnseen(seenTS)) {
 			n.feed.resolver.Report(s.route, startTS)
 			last = startTS
 		}
 		oldest = max(oldest, age)
 	}
 	return oldest
+}
+
+// reportAllLocksLocked stands in for a sweep, which finds no shard behind while the store's clock stands still.
+func (n *node) reportAllLocksLocked() {
+	n.lockFeed()
+	defer n.feed.mu.Unlock()
+	for s := range n.shards.all() {
+		n.reportLocksLocked(s)
+	}
 }
 
 // heldForLocked returns the age of ts by the stream's highest resolved timestamp, since a stream that is behind

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -58,6 +59,7 @@ func (f *Feed) guard(ctx context.Context) {
 }
 
 func (f *Feed) readClock(ctx context.Context) {
+	var earlier clockReading
 	for {
 		late := time.AfterFunc(silentRounds*tickInterval, func() { f.placementSilent.Store(true) })
 		asked := time.Now() // An answer that was held up must not make locks look younger than they are.
@@ -67,12 +69,36 @@ func (f *Feed) readClock(ctx context.Context) {
 		if err == nil {
 			f.nowReadAt.Store(&asked)
 			f.now.Store(now)
+			earlier = f.compareClocks(earlier, clockReading{now, asked})
 		}
 		if !wait.Sleep(ctx, tickInterval) {
 			return
 		}
 	}
 }
+
+// clockReading is a timestamp, and when it was asked for.
+type clockReading struct {
+	ts uint64
+	at time.Time
+}
+
+// compareClocks notices a store's clock that stands nearly still, as it does until it has caught up after being
+// set back. Differences of timestamps then say nothing of age. It returns the reading to compare the next with.
+func (f *Feed) compareClocks(earlier, latest clockReading) clockReading {
+	if latest.at.Sub(earlier.at) < locks.Lifetime {
+		return earlier
+	}
+	var aged uint64
+	if tso.Sub(latest.ts, earlier.ts) < locks.Lifetime/2 {
+		aged = earlier.ts
+	}
+	f.agedTS.Store(aged)
+	return latest
+}
+
+// agedUnseen reports whether ts is as old as a lock's lifetime, though the store's clock does not show it.
+func (f *Feed) agedUnseen(ts uint64) bool { return ts < f.agedTS.Load() }
 
 // estimatedNow is the store's time even while the placement server is away, when Now stands still.
 // It is for measuring ages only: the store may never have issued it.
@@ -98,6 +124,9 @@ func (n *node) check(placementUp, sweep bool) {
 	}
 	if sweep && n.state != nodeDoubted && n.pulse.suspect(n.shards.count(), n.feed.Now()) {
 		n.sweepLocked()
+	}
+	if sweep && n.feed.agedUnseen(n.pulse.last.lowTS) {
+		n.reportAllLocksLocked()
 	}
 }
 

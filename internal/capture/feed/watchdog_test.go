@@ -245,3 +245,27 @@ func TestALateAnswerDoesNotSetTheFeedsClockBack(t *testing.T) {
 		}
 	})
 }
+
+// After its clock is set back, the placement server's timestamps rise only in their logical part.
+func TestLockGoesToTheResolverWhileTheStoresClockStandsStill(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		startTS := tso.Add(r.Now(), time.Hour)
+		r.now.Store(startTS)
+		r.send(left, prewrite("b", "1", startTS))
+		var earlier clockReading
+		for second := range 10 {
+			if second < int(locks.Lifetime/time.Second) && len(r.blocked) > 0 {
+				r.t.Fatalf("after %d s the resolver is given %v", second, r.blocked)
+			}
+			r.pass(time.Second)
+			earlier = r.compareClocks(earlier, clockReading{r.now.Add(1), time.Now()})
+			r.resolve(startTS, left)
+			r.resolve(r.Now(), right)
+			r.watchdogTurn()
+		}
+		if len(r.blocked[startTS]) != 1 {
+			r.t.Fatalf("the lock resolver is given %v", r.blocked)
+		}
+	})
+}

@@ -56,25 +56,24 @@ func (s *Stream) Recv() ([]byte, error) {
 		return nil, err
 	}
 	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
-	if size > s.call.MaxMessageBytes {
-		return nil, s.failTooLarge()
-	}
 	s.in.cycle.messages++
-	message, err := s.take(size)
-	if err != nil || !compressed {
-		return message, err
+	switch {
+	case compressed:
+		return s.decompress(&messageReader{s, size})
+	case size > s.call.MaxMessageBytes:
+		return s.abridge(&messageReader{s, size})
 	}
-	return s.decompress(message)
+	return s.take(size)
 }
 
 // decompress serves a node that is set to compress, which does so whatever the client accepts.
-func (s *Stream) decompress(message []byte) ([]byte, error) {
+func (s *Stream) decompress(message *messageReader) ([]byte, error) {
 	compressor := encoding.GetCompressor(s.in.encoding)
 	if compressor == nil {
 		return nil, s.fail(status.Errorf(codes.Internal, "the server compresses with %q, and only %s is understood", s.in.encoding, gzip.Name))
 	}
-	whole := bytes.NewBuffer(bufpool.Get(len(message) + bytes.MinRead))
-	reader, err := compressor.Decompress(bytes.NewReader(message))
+	whole := bytes.NewBuffer(bufpool.Get(min(message.left, s.call.MaxMessageBytes) + bytes.MinRead))
+	reader, err := compressor.Decompress(message)
 	if err == nil {
 		_, err = whole.ReadFrom(io.LimitReader(reader, int64(s.call.MaxMessageBytes)+1))
 	}
@@ -82,15 +81,45 @@ func (s *Stream) decompress(message []byte) ([]byte, error) {
 	case err != nil:
 		return nil, s.fail(fmt.Errorf("decompressing a message: %w", err))
 	case whole.Len() > s.call.MaxMessageBytes:
-		return nil, s.failTooLarge()
+		return s.abridge(io.MultiReader(whole, reader))
 	}
 	bufpool.Put(s.in.joined)
 	s.in.joined = whole.Bytes()
 	return s.in.joined, nil
 }
 
-func (s *Stream) failTooLarge() error {
-	return s.fail(status.Errorf(codes.ResourceExhausted, "a message is over the limit of %d bytes", s.call.MaxMessageBytes))
+func (s *Stream) abridge(message io.Reader) ([]byte, error) {
+	if s.call.Abridge == nil {
+		return nil, s.fail(status.Errorf(codes.ResourceExhausted, "a message is over the limit of %d bytes", s.call.MaxMessageBytes))
+	}
+	abridged, err := s.call.Abridge(message)
+	if err != nil {
+		return nil, s.fail(err)
+	}
+	return abridged, nil
+}
+
+// messageReader reads the rest of one message as its frames arrive.
+type messageReader struct {
+	stream *Stream
+	left   int
+}
+
+func (r *messageReader) Read(p []byte) (int, error) {
+	if r.left == 0 {
+		return 0, io.EOF
+	}
+	in := &r.stream.in
+	for len(in.data) == 0 {
+		if err := r.stream.readFrame(); errors.Is(err, io.EOF) {
+			return 0, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	count := copy(p, in.data[:min(len(in.data), r.left)])
+	in.data, r.left = in.data[count:], r.left-count
+	return count, nil
 }
 
 // take returns the stream's next bytes. It copies them only if they span frames.

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -39,7 +40,9 @@ type Call struct {
 	Authority, Method string
 	Secure            bool
 	Metadata          map[string]string
-	MaxMessageBytes   int
+	// A message of over MaxMessageBytes is never held whole. Abridge reads it and returns what takes its place; without it the call fails.
+	MaxMessageBytes int
+	Abridge         func(io.Reader) ([]byte, error)
 	// Pacer is shared by the streams whose packets count together.
 	Pacer *Pacer
 }

@@ -186,6 +186,9 @@ func (n *node) emitStepLocked(s *shard, h *workload.History, kind workload.StepK
 		r.old.computed = h.Value(v.N - 1)
 	}
 	n.emitLocked(s, &r)
+	if len(n.batch.rows) >= maxBatchBytes {
+		n.deliverLocked(s)
+	}
 }
 
 // transactionsDueLocked reports whether a transaction event has steps to make within a time.

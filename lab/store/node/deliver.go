@@ -20,6 +20,7 @@ type mark struct {
 	commit             bool
 }
 
+// maxBatchBytes cuts up computed writes. As in TiKV, a client's command is one event, however large its old values.
 const maxBatchBytes = 256 << 10
 
 // emitLocked adds a live row. Call deliverLocked before turning to another shard.
@@ -31,9 +32,6 @@ func (n *node) emitLocked(s *shard, r *row) {
 	b.marks = append(b.marks, mark{keyAt, keyAt + len(r.key), len(b.rows), commit})
 	if commit {
 		b.commits++
-	}
-	if len(b.rows) >= maxBatchBytes {
-		n.deliverLocked(s)
 	}
 }
 

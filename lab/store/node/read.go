@@ -9,7 +9,10 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/util/codec"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/lab/store/control"
@@ -212,7 +215,7 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	if err != nil {
 		return &kvrpcpb.ScanResponse{RegionError: err}, nil
 	}
-	if _, end := k.layout.Bounds(r.shard.Span); end != nil && bytes.Compare(request.EndKey, end) > 0 {
+	if k.endsPast(r.shard, request.EndKey) {
 		return &kvrpcpb.ScanResponse{Error: &kvrpcpb.KeyError{Abort: "the request's range exceeds the region"}}, nil
 	}
 	k.mu.Lock()
@@ -228,7 +231,16 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	served = 1
+	if k.config.CompressPages {
+		_ = grpc.SetSendCompressor(ctx, gzip.Name) // unless the client does not accept it
+	}
 	return &kvrpcpb.ScanResponse{Pairs: pairs}, nil
+}
+
+// endsPast compares encoded keys, as TiKV does, so it holds for the very key that an unencoded boundary stands before.
+func (n *node) endsPast(s *shard, endKey []byte) bool {
+	_, end := n.layout.Bounds(s.Span)
+	return end != nil && len(endKey) > 0 && bytes.Compare(codec.EncodeBytes(nil, endKey), n.layout.AppendBoundary(nil, s.Span.Hi)) > 0
 }
 
 func (n *node) queuePage(ctx context.Context, request *kvrpcpb.ScanRequest, slot *ticket) *errorpb.Error {

@@ -1,0 +1,71 @@
+package tikv
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding/gzip"
+)
+
+// deletes is an event of shard's, whose rows have old values of the given sizes.
+func deletes(shard uint64, sizes ...int) *cdcpb.Event {
+	entries := new(cdcpb.Event_Entries)
+	for _, size := range sizes {
+		entries.Entries = append(entries.Entries, &cdcpb.Event_Row{
+			Type: Prewrite, OpType: cdcpb.Event_Row_DELETE, StartTs: 7, Key: []byte("k"), OldValue: make([]byte, size),
+		})
+	}
+	return &cdcpb.Event{RegionId: shard, RequestId: 9, Event: &cdcpb.Event_Entries_{Entries: entries}}
+}
+
+func TestOnlyTheEventThatIsTooLargeLosesItsRows(t *testing.T) {
+	const large = keptRowBytes / 2
+	messages := []*cdcpb.ChangeDataEvent{
+		{Events: []*cdcpb.Event{deletes(1, 10), deletes(2, large, large, large, large), deletes(3, 20, 30)}},
+		{Events: []*cdcpb.Event{deletes(4, large, 3*large)}},
+	}
+	for _, compresses := range []bool{false, true} {
+		stream := register(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) (err error) {
+			if compresses {
+				err = grpc.SetSendCompressor(stream.Context(), gzip.Name)
+			}
+			for i := 0; i < len(messages) && err == nil; i++ {
+				err = stream.Send(messages[i])
+			}
+			return err
+		}}, Request{Group: 9, Route: wholeRoute})
+		for _, message := range messages {
+			batch, err := stream.Recv()
+			if err != nil || len(batch.Events) != len(message.Events) {
+				t.Fatalf("with compression %t, the error is %v", compresses, err)
+			}
+			for i, got := range batch.Events {
+				sent := message.Events[i]
+				want := sent.GetEntries().Entries
+				if sent.RegionId == 2 {
+					want = nil
+				}
+				if got.Shard != sent.RegionId || got.Group != 9 || got.Skipped != (want == nil) || len(got.Rows) != len(want) {
+					t.Fatalf("shard %d came as %d of group %d, with %d rows; skipped: %t", sent.RegionId, got.Shard, got.Group, len(got.Rows), got.Skipped)
+				}
+				for j, row := range got.Rows {
+					if !row.Delete || !bytes.Equal(row.OldValue, want[j].OldValue) {
+						t.Errorf("row %d of shard %d has changed", j, got.Shard)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAbridgingRefusesAMessageThatIsCutShort(t *testing.T) {
+	whole := encode(t, &cdcpb.ChangeDataEvent{Events: []*cdcpb.Event{deletes(1, 10, 200)}})
+	for size := 1; size <= len(whole); size++ {
+		copied, err := abridge(bytes.NewReader(whole[:size]))
+		if (err == nil) != (size == len(whole)) || err == nil && !bytes.Equal(copied, whole) {
+			t.Fatalf("%d bytes of %d gave %d, and the error %v", size, len(whole), len(copied), err)
+		}
+	}
+}
