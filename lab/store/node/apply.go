@@ -185,7 +185,7 @@ func (n *node) emitStepLocked(s *shard, h *workload.History, kind workload.StepK
 	if r.hasOldValue() {
 		r.old.computed = h.Value(v.N - 1)
 	}
-	n.emitLocked(s, &r)
+	n.emitLocked(&r)
 	if len(n.batch.rows) >= maxBatchBytes {
 		n.deliverLocked(s)
 	}
@@ -265,7 +265,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 		if w.Kind == workload.Prewrite && before.Lock != nil && before.Lock.Generation == w.Lock.Generation && r.value.size() > maxShortValue {
 			r.value = value{} // a heartbeat rewrites only the lock
 		}
-		n.emitLocked(s, &r)
+		n.emitLocked(&r)
 	}
 	n.deliverLocked(s)
 }

@@ -24,7 +24,7 @@ type mark struct {
 const maxBatchBytes = 256 << 10
 
 // emitLocked adds a live row. Call deliverLocked before turning to another shard.
-func (n *node) emitLocked(s *shard, r *row) {
+func (n *node) emitLocked(r *row) {
 	b := &n.batch
 	var keyAt int
 	b.rows, keyAt = appendRow(b.rows, r)
