@@ -51,13 +51,7 @@ func TestConformanceAtAwkwardDestinations(t *testing.T) {
 					if s.name = name + "-" + kind; name == "strict" {
 						tighten(&r, &s)
 					}
-					r.await("create to find the destination up", func() bool {
-						out, err := r.try("subscription", "create", s.name, "--range", "k..l", "--sink", s.to.uri(s.name, s.params))
-						if err != nil {
-							t.Log(out)
-						}
-						return err == nil
-					})
+					r.createOnceUp(s.name, "--range", "k..l", "--sink", s.to.uri(s.name, s.params))
 					audit := beginAudit(&r, s)
 					r.awaitDelivery(s.name)
 					time.Sleep(5 * time.Second) // A flapping one goes down at least once more.
@@ -68,6 +62,17 @@ func TestConformanceAtAwkwardDestinations(t *testing.T) {
 			})
 		}
 	}
+}
+
+// createOnceUp is for a destination that may fail the check of a create: it flaps, or its timeout is shorter than a stall of the machine.
+func (r *rig) createOnceUp(name string, flags ...string) {
+	r.await("create to find the destination up", func() bool {
+		out, err := r.try(append([]string{"subscription", "create", name}, flags...)...)
+		if err != nil {
+			r.Log(out)
+		}
+		return err == nil
+	})
 }
 
 // startAwkward gives the sinks short deadlines where it can, so that the snapshot is many times what fits in one.

@@ -92,7 +92,7 @@ func readersAreToldWhatToClear(t *testing.T, r *rig) {
 func lateRequestDoesNoHarm(t *testing.T, r *rig) {
 	hook := startReceiver(r, direct)
 	const key = "late/4" // It is in part 1 of 2.
-	r.create("late", hook.uri("late", "key-format=text&timeout=1s"), "--parts", "2")
+	r.createOnceUp("late", "--prefix", "late/", "--sink", hook.uri("late", "key-format=text&timeout=1s"), "--parts", "2")
 	r.awaitDelivery("late")
 
 	held := hook.delay(key)

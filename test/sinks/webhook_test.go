@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 )
@@ -25,6 +26,7 @@ type receiver struct {
 	verifier *standardwebhooks.Webhook
 	failing  atomic.Bool
 	requests atomic.Int64
+	begun    atomic.Int64
 	// flaky makes it take some requests, and answer that it has not.
 	flaky atomic.Bool
 	// hangUp makes it close the connection of the next request.
@@ -63,6 +65,8 @@ func (rc *receiver) delay(text string) (await func() (deliver func())) {
 type request struct {
 	id   string
 	body []byte
+	// began numbers the requests by the arrival of their headers. It is 0 if order is not judged.
+	began int64
 }
 
 func startReceiver(r *rig, route func(string) string) *receiver {
@@ -77,6 +81,10 @@ func startReceiver(r *rig, route func(string) string) *receiver {
 }
 
 func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var began int64
+	if !rc.unordered {
+		began = rc.begun.Add(1)
+	}
 	body := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, body); err != nil {
 		return // The sender has died.
@@ -100,7 +108,7 @@ func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	rc.byPath[r.URL.Path] = append(rc.byPath[r.URL.Path], request{r.Header.Get("Webhook-Id"), body})
+	rc.byPath[r.URL.Path] = append(rc.byPath[r.URL.Path], request{r.Header.Get("Webhook-Id"), body, began})
 	if rc.flaky.Load() && count%200 == 0 {
 		w.WriteHeader(http.StatusInternalServerError)
 	}
@@ -142,9 +150,16 @@ type batch struct {
 }
 
 // apply restores the order of sending, which the audit judges: it drops a repeated id, and a session below the part's highest.
+// A batch that timed out is sent again in smaller ones, with new ids, and may end after them. So a row is also
+// dropped if a request that began later has already brought it.
 func apply(requests []request, visit func(record)) {
 	var marks watermarks
 	seen, sessions := map[string]bool{}, map[int]uint64{}
+	type row struct {
+		key, op  string
+		commitTS uint64
+	}
+	broughtBy := map[row]int64{}
 	for _, request := range requests {
 		var b batch
 		check(json.Unmarshal(request.body, &b))
@@ -157,11 +172,42 @@ func apply(requests []request, visit func(record)) {
 		seen[request.id], sessions[b.Part] = true, b.Session
 		for _, c := range b.Payload {
 			r := c.record()
+			if request.began != 0 {
+				id := row{string(r.key), r.op, r.commitTS}
+				if broughtBy[id] > request.began {
+					continue
+				}
+				broughtBy[id] = request.began
+			}
 			r.watermark = marks.lowest
 			visit(r)
 		}
 		if b.Watermark != 0 {
 			marks.add(b.notice)
+		}
+	}
+}
+
+func TestOnlyRowsThatALaterRequestHasBroughtAreKeptFromTheAudit(t *testing.T) {
+	// Each request has one version of one key. They are listed as they ended.
+	type sent struct{ began, version int }
+	for name, test := range map[string]struct {
+		requests []sent
+		want     []uint64
+	}{
+		"a request outlasts its replacement": {[]sent{{2, 4}, {3, 5}, {1, 4}, {4, 6}}, []uint64{4, 5, 6}},
+		"the sender goes back":               {[]sent{{1, 4}, {2, 5}, {3, 4}, {4, 6}}, []uint64{4, 5, 4, 6}},
+		"the sender does not wait":           {[]sent{{2, 5}, {1, 4}}, []uint64{5, 4}},
+	} {
+		var requests []request
+		for _, s := range test.requests {
+			body := fmt.Appendf(nil, `{"payload":[{"op":"put","commit_ts":"%d","key":"k","value":""}],"length":1}`, s.version)
+			requests = append(requests, request{fmt.Sprint(s.began), body, int64(s.began)})
+		}
+		var got []uint64
+		apply(requests, func(r record) { got = append(got, r.commitTS) })
+		if !slices.Equal(got, test.want) {
+			t.Errorf("%s: the audit is given %v, want %v", name, got, test.want)
 		}
 	}
 }
