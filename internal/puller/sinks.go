@@ -97,11 +97,14 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.
 	if err != nil {
 		return sink.Turn{}, err
 	}
-	acked := c.Progress(sub)[part]
+	dues, err := c.Dues(ctx, sub)
+	if err != nil {
+		return sink.Turn{}, err
+	}
 	return sink.Turn{
-		Part: part, Session: sub.Parts[part].Session, Generation: sub.Generation, Epoch: sub.Epoch, Division: sub.Division,
-		StartTS: sub.StartTS, AckedTS: acked.TS, HasAcknowledged: acked.Acknowledged(),
-		Resumes: sub.Resumes, ImportUndid: sub.ImportUndid, OwesRefill: sub.OwesRefill(acked), Identity: identityOf(sub), Passed: sub.PassedKeys(),
+		Part: part, Session: sub.Parts[part].Session, Generation: sub.Generation, Epoch: sub.Epoch, Edition: sub.Edition, Division: sub.Division,
+		AckedTS: c.Progress(sub)[part].TS, Dues: dues,
+		Resumes: sub.Resumes, ImportUndid: sub.ImportUndid, ImportedAfter: sub.ImportedAfter, Identity: identityOf(sub), Passed: sub.PassedKeys(),
 	}, nil
 }
 

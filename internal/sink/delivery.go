@@ -99,6 +99,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
 		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,
 		Confirm: func(ctx context.Context) error { return d.host.Catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
+		Vouch:   func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
 		Refuse:  func(c *change.Change, reason error) error { return d.refuse(ctx, target, turn, c, reason) },
 
 		Followed: func(ctx context.Context) (own, others keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
@@ -156,7 +157,7 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 		return err
 	}
 	defer closeStream(ctx, stream)
-	p.flushed = func(checkpoint destination.Checkpoint, changes int) {
+	flushed := func(checkpoint destination.Checkpoint, changes int) {
 		if checkpoint.Position != nil {
 			stream.Ack(checkpoint.Position)
 			d.failures = 0
@@ -167,8 +168,21 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 			d.record(fairfeedv1.SinkStatus_DELIVERING, nil)
 		}
 	}
-	if _, exact := p.writer.(destination.Ledger); !exact {
+	ledger, exact := p.writer.(destination.Ledger)
+	if !exact {
+		p.flushed = flushed
 		return p.run(ctx, p.events(stream))
+	}
+	stamper := newStamper(ledger)
+	if !turn.holdsOwn(ledger) {
+		stamper.retreat = func(token []byte) error {
+			stream.Ack(token)
+			return stream.Flush(ctx)
+		}
+	}
+	p.writer, p.flushed = stamper, func(checkpoint destination.Checkpoint, changes int) {
+		checkpoint.Position = stamper.stamped
+		flushed(checkpoint, changes)
 	}
 	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: true})
 	defer batches.Close()

@@ -20,6 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -53,18 +54,18 @@ type Catalog interface {
 type Turn struct {
 	Part                       int
 	Session, Generation, Epoch uint64
-	// StartTS is where the generation began, and AckedTS how far the part has come.
-	StartTS, AckedTS uint64
-	// HasAcknowledged says that the part has, since the last seek, import or change of parts.
-	HasAcknowledged bool
-	// Division names how the keys are now divided among the parts.
-	Division uint64
+	// AckedTS is how far the part has come.
+	AckedTS uint64
+	// Dues says what the destination must hold of each part number. It may be longer than there now are parts.
+	Dues []position.Due
+	// Edition is the last change in place. Division names how the keys are now divided among the parts.
+	Edition, Division uint64
 	// Resumes reports whether a stream can begin at a stored position.
 	Resumes func(position []byte) bool
 	// ImportUndid reports whether the subscription was imported from an export that is older than a change which that position knows of.
 	ImportUndid func(position []byte) bool
-	// OwesRefill says that the part will clear and send all its rows, whatever the destination holds.
-	OwesRefill bool
+	// ImportedAfter reports whether the subscription was imported after an epoch began.
+	ImportedAfter func(epoch uint64) bool
 	// Identity is that of the destination, or zero if no writer has opened it.
 	Identity destination.Identity
 	Passed   []*fairfeedv1.PassedKey

@@ -2,8 +2,12 @@ package sink
 
 import (
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -24,37 +28,99 @@ func checkIdentity(known, found destination.Identity) error {
 		"If it is gone for good, `update` the sink with the same URI, which fills the new one", known.Place, found.Place)
 }
 
+const refillRemedy = "`fairfeed subscription seek` with --snapshot=rolling fills it again"
+
+var (
+	errLacksRows = destination.Permanentf("the destination lacks rows that the sink has delivered, as if it were restored from a backup, emptied or replaced; %s", refillRemedy)
+	errUndone    = destination.Permanentf("the subscription was imported from an export that is older than its last change or seek, so the destination may lack rows; %s", refillRemedy)
+)
+
 // ledgerStart returns the checkpoint from which a ledger's stream begins, or a zero one for the acknowledged position.
 //
 // The ledger's own is right whether it is ahead of the acknowledged one, because its writer died in between, or behind,
 // because it was idle or restored from a backup. historyGone says that a stream has failed to begin there.
+// The acknowledged position is right only if the ledger holds what is due.
 func (t Turn) ledgerStart(ledger destination.Ledger, historyGone bool) (destination.Checkpoint, error) {
-	const remedy = "`fairfeed subscription seek` with --snapshot=rolling fills it again"
 	stored, acknowledged := ledger.Last(), destination.Checkpoint{}
-	// After a seek a table gives every part the slowest one's position, and an import can make that valid again.
-	reader, _, _ := position.Decode(stored.Position)
-	if t.Resumes(stored.Position) && int(reader.GetPart()) == t.Part {
-		switch {
-		case !historyGone:
-			return stored, nil
-		case t.AckedTS <= stored.ResumeTS || tso.Sub(t.AckedTS, stored.ResumeTS) < ledger.IdleInterval():
-			return acknowledged, nil
+	// A part that has stored a position of this epoch has been through that already.
+	if reader, _, _ := position.Decode(stored.Position); reader.GetEpoch() != t.Epoch {
+		held, err := ledger.Held()
+		if err == nil {
+			err = t.examine(held, ledger.IdleInterval())
 		}
-		return acknowledged, destination.Permanentf("the destination lacks the changes from %s to %s, and the store no longer has them; %s",
-			tso.Time(stored.ResumeTS).UTC().Format(time.RFC3339), tso.Time(t.AckedTS).UTC().Format(time.RFC3339), remedy)
+		if err != nil {
+			return acknowledged, err
+		}
 	}
-	if t.OwesRefill && !t.HasAcknowledged {
+	switch resumes := t.resumes(t.Part, stored.Position); {
+	case resumes && !historyGone:
+		return stored, nil
+	case !resumes && t.ImportUndid(stored.Position):
+		return acknowledged, errUndone
+	case t.holdsOwn(ledger):
 		return acknowledged, nil
+	case !resumes:
+		return acknowledged, errLacksRows
 	}
-	if t.ImportUndid(stored.Position) {
-		return acknowledged, destination.Permanentf("the subscription was imported from an export that is older than its last change or seek, so the destination may lack rows; %s", remedy)
+	return acknowledged, destination.Permanentf("the destination lacks the changes from %s to %s, and the store no longer has them; %s",
+		tso.Time(stored.ResumeTS).UTC().Format(time.RFC3339), tso.Time(t.AckedTS).UTC().Format(time.RFC3339), refillRemedy)
+}
+
+// resumes reports whether a part can begin at a stored position. Earlier releases gave a table's parts each other's.
+func (t Turn) resumes(part int, stored []byte) bool {
+	reader, _, _ := position.Decode(stored)
+	return t.Resumes(stored) && int(reader.GetPart()) == part
+}
+
+// examine fails unless each part number, past or present, holds its due or can catch up by itself.
+// A part's keys may have been any other's, and its writes would cover the traces.
+func (t Turn) examine(held destination.Holdings, idleInterval time.Duration) error {
+	newest := held.Epoch()
+	if t.ImportedAfter(newest) && slices.ContainsFunc(slices.Collect(maps.Values(held.Positions)), t.ImportUndid) {
+		return errUndone
 	}
-	// A seek, an import or a change of parts voids the stored position. But a part stores a new one before it acknowledges
-	// anything, so the destination has lost rows if the part has acknowledged since. It has also if it holds nothing of a
-	// generation that is under way, unless the place is a known one, where a part that a change has added has no checkpoint yet.
-	mayBeNewPart := t.Division != 0 && ledger.Identity().Place != ""
-	if t.HasAcknowledged || reader.GetGeneration() < t.Generation && t.AckedTS > t.StartTS && !mayBeNewPart {
-		return acknowledged, destination.Permanentf("the destination lacks rows that the sink has delivered, as if it were emptied or replaced; %s", remedy)
+	for part, due := range t.Dues {
+		stored, present := held.Positions[part]
+		if !present && held.Together && newest > due.Base.Epoch {
+			continue // The destination has been divided anew since.
+		}
+		if !t.resumes(part, stored) && !holds(stored, due, idleInterval) {
+			return errLacksRows
+		}
 	}
-	return acknowledged, nil
+	return nil
+}
+
+func (t Turn) holdsOwn(ledger destination.Ledger) bool {
+	return holds(ledger.Last().Position, t.Dues[t.Part], ledger.IdleInterval())
+}
+
+// holds reports whether a part that has stored a position has had all that is due.
+func holds(stored []byte, due position.Due, idleInterval time.Duration) bool {
+	reader, at, err := position.Decode(stored)
+	switch {
+	case err != nil:
+		return due == position.Due{}
+	case due.Generation == 0:
+		receipt, _ := position.ReceiptOf(stored)
+		return !position.Receipt{Base: receipt.Base, TS: at.TS}.Before(due.Receipt)
+	case reader.Generation != due.Generation:
+		return reader.Generation > due.Generation
+	}
+	// An earlier release recorded only the position, which it acknowledged for an idle ledger without storing it.
+	reached := at.TS >= due.TS || tso.Sub(due.TS, at.TS) < idleInterval
+	return reader.Part == noPart || reader.Division > due.Base.Epoch || reader.Edition >= due.Base.Epoch && reached
+}
+
+// noPart is the part of a voucher, at which no stream can therefore begin.
+const noPart = math.MaxUint32
+
+// voucher returns a position that says only that a destination held all that was due in t's epoch.
+func (t Turn) voucher(source destination.Source, held destination.Holdings) ([]byte, error) {
+	if err := t.examine(held, 0); err != nil {
+		return nil, err
+	}
+	return position.Encode(&pullerv1.Reader{
+		Name: source.Name, SubscriptionId: source.ID, Generation: t.Generation, Part: noPart, Edition: t.Edition, Division: t.Division, Epoch: t.Epoch,
+	}, position.Position{})
 }

@@ -96,6 +96,20 @@ func TestACommitSurvivesACrashOfAServerThatWouldNotWaitForItsLog(t *testing.T) {
 	db.expectRows("a=1")
 }
 
+func TestACommitSurvivesACrashOfAServerThatHasStoppedWaitingForItsLog(t *testing.T) {
+	t.Parallel()
+	db := newDatabaseOn(t, startServer(t, "wal_writer_delay=10s"))
+	w := db.open(asText, sinktest.Part(1))
+	db.exec("ALTER SYSTEM SET synchronous_commit = off")
+	db.exec("SELECT pg_reload_conf()")
+	db.await("SELECT '' WHERE current_setting('synchronous_commit') = 'off'")
+	sinktest.Must(t, commit(w, 1, "a=0"), commit(w, 2, "a=1"))
+	db.server.Kill()
+	sinktest.Must(t, db.server.Start(t.Context()))
+	db.conn = db.connect()
+	db.expectRows("a=1")
+}
+
 func TestASilentServerIsGivenUp(t *testing.T) {
 	db := newDatabase(t)
 	address, cut := db.relay()

@@ -2,7 +2,6 @@ package sinks
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -147,9 +146,15 @@ func sinkMovesToAnotherTable(r *rig, db *database) {
 	r.awaitDelivery("roving")
 	r.expect(db, "there", "roving/2=b")
 
+	r.fails("would leave a hole", "subscription", "update", "roving", "--sink", db.uri("here", ""))
+	db.exec("TRUNCATE here")
 	r.run("subscription", "update", "roving", "--sink", db.uri("here", ""))
-	r.awaitStatus("find the hole", func(sub *fairfeedv1.Subscription) bool { return strings.Contains(sub.StateReason, "lacks rows") }, "roving")
-	r.run("subscription", "seek", "roving", "--to", "now", "--snapshot=rolling", "--force")
+	r.awaitDelivery("roving")
+	r.expect(db, "here", "roving/2=b")
+
+	db.exec("DROP TABLE here, here_fairfeed")
+	r.awaitReason("roving", fairfeedv1.Subscription_FAILED, "emptied or replaced")
+	r.run("subscription", "update", "roving", "--sink", db.uri("here", ""))
 	r.awaitDelivery("roving")
 	r.expect(db, "here", "roving/2=b")
 }

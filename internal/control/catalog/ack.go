@@ -37,8 +37,9 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		}
 		at := e.sub.shape.editions.advance(acked, reader.Edition)
 		next, moved := e.progress[reader.Part].accept(at, reader, e.sub.Parts[reader.Part], e.sub.Census)
+		next.receipt = e.receiptAfter(reader.Part, reader.Session, token)
 		done := fresh
-		if moved {
+		if moved || next.receipt != e.progress[reader.Part].receipt {
 			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), next, next.TS > e.progress[reader.Part].TS); err != nil {
 				return err
 			}

@@ -193,7 +193,7 @@ func (e entry) carryPositions(next *shape, edit edit) Progress {
 		p, sources := PartProgress{TS: math.MaxUint64, edition: e.progress.oldestEdition()}, e.sub.partsMeeting(share.Ranges)
 		if !edit.divided {
 			own := e.progress[part]
-			p, sources = PartProgress{TS: own.TS, Rows: own.Rows, Bytes: own.Bytes, edition: own.edition, session: own.session}, []int{part}
+			p, sources = PartProgress{TS: own.TS, Rows: own.Rows, Bytes: own.Bytes, edition: own.edition, session: own.session, receipt: own.receipt}, []int{part}
 		}
 		var unscanned keys.Set
 		for _, source := range sources {
@@ -239,7 +239,7 @@ func (s *Subscription) partsMeeting(set keys.Set) []int {
 // head returns e's head after the change.
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
 	head := e.sub.reaccept(staged, shape)
-	head.HasStrays = e.hasStrays()
+	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))
 	}

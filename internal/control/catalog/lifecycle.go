@@ -125,6 +125,7 @@ func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapsh
 		}
 		head.StartTs, head.Snapshot, head.Failure = staged.StartTs, snapshot, ""
 		head.Rolling, head.Lost = rolling, false
+		head.SinkReceipts = e.receiptsAfterSeek(head.AcceptTs, head.StartTs, snapshot)
 		if amend != nil {
 			if err := amend(head); err != nil {
 				c.abandon(ctx, a)

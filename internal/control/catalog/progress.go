@@ -37,6 +37,8 @@ type PartProgress struct {
 	edition uint64
 	// session acknowledged it. It is 0 if none has, or the parts have been divided or imported since.
 	session uint64
+	// receipt came with the acknowledgement, if a sink's destination stores positions (receipt.go).
+	receipt position.Receipt
 	// advanceTS is when TS last rose, or the consumer came back.
 	advanceTS uint64
 	// revision is 0 until the position is first stored.
@@ -70,13 +72,14 @@ func decodeProgress(stored *catalogv1.Progress, revision int64) PartProgress {
 	return PartProgress{
 		TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed), Rows: stored.SnapshotRows, Bytes: stored.SnapshotBytes,
 		edition: stored.Edition, session: stored.Session, advanceTS: stored.AdvanceTs, revision: revision,
+		receipt: position.ReceiptFromProto(stored.Receipt),
 	}
 }
 
 func (p PartProgress) encode(acceptTS uint64) *catalogv1.Progress {
 	return &catalogv1.Progress{
 		AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes,
-		Edition: p.edition, Session: p.session,
+		Edition: p.edition, Session: p.session, Receipt: p.receipt.Proto(),
 	}
 }
 

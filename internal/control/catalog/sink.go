@@ -39,7 +39,7 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
 	return c.seek(ctx, checked, c.Progress(checked).Slowest().TS, snapshot, rolling, census, func(head *catalogv1.Head) error {
 		leaveTopic(head)
-		head.SinkIdentity = nil
+		head.SinkIdentity, head.SinkReceipts = nil, receiptsAfterMove(head.AcceptTs)
 		return checked.setSink(head, uri)
 	})
 }

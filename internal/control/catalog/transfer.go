@@ -52,6 +52,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.Hashed, out.CreatedDigest = sub.head.Hashed || sub.head.Edited, sub.head.CreatedDigest
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
+	out.SinkReceipts = e.exportedReceipts()
 	if sub.Lost {
 		out.Loss = sub.Failure
 	}
@@ -230,6 +231,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		if edition := in.shape.editions.current(); edition > now {
 			return inFuture(edition, now)
 		}
+		in.head.SinkReceipts = importedReceipts(exported.SinkReceipts, now, in.needsRefill())
 		if in.needsRefill() {
 			in.refill(now)
 		}

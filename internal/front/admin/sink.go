@@ -107,11 +107,12 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	if samePlace {
 		written = known
 	}
+	left := found.Epoch != 0 && found.Epoch < sub.MovedAt()
 	switch {
 	case written != nil && written.Shape != found.Shape:
 		return status.Errorf(codes.FailedPrecondition,
 			"the destination has rows written with %s, and readers could not tell them from rows with %s; choose an empty one", written.Shape, found.Shape)
-	case samePlace && hadSink, found.Delivered && (samePlace || known == nil):
+	case samePlace && hadSink, found.Delivered && (samePlace || known == nil && !left):
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
 		_, err = s.cfg.Catalog.SetSink(ctx, sub, uri)
 		return err

@@ -34,7 +34,10 @@ type Position struct {
 
 // Encode returns the token for reader at p.
 func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
-	body := &pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes}
+	return encodeBody(&pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes})
+}
+
+func encodeBody(body *pullerv1.Token) ([]byte, error) {
 	token, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerBytes, 64), body)
 	if err != nil {
 		return nil, err
@@ -46,15 +49,23 @@ func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
 
 // Decode reads a token. The caller checks that it belongs to the subscription.
 func Decode(token []byte) (*pullerv1.Reader, Position, error) {
-	if len(token) < headerBytes || binary.BigEndian.Uint32(token[1:]) != crc32.ChecksumIEEE(token[headerBytes:]) {
-		return nil, Position{}, errDamaged
-	}
-	if token[0] != formatVersion {
-		return nil, Position{}, fmt.Errorf("the position has format %d and this fairfeed reads format %d", token[0], formatVersion)
-	}
-	var body pullerv1.Token
-	if err := proto.Unmarshal(token[headerBytes:], &body); err != nil || body.Reader == nil {
-		return nil, Position{}, errDamaged
+	body, err := decodeBody(token)
+	if err != nil {
+		return nil, Position{}, err
 	}
 	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes}, nil
+}
+
+func decodeBody(token []byte) (*pullerv1.Token, error) {
+	if len(token) < headerBytes || binary.BigEndian.Uint32(token[1:]) != crc32.ChecksumIEEE(token[headerBytes:]) {
+		return nil, errDamaged
+	}
+	if token[0] != formatVersion {
+		return nil, fmt.Errorf("the position has format %d and this fairfeed reads format %d", token[0], formatVersion)
+	}
+	body := new(pullerv1.Token)
+	if err := proto.Unmarshal(token[headerBytes:], body); err != nil || body.Reader == nil {
+		return nil, errDamaged
+	}
+	return body, nil
 }

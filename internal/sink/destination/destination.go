@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // Backoff spaces the tries at a destination: at most 15 s apart, with its jitter.
@@ -53,8 +54,27 @@ type Ledger interface {
 	Writer
 	// Last returns the checkpoint that was stored before Open, if any.
 	Last() Checkpoint
+	// Held returns what all the parts had stored at Open, or have since.
+	Held() (Holdings, error)
 	// IdleInterval is how long it leaves checkpoints unstored that bring nothing but a later watermark.
 	IdleInterval() time.Duration
+}
+
+// Holdings is how far a Ledger's parts have come.
+type Holdings struct {
+	// Positions has the last of each part number that has left a trace, also if a change has ended that part.
+	Positions map[int][]byte
+	// Together says that the parts are only ever restored together, and that those which end leave no trace.
+	Together bool
+}
+
+// Epoch returns that of the newest position, or 0.
+func (h Holdings) Epoch() (newest uint64) {
+	for _, stored := range h.Positions {
+		reader, _, _ := position.Decode(stored)
+		newest = max(newest, reader.GetEpoch())
+	}
+	return newest
 }
 
 // Shared is a Writer whose destination may also hold rows from elsewhere.
@@ -96,6 +116,9 @@ type Part struct {
 	Followed func(context.Context) (own, others keys.Set, err error)
 	// Disk takes what outgrows a writer's memory.
 	Disk *scratch.Disk
+	// Vouch must be asked before a Ledger replaces its parts' positions. It fails
+	// if they show that rows are missing, and otherwise returns the position to put in their place.
+	Vouch func(Holdings) ([]byte, error)
 	// Report is told each error that the writer retries by itself.
 	Report func(error)
 	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row

@@ -17,4 +17,6 @@ type Finding struct {
 	Identity
 	// Delivered says that it holds checkpoints of the subscription. Only a Ledger can tell.
 	Delivered bool
+	// Epoch is that of the newest of them.
+	Epoch uint64
 }

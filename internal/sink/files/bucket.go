@@ -98,12 +98,16 @@ func timeoutFor(size int64) time.Duration {
 	return callTimeout + time.Duration(size/slowestBytesPerSecond)*time.Second
 }
 
-// call bounds a request about name that sends size bytes, and says in its error what was tried.
+// call bounds a request about name that sends size bytes.
 func (b *bucket) call(ctx context.Context, verb, name string, size int64, request func(ctx context.Context, key string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeoutFor(size))
 	defer cancel()
 	key := path.Join(b.prefix, name)
-	err := request(ctx, key)
+	return b.explain(ctx, verb, key, request(ctx, key))
+}
+
+// explain says in a request's error what was tried.
+func (b *bucket) explain(ctx context.Context, verb, key string, err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
@@ -112,7 +116,7 @@ func (b *bucket) call(ctx context.Context, verb, name string, size int64, reques
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case err != nil && ctx.Err() != nil:
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	case err != nil && (response.StatusCode == 0 || response.StatusCode >= http.StatusInternalServerError):
 		err = fmt.Errorf("%w: %w", errUnavailable, err)
 	}
@@ -151,18 +155,22 @@ func (b *bucket) Read(ctx context.Context, name string) (data []byte, _ error) {
 	return data, err
 }
 
-func (b *bucket) List(ctx context.Context, folder string) (names []string, _ error) {
-	err := b.call(ctx, "list", folder, 0, func(ctx context.Context, key string) error {
-		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
-			if object.Err != nil {
-				return object.Err
-			}
-			names = append(names, path.Base(object.Key))
+// List gives each page a timeout of its own, since a folder may have any number of files.
+func (b *bucket) List(ctx context.Context, folder, prefix string) (names []string, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(callTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
+	key := strings.TrimPrefix(path.Join(b.prefix, folder)+"/", "/") + prefix
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key}) {
+		if object.Err != nil {
+			return nil, b.explain(ctx, "list", key, object.Err)
 		}
-		return ctx.Err() // A listing that is cut short just ends.
-	})
+		stalled.Reset(callTimeout)
+		names = append(names, path.Base(object.Key))
+	}
 	slices.Sort(names)
-	return names, err
+	return names, b.explain(ctx, "list", key, ctx.Err()) // A listing that is cut short just ends.
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {

@@ -7,8 +7,12 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
@@ -19,6 +23,8 @@ const (
 	markerVersion = 2
 	// markersPerFolder keeps the search for the last marker short, however long the chain is.
 	markersPerFolder = 1000
+	chainPrefix      = "part-"
+	concurrentReads  = 16
 )
 
 var (
@@ -51,7 +57,7 @@ type chain struct {
 	part  int
 }
 
-func (c chain) root() string { return fmt.Sprintf("part-%d", c.part) }
+func (c chain) root() string { return chainPrefix + strconv.Itoa(c.part) }
 
 // stem is what the paths of a marker and of its files begin with.
 func (c chain) stem(sequence uint64) string {
@@ -71,8 +77,39 @@ func (c chain) last(ctx context.Context, source destination.Source) (marker, err
 	return m, err
 }
 
+// holdings returns the position of every chain in a place. It refuses another subscription's.
+func holdings(ctx context.Context, p place, source destination.Source) (destination.Holdings, error) {
+	held := destination.Holdings{Positions: map[int][]byte{}}
+	names, err := p.List(ctx, "", chainPrefix)
+	if err != nil {
+		return held, err
+	}
+	var (
+		reading errgroup.Group
+		mu      sync.Mutex
+	)
+	reading.SetLimit(concurrentReads)
+	for _, name := range names {
+		number, err := strconv.Atoi(strings.TrimPrefix(name, chainPrefix))
+		if err != nil {
+			continue
+		}
+		reading.Go(func() error {
+			last, err := chain{place: p, part: number}.last(ctx, source)
+			mu.Lock()
+			defer mu.Unlock()
+			if last.Sequence > 0 {
+				held.Positions[number] = last.Position
+			}
+			return err
+		})
+	}
+	err = reading.Wait()
+	return held, err
+}
+
 func (c chain) lastName(ctx context.Context) (string, error) {
-	folders, err := c.place.List(ctx, c.root())
+	folders, err := c.place.List(ctx, c.root(), "")
 	if err != nil {
 		return "", err
 	}
@@ -80,7 +117,7 @@ func (c chain) lastName(ctx context.Context) (string, error) {
 		if !folderName.MatchString(folder) {
 			continue
 		}
-		names, err := c.place.List(ctx, path.Join(c.root(), folder))
+		names, err := c.place.List(ctx, path.Join(c.root(), folder), "")
 		if err != nil {
 			return "", err
 		}
@@ -128,12 +165,21 @@ func (c chain) sweep(ctx context.Context, sequence uint64) error {
 	for _, file := range winner.Files {
 		keep[file.Path] = true
 	}
-	names, err := c.place.List(ctx, path.Dir(stem))
-	for _, name := range names {
-		name = path.Join(path.Dir(stem), name)
-		if err == nil && strings.HasPrefix(name, stem) && !keep[name] {
+	paths, err := c.paths(ctx, sequence)
+	for _, name := range paths {
+		if err == nil && !keep[name] {
 			err = c.place.Remove(ctx, name)
 		}
 	}
 	return err
+}
+
+// paths returns, in order, those of a marker and of the files that were written for it.
+func (c chain) paths(ctx context.Context, sequence uint64) ([]string, error) {
+	folder, prefix := path.Split(c.stem(sequence))
+	names, err := c.place.List(ctx, folder, prefix)
+	for i, name := range names {
+		names[i] = folder + name
+	}
+	return names, err
 }

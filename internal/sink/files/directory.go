@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -84,10 +85,12 @@ func (d *directory) Read(_ context.Context, name string) ([]byte, error) {
 	return d.root.ReadFile(path.Join(d.base, name))
 }
 
-func (d *directory) List(_ context.Context, folder string) (names []string, _ error) {
+func (d *directory) List(_ context.Context, folder, prefix string) (names []string, _ error) {
 	entries, err := fs.ReadDir(d.root.FS(), path.Join(d.base, folder))
 	for _, entry := range entries {
-		names = append(names, entry.Name())
+		if strings.HasPrefix(entry.Name(), prefix) {
+			names = append(names, entry.Name())
+		}
 	}
 	return names, ignoreMissing(err)
 }

@@ -27,8 +27,8 @@ type place interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Read fails with fs.ErrNotExist if there is no such file.
 	Read(ctx context.Context, name string) ([]byte, error)
-	// List returns the sorted names of the files and folders just inside folder, which need not exist.
-	List(ctx context.Context, folder string) ([]string, error)
+	// List returns the sorted names of the files and folders just inside folder that begin with prefix. It need not exist.
+	List(ctx context.Context, folder, prefix string) ([]string, error)
 	// Remove succeeds if there is no such file.
 	Remove(ctx context.Context, name string) error
 	Close()

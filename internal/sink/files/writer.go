@@ -13,6 +13,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
@@ -80,6 +81,10 @@ func (w *writer) IdleInterval() time.Duration { return w.idleInterval }
 
 func (w *writer) Last() destination.Checkpoint {
 	return destination.Checkpoint{Position: w.found.Position, ResumeTS: w.found.ResumeTS, Watermark: w.found.Watermark}
+}
+
+func (w *writer) Held() (destination.Holdings, error) {
+	return holdings(w.ctx, w.chain.place, w.part.Source)
 }
 
 func (w *writer) beginMarker(sequence uint64) {
@@ -170,7 +175,9 @@ func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
 
 // isIdle reports whether a marker for checkpoint would say nothing but a watermark, and that too soon after the last.
 func (w *writer) isIdle(checkpoint destination.Checkpoint) bool {
-	return len(w.next.Files)+len(w.next.Clear) == 0 && w.last.Epoch == w.epoch && w.last.Watermark != 0 &&
+	receipt, _ := position.ReceiptOf(checkpoint.Position)
+	stored, _ := position.ReceiptOf(w.last.Position)
+	return len(w.next.Files)+len(w.next.Clear) == 0 && receipt == stored && w.last.Epoch == w.epoch && w.last.Watermark != 0 &&
 		checkpoint.Watermark >= w.last.Watermark && tso.Sub(checkpoint.Watermark, w.last.Watermark) < w.idleInterval
 }
 

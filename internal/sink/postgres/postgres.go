@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -111,7 +112,7 @@ func (p *postgres) Check(ctx context.Context, env destination.Environment, sourc
 	if err == nil {
 		err = p.table.rehearse(ctx, conn)
 	}
-	return destination.Finding{Delivered: len(parts) > 0}, p.explain(err)
+	return destination.Finding{Delivered: slices.ContainsFunc(parts, hasPosition), Epoch: holdings(parts).Epoch()}, p.explain(err)
 }
 
 // connect takes its settings from the URI alone. It overrides what pgx finds in the process's environment and home directory.
@@ -138,7 +139,7 @@ func (p *postgres) connect(ctx context.Context, env destination.Environment, app
 }
 
 // sessionSettings undoes those of the server's defaults that a sink cannot work with.
-// A commit must be durable, because the store may forget a change once it is acknowledged.
+// A commit must be durable, because the store may forget a change once it is acknowledged. A session that has not set that would follow a reload.
 // A row's security policy would hide it from a delete in silence, so that must be an error.
 // A time limit would end the same large transaction at every try. And a plan
 // that was kept from when the table was empty would read all of it for each statement.
@@ -147,7 +148,7 @@ const sessionSettings = `
 	SET default_transaction_isolation = 'read committed';
 	SET row_security = off;
 	SET plan_cache_mode = force_custom_plan;
-	SELECT set_config(name, 'on', false) FROM pg_settings WHERE name = 'synchronous_commit' AND setting = 'off';
+	SELECT set_config(name, coalesce(nullif(setting, 'off'), 'on'), false) FROM pg_settings WHERE name = 'synchronous_commit';
 	SELECT set_config(name, '0', false) FROM pg_settings
 		WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')`
 

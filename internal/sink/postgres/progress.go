@@ -33,6 +33,9 @@ const createProgress = `
 		format integer NOT NULL
 	)`
 
+// progressColumns are the fields of progress.
+const progressColumns = "part, format, subscription, subscription_id, generation, division, session, position, resume_ts, coalesce(watermark, 0)"
+
 // progress is one part's row of the progress table.
 type progress struct {
 	Part                 int
@@ -56,9 +59,7 @@ func writerName(subscriptionID uint64, part int, session uint64) string {
 
 // readProgress returns the rows that speak of the table which now has t's name.
 func (t table) readProgress(ctx context.Context, conn *pgx.Conn) ([]progress, error) {
-	result, _ := conn.Query(ctx, `
-		SELECT part, format, subscription, subscription_id, generation, division, session, position, resume_ts, coalesce(watermark, 0)
-		FROM `+t.progress()+` WHERE kept_table = to_regclass($1) ORDER BY part`, t.rows())
+	result, _ := conn.Query(ctx, "SELECT "+progressColumns+" FROM "+t.progress()+" WHERE kept_table = to_regclass($1) ORDER BY part", t.rows())
 	return pgx.CollectRows(result, pgx.RowToStructByPos[progress])
 }
 
@@ -175,46 +176,63 @@ func (t table) evict(ctx context.Context, conn *pgx.Conn, part destination.Part)
 	return err
 }
 
-// claim stores part's session in its row, after which no former owner can commit. It returns the row's checkpoint.
-func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.Part) (last destination.Checkpoint, _ error) {
+// claim stores part's session in its row, after which no former owner can commit. It returns every part's row.
+func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.Part) ([]progress, error) {
 	if err := p.table.evict(ctx, conn, part); err != nil {
-		return last, err
+		return nil, err
 	}
 	parts, err := p.prepare(ctx, conn, part.Source)
 	if err == nil && (len(parts) == 0 || !parts[0].sharesKeysAs(part)) {
 		err = p.table.divide(ctx, conn, part)
 	}
 	if err != nil {
-		return last, err
+		return nil, err
 	}
-	err = conn.QueryRow(ctx, "UPDATE "+p.table.progress()+" SET session = $2 WHERE part = $1 RETURNING position, resume_ts, coalesce(watermark, 0)",
-		part.Number, part.Session).Scan(&last.Position, &last.ResumeTS, &last.Watermark)
-	if err != nil {
-		return last, err
+	if _, err := conn.Exec(ctx, "UPDATE "+p.table.progress()+" SET session = $2 WHERE part = $1", part.Number, part.Session); err != nil {
+		return nil, err
+	}
+	if parts, err = p.table.readProgress(ctx, conn); err != nil {
+		return nil, err
+	}
+	if len(parts) != part.Count || parts[part.Number].Part != part.Number {
+		return nil, destination.Permanentf("%s does not have one row for each part; TRUNCATE the table, and seek with a snapshot", p.table.name+progressSuffix)
 	}
 	// Claims take turns. So if this session is the owner now, any later owner's claim comes after this one.
 	if err := part.Confirm(ctx); err != nil {
-		return last, err
+		return nil, err
 	}
 	_, err = conn.Exec(ctx, "COMMIT")
-	return last, err
+	return parts, err
 }
 
-// divide writes a row for each of the present parts, with no owner and no watermark. That fences all the earlier
-// parts at once, whose keys may now be any part's. The new rows have the position of the earlier part that was furthest behind.
+func holdings(parts []progress) destination.Holdings {
+	held := destination.Holdings{Positions: map[int][]byte{}, Together: true}
+	for _, p := range parts {
+		held.Positions[p.Part] = p.Position
+	}
+	return held
+}
+
+func hasPosition(p progress) bool { return p.Position != nil }
+
+// divide writes a row for each of the present parts, with no owner and no watermark. That fences all the earlier parts
+// at once, whose keys may now be any part's. Their positions give way to a voucher, and their slowest resume_ts stays.
 func (t table) divide(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
-	result, _ := conn.Query(ctx, "DELETE FROM "+t.progress()+" RETURNING position, resume_ts, 0")
-	earlier, err := pgx.CollectRows(result, pgx.RowToStructByPos[destination.Checkpoint])
+	result, _ := conn.Query(ctx, "DELETE FROM "+t.progress()+" RETURNING "+progressColumns)
+	earlier, err := pgx.CollectRows(result, pgx.RowToStructByPos[progress])
 	if err != nil {
 		return err
 	}
-	var slowest destination.Checkpoint
-	if len(earlier) > 0 {
-		slowest = slices.MinFunc(earlier, func(a, b destination.Checkpoint) int { return cmp.Compare(a.ResumeTS, b.ResumeTS) })
+	var vouched destination.Checkpoint
+	if slices.ContainsFunc(earlier, hasPosition) {
+		vouched.ResumeTS = slices.MinFunc(earlier, func(a, b progress) int { return cmp.Compare(a.ResumeTS, b.ResumeTS) }).ResumeTS
+		if vouched.Position, err = part.Vouch(holdings(earlier)); err != nil {
+			return err
+		}
 	}
 	_, err = conn.Exec(ctx, "INSERT INTO "+t.progress()+` (part, subscription, subscription_id, generation, division, position, resume_ts, kept_table, format)
 		SELECT generate_series(0, $1 - 1), $2, $3, $4, $5, $6, $7, to_regclass($8), $9`,
-		part.Count, part.Name, part.ID, part.Generation, part.Division, slowest.Position, slowest.ResumeTS, t.rows(), progressFormat)
+		part.Count, part.Name, part.ID, part.Generation, part.Division, vouched.Position, vouched.ResumeTS, t.rows(), progressFormat)
 	return err
 }
 

@@ -18,8 +18,8 @@ type writer struct {
 	*postgres
 	part destination.Part
 	env  destination.Environment
-	// found is the checkpoint that was stored before Open.
-	found destination.Checkpoint
+	// found is every part's progress as of Open.
+	found []progress
 
 	// ctx ends when the server has stopped answering.
 	ctx  context.Context
@@ -51,7 +51,7 @@ func (p *postgres) Open(ctx context.Context, env destination.Environment, part d
 		w.Close()
 		return nil, err
 	}
-	w.committed = w.found
+	w.committed = w.Last()
 	return w, nil
 }
 
@@ -60,7 +60,9 @@ func (w *writer) Identity() destination.Identity { return destination.Identity{}
 
 func (w *writer) IdleInterval() time.Duration { return 0 }
 
-func (w *writer) Last() destination.Checkpoint { return w.found }
+func (w *writer) Last() destination.Checkpoint { return w.found[w.part.Number].Checkpoint }
+
+func (w *writer) Held() (destination.Holdings, error) { return holdings(w.found), nil }
 
 func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	for c := range changes {

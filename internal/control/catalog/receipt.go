@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// A stream that begins at the acknowledged position is right only for a destination that has had all that came before.
+// So each acknowledgement records its receipt, and each seek, change and export carries the receipts on in the head, by
+// part number. They are dropped only when the destination is to be filled afresh. Package sink compares them.
+
+// KeepsPositions reports whether a sink's destination stores positions with its rows, and so can show what it holds.
+func KeepsPositions(uri string) bool {
+	scheme, _, _ := strings.Cut(uri, ":")
+	return slices.Contains([]string{"file", "s3", "postgres", "postgresql"}, strings.ToLower(scheme))
+}
+
+// carried returns the receipts from before s's acceptance. They are nil if an earlier release made that, and left the field as it was.
+func (s *Subscription) carried() *fairfeedv1.SinkReceipts {
+	if receipts := s.head.SinkReceipts; receipts.GetEpoch() == s.Epoch {
+		return receipts
+	}
+	return nil
+}
+
+// MovedAt returns the epoch at which s's sink last moved to another destination, or 0.
+func (s *Subscription) MovedAt() uint64 { return s.head.SinkReceipts.GetMovedAt() }
+
+// needsReceipts reports whether a destination that stores positions is s's, or may be again.
+func (s *Subscription) needsReceipts() bool {
+	if uri, version := s.Sink(); uri != "" || version == 0 && s.head.SinkReceipts == nil && s.head.SinkIdentity == nil {
+		return KeepsPositions(uri)
+	}
+	return true
+}
+
+// receiptAfter returns a part's receipt once session has acknowledged token.
+func (e entry) receiptAfter(part uint32, session uint64, token []byte) position.Receipt {
+	receipt, stamped := position.ReceiptOf(token)
+	// What a consumer takes while the sink is removed is due as well. A sink of an earlier release stamps nothing.
+	if !stamped && (e.sub.head.Spec.Sink != "" || !e.sub.needsReceipts()) {
+		return position.Receipt{}
+	}
+	if before := e.progress[part]; session == before.session && receipt.Before(before.receipt) {
+		return before.receipt
+	}
+	return receipt
+}
+
+// Dues returns what the destination of sub's sink must hold, by part number. It may list parts that a change has ended.
+// It asks etcd, since a former owner may have acknowledged just before the caller took over.
+func (c *Catalog) Dues(ctx context.Context, sub *Subscription) ([]position.Due, error) {
+	e, err := c.refreshEntry(ctx, sub.Name)
+	if err != nil {
+		return nil, err
+	}
+	if !e.sub.sameAcceptance(sub) {
+		return nil, status.Errorf(codes.Aborted, "subscription %q has just changed", sub.Name)
+	}
+	return e.dues(), nil
+}
+
+func (e entry) dues() []position.Due {
+	carried := e.sub.carried()
+	dues := make([]position.Due, max(len(carried.GetParts()), len(e.progress)))
+	for part, wire := range carried.GetParts() {
+		dues[part] = position.Due{Receipt: position.ReceiptFromProto(wire), Generation: wire.GetGeneration()}
+	}
+	for part, acked := range e.progress {
+		switch {
+		case acked.receipt != position.Receipt{}:
+			dues[part] = position.Due{Receipt: acked.receipt}
+		case acked.Acknowledged() || carried == nil && e.sub.showsDelivery(acked):
+			dues[part] = position.Due{Receipt: position.Receipt{Base: position.Base{Epoch: acked.edition}, TS: acked.TS}, Generation: e.sub.Generation}
+		}
+	}
+	// A part is let in only if the destination holds what the ended ones gave it, so its own receipt now stands for theirs.
+	if e.progress.hasReceipt() {
+		return dues[:len(e.progress)]
+	}
+	return dues
+}
+
+func (p Progress) hasReceipt() bool {
+	return slices.ContainsFunc(p, func(acked PartProgress) bool { return acked.receipt != position.Receipt{} })
+}
+
+// showsDelivery reports whether a position from an earlier release's export rests on rows that its part has delivered.
+func (s *Subscription) showsDelivery(acked PartProgress) bool {
+	return (acked.TS > s.StartTS || acked.Rows > 0) && acked.edition >= s.Division && !s.OwesRefill(acked)
+}
+
+// receipts returns e's dues as an acceptance at epoch stores them, or nil if it needs none.
+func (e entry) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
+	receipts := e.sub.noReceipts(epoch)
+	if receipts == nil || !e.sub.needsReceipts() {
+		return receipts
+	}
+	for _, due := range e.dues() {
+		receipts.Parts = append(receipts.Parts, &fairfeedv1.SinkReceipt{
+			Epoch: due.Base.Epoch, Session: due.Base.Session, Serial: due.Base.Serial, Ts: due.TS, Generation: due.Generation,
+		})
+	}
+	return receipts
+}
+
+// noReceipts is receipts for an acceptance that fills the destination afresh.
+func (s *Subscription) noReceipts(epoch uint64) *fairfeedv1.SinkReceipts {
+	if !s.needsReceipts() && s.MovedAt() == 0 {
+		return nil
+	}
+	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: s.MovedAt()}
+}
+
+// receiptsAfterSeek is receipts for a generation that begins at startTS, and so sends the later changes again.
+func (e entry) receiptsAfterSeek(epoch, startTS uint64, snapshot bool) *fairfeedv1.SinkReceipts {
+	if snapshot {
+		return e.sub.noReceipts(epoch)
+	}
+	receipts := e.receipts(epoch)
+	for _, receipt := range receipts.GetParts() {
+		receipt.Ts = min(receipt.Ts, startTS)
+	}
+	return receipts
+}
+
+// receiptsAfterMove asks nothing of a sink's new destination.
+func receiptsAfterMove(epoch uint64) *fairfeedv1.SinkReceipts {
+	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: epoch}
+}
+
+// exportedReceipts is nil while the positions say as much.
+func (e entry) exportedReceipts() *fairfeedv1.SinkReceipts {
+	if e.sub.carried() == nil && !e.progress.hasReceipt() {
+		return nil
+	}
+	return e.receipts(0)
+}
+
+// importedReceipts returns an export's receipts for the import at epoch.
+func importedReceipts(exported *fairfeedv1.SinkReceipts, epoch uint64, refills bool) *fairfeedv1.SinkReceipts {
+	switch {
+	case refills:
+		return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.GetMovedAt()}
+	case exported == nil:
+		return nil
+	}
+	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt, Parts: exported.Parts[:min(len(exported.Parts), MaxParts)]}
+}

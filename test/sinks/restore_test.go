@@ -1,0 +1,186 @@
+package sinks
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/pgserver"
+	"github.com/fairfeed/fairfeed/lab/writer"
+)
+
+// restorable is a destination that stores its positions.
+type restorable interface {
+	uri(name, params string) string
+	// backUp returns a function that puts back what the destination now has. Its sink must be stopped for both.
+	backUp(t *testing.T, name string) (restore func())
+	rows(name string) table
+}
+
+func (d directory) backUp(t *testing.T, name string) func() {
+	place, backup := filepath.Join(d.path, "files", name), t.TempDir()
+	check(os.CopyFS(backup, os.DirFS(place)))
+	return func() {
+		check(os.RemoveAll(place))
+		check(os.CopyFS(place, os.DirFS(backup)))
+	}
+}
+
+func (d directory) rows(name string) table { return d.query(name) }
+
+func (db *database) backUp(t *testing.T, name string) func() {
+	dump := must(db.Dump(t.Context(), pgserver.Database, "--table", name, "--table", name+"_fairfeed"))
+	return func() { check(db.Restore(t.Context(), pgserver.Database, dump)) }
+}
+
+func (db *database) rows(name string) table {
+	rows := table{}
+	must(db.tryRead(db.rig.Context(), name, func(r record) { rows[string(r.key)] = string(r.value) }))
+	return rows
+}
+
+// restoring is one subscription whose destination gets restored.
+type restoring struct {
+	*rig
+	to      restorable
+	name    string
+	restore func()
+}
+
+func (s *restoring) do(verb string, args ...string) {
+	s.run(append([]string{"subscription", verb, s.name}, args...)...)
+}
+
+func (s *restoring) pause() {
+	s.do("pause")
+	s.awaitStopped(s.name)
+}
+
+func (s *restoring) reimport() {
+	backup := filepath.Join(s.TempDir(), "backup.json")
+	s.run("subscription", "export", backup)
+	s.do("delete", "--force")
+	s.run("subscription", "import", backup)
+}
+
+func (s *restoring) expectRows() {
+	s.Helper()
+	s.awaitDelivery(s.name)
+	if got, want := s.to.rows(s.name), (table{s.name + "/kept": "new"}); !maps.Equal(got, want) {
+		s.Errorf("the destination has %v, want %v", got, want)
+	}
+}
+
+// expectStop also expects that no part goes on, and that the remedy works.
+func (s *restoring) expectStop() {
+	s.Helper()
+	s.awaitStatus("stop every part", func(sub *fairfeedv1.Subscription) bool {
+		return !anyPart(func(part *fairfeedv1.SinkStatus) bool { return part.State != fairfeedv1.SinkStatus_STOPPED })(sub)
+	}, s.name)
+	s.awaitReason(s.name, fairfeedv1.Subscription_FAILED, "lacks rows")
+	s.do("seek", "--to", "now", "--snapshot=rolling", "--force")
+	s.expectRows()
+}
+
+// Each case begins with a paused sink, whose destination has had a put and a delete since its backup.
+var restoreCases = map[string]func(s *restoring, backedUpAt string){
+	"a change of parts": func(s *restoring, _ string) {
+		s.restore()
+		s.do("change", "--parts", "3", "--changes-only", "--force")
+		s.do("resume")
+		s.expectStop()
+	},
+	"changes of parts with no restore": func(s *restoring, _ string) {
+		for _, parts := range []string{"1", "3", "2"} {
+			s.do("change", "--parts", parts, "--changes-only", "--force")
+			s.do("resume")
+			s.expectRows()
+		}
+	},
+	"a replay that is too short": func(s *restoring, _ string) {
+		s.restore()
+		s.do("seek", "--to", fmt.Sprint(s.describe(s.name).CheckpointTs), "--force")
+		s.do("resume")
+		s.expectStop()
+	},
+	"a replay from before the backup": func(s *restoring, backedUpAt string) {
+		s.restore()
+		s.do("seek", "--to", backedUpAt, "--force")
+		s.do("resume")
+		s.expectRows()
+	},
+	"a consumer and a change of parts": func(s *restoring, _ string) {
+		s.do("update", "--sink", "")
+		s.do("resume")
+		s.put(s.name+"/kept", "new")
+		for _, part := range []string{"0", "1"} {
+			s.run("consume", s.name, "--part", part, "--ack", "--take-over", "--until", "now")
+		}
+		s.do("change", "--parts", "1", "--changes-only", "--force")
+		s.do("update", "--sink", s.to.uri(s.name, restoreParams(s.to)))
+		s.expectStop()
+	},
+	"an import": func(s *restoring, _ string) {
+		s.restore()
+		s.reimport()
+		s.do("resume")
+		s.expectRows()
+	},
+	"a change of parts and an import": func(s *restoring, _ string) {
+		s.do("change", "--parts", "1", "--changes-only", "--force")
+		s.do("resume")
+		s.awaitDelivery(s.name)
+		s.pause()
+		s.restore()
+		s.reimport()
+		s.do("resume")
+		s.expectStop()
+	},
+}
+
+func restoreParams(to restorable) string {
+	if _, isFolder := to.(directory); isFolder {
+		return quickFiles + "&value-format=text&format=parquet"
+	}
+	return "key-format=text"
+}
+
+func TestNoOperationHidesARestore(t *testing.T) {
+	t.Parallel()
+	for kind, start := range map[string]func(*rig) restorable{
+		"files": func(r *rig) restorable { return directory{r.fileDir} },
+		"table": func(r *rig) restorable { return needPostgres(r, "fsync=off") },
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r := startQuietRig(t)
+			to := start(r)
+			// They take turns, since an import would bring back another's subscription.
+			for title, play := range restoreCases {
+				t.Run(title, func(t *testing.T) {
+					own := *r
+					own.TB = t
+					s := &restoring{rig: &own, to: to, name: strings.ReplaceAll(title, " ", "_")}
+					s.put(s.name+"/kept", "old")
+					s.put(s.name+"/gone", "old")
+					s.create(s.name, to.uri(s.name, restoreParams(to)), "--parts", "2")
+					t.Cleanup(func() { _, _ = r.try("subscription", "delete", s.name, "--force") })
+					began := s.describe(s.name).StartTs
+					s.awaitDelivery(s.name)
+					s.pause()
+					s.restore = to.backUp(t, s.name)
+					s.do("resume")
+					s.put(s.name+"/kept", "new")
+					must(writer.Delete(t.Context(), r.pd, []byte(s.name+"/gone")))
+					s.awaitDelivery(s.name)
+					s.pause()
+					play(s, fmt.Sprint(began))
+				})
+			}
+		})
+	}
+}
