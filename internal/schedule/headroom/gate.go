@@ -24,8 +24,6 @@ type Gate struct {
 	mu     sync.Mutex
 	budget *queue.Budget[*Pass]
 	timer  *time.Timer
-	// wait is how long the request in turn must still wait, as of the last change. It is queue.Forever if memory is short.
-	wait time.Duration
 	// shortage says what the rate is short of, in words.
 	shortage, memoryShortage string
 }
@@ -118,13 +116,20 @@ func (g *Gate) TryTakeMemory(bytes int64) (taken bool) {
 func (g *Gate) Shortage() (waitingFor string, memory bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch {
+	switch short, _ := g.budget.MemoryShortage(time.Since(g.origin)); {
+	case short:
+		return g.memoryShortage, true
 	case g.budget.InTurn() == nil:
 		return "", false
-	case g.wait == queue.Forever:
-		return g.memoryShortage, true
 	}
 	return g.shortage, false
+}
+
+// MemoryShortage reports whether a request lacks memory, and for how long its class has got none.
+func (g *Gate) MemoryShortage() (short bool, lasted time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.budget.MemoryShortage(time.Since(g.origin))
 }
 
 func (g *Gate) setRates(all, newcomers float64, shortage string) {
@@ -154,14 +159,13 @@ func (g *Gate) change(event func()) {
 	defer g.mu.Unlock()
 	event()
 	for now := time.Since(g.origin); ; {
-		var t *queue.Task[*Pass]
-		t, g.wait = g.budget.Next(now)
+		t, wait := g.budget.Next(now)
 		if t == nil {
-			break
+			if wait != queue.Forever {
+				g.timer.Reset(wait)
+			}
+			return
 		}
 		close(t.Value.granted)
-	}
-	if g.wait != queue.Forever {
-		g.timer.Reset(g.wait)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
@@ -84,7 +85,7 @@ type totals struct {
 // New returns a governor whose gates keep to their opening rate until Run.
 func New(config Config) *Governor {
 	g := &Governor{
-		Reads: NewGate(openingRate, config.Memory), Sends: NewGate(openingRate, 0), config: config, nodes: make(map[uint64]*path), last: totals{at: time.Now(), processorTime: processorTime()},
+		Reads: NewGate(openingRate, queue.LessReserve(config.Memory)), Sends: NewGate(openingRate, 0), config: config, nodes: make(map[uint64]*path), last: totals{at: time.Now(), processorTime: processorTime()},
 		inbound:    resource{kind: capacity.InboundLink, controller: newController(linkTarget, linkFloor)},
 		outbound:   resource{kind: capacity.OutboundLink, controller: newController(linkTarget, linkFloor)},
 		processors: resource{kind: capacity.CPU, controller: newController(processorTarget, float64(processorFloor*runtime.GOMAXPROCS(0)))},
@@ -254,7 +255,7 @@ func (g *Governor) Report() *fairfeedv1.Headroom {
 	// Processor time follows bytes.
 	processors.LiveUse *= (inbound.LiveUse + outbound.LiveUse) / max(inbound.Use+outbound.Use, 1)
 	processors.Limit = cmp.Or(processors.Limit, float64(runtime.GOMAXPROCS(0)))
-	memory := &fairfeedv1.Headroom_Resource{Name: string(capacity.Memory), Use: float64(g.Reads.Used().Memory), Limit: float64(g.Reads.memory)}
+	memory := &fairfeedv1.Headroom_Resource{Name: string(capacity.Memory), Use: float64(g.Reads.Used().Memory), Limit: float64(g.config.Memory)}
 	_, memory.Scarce = g.Reads.Shortage()
 	return &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{inbound, outbound, processors, memory}}
 }

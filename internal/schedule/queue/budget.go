@@ -12,7 +12,11 @@ const Forever = time.Duration(math.MaxInt64)
 const burst = 20 * time.Millisecond
 
 // Cost is what a task takes from a Budget: bytes of its rate, and memory until it gives that back.
-type Cost struct{ Bytes, Memory int64 }
+type Cost struct {
+	Bytes, Memory int64
+	// Repair says that the memory is an established stream's, for which some is kept.
+	Repair bool
+}
 
 // Costly is a value that knows its task's cost, which must not change while it waits.
 type Costly interface{ Cost() Cost }
@@ -27,8 +31,8 @@ type Budget[T Costly] struct {
 	creditAt time.Duration
 	// savingFor is the most that a task in turn has cost since none waited. Small tasks that pass it leave its savings alone.
 	savingFor int64
-	memory    int64
-	used      Cost
+	spent     int64
+	memory    memory[T]
 	// The class Page has a lower rate of its own, unless that is infinite. It may go while it owes nothing at that rate.
 	pageBytesPerSecond, pageDebt float64
 	pageBytes                    int64
@@ -38,7 +42,19 @@ type Budget[T Costly] struct {
 
 // NewBudget returns an empty budget.
 func NewBudget[T Costly](bytesPerSecond float64, memory int64) *Budget[T] {
-	return &Budget[T]{bytesPerSecond: bytesPerSecond, pageBytesPerSecond: math.Inf(1), memory: memory}
+	return &Budget[T]{bytesPerSecond: bytesPerSecond, pageBytesPerSecond: math.Inf(1), memory: newMemory[T](memory)}
+}
+
+// Add makes a task wait.
+func (b *Budget[T]) Add(t *Task[T]) {
+	b.Backlog.Add(t)
+	b.memory.add(t)
+}
+
+// Remove cancels a task. It does nothing if the task is not waiting.
+func (b *Budget[T]) Remove(t *Task[T]) {
+	b.memory.remove(t)
+	b.Backlog.Remove(t)
 }
 
 // SetRate changes the rate, which must be above 0.
@@ -57,51 +73,67 @@ func (b *Budget[T]) SetPageRate(bytesPerSecond float64, now time.Duration) {
 func (b *Budget[T]) PageBytes() int64 { return b.pageBytes }
 
 // Used returns all the bytes spent so far, and the memory that is held now.
-func (b *Budget[T]) Used() Cost { return b.used }
+func (b *Budget[T]) Used() Cost { return Cost{Bytes: b.spent, Memory: b.memory.used} }
 
 // Settle takes more, or gives back what is negative. It corrects estimates and frees memory.
 func (b *Budget[T]) Settle(extra Cost) {
 	b.credit -= float64(extra.Bytes)
-	b.used.Bytes += extra.Bytes
-	b.used.Memory += extra.Memory
+	b.spent += extra.Bytes
+	b.memory.settle(extra)
 }
 
-// Next starts the task in turn, and returns it. If that must wait, it says for how long,
-// which is Forever if nothing waits, or memory is short.
+// Next starts the task in turn, or one that may pass it while it lacks memory, and returns it. If that must
+// wait, it says for how long, which is Forever if nothing waits, or memory is short.
 func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
 	b.accrue(now)
-	t := b.pick()
+	b.noteShortage(now)
+	inTurn := b.pick()
+	t := inTurn
+	if t != nil && !b.memory.fits(t) {
+		t = b.passer()
+	}
 	// Tasks are saved up for, since a debt would hold up a repair that comes next.
 	if t != nil {
 		b.savingFor = max(b.savingFor, t.Value.Cost().Bytes)
 	}
 	b.credit = min(b.credit, float64(b.savingFor)+b.bytesPerSecond*burst.Seconds())
 	if t == nil {
-		b.savingFor = 0
-		if b.Len(Page) > 0 {
+		if inTurn == nil {
+			b.savingFor = 0
+		}
+		if b.Len(Page) > 0 && b.pageDebt > 0 {
 			return nil, time.Duration(math.Ceil(b.pageDebt / b.pageBytesPerSecond * float64(time.Second)))
 		}
 		return nil, Forever
 	}
 	cost := t.Value.Cost()
-	switch short := float64(cost.Bytes) - b.credit; {
-	case b.used.Memory+min(cost.Memory, b.memory/2) > b.memory: // a huge row need not wait for all of it
-		return nil, Forever
-	case short > 0:
+	if short := float64(cost.Bytes) - b.credit; short > 0 {
 		return nil, time.Duration(math.Ceil(short / b.bytesPerSecond * float64(time.Second)))
 	}
+	if t.Class == Page {
+		b.pageDebt, b.pageBytes = b.pageDebt+float64(cost.Bytes), b.pageBytes+cost.Bytes
+	}
+	if t == inTurn {
+		b.useTurn(t)
+	}
+	b.Remove(t)
+	b.Settle(cost)
+	if cost.Memory > 0 {
+		b.memory.short[t.Class] = false
+	}
+	return t, 0
+}
+
+// useTurn is not called for a task that passes, which takes only what the one in turn could not use.
+func (b *Budget[T]) useTurn(t *Task[T]) {
 	b.served[t.Class] = b.servedWith(t)
 	for class := range Classes {
 		if b.Len(class) == 0 { // it gets no credit for the time in which it wants nothing
 			b.served[class] = max(b.served[class], b.served[t.Class])
 		}
 	}
-	if t.Class == Page {
-		b.pageDebt, b.pageBytes = b.pageDebt+float64(cost.Bytes), b.pageBytes+cost.Bytes
-	}
+	b.memory.remove(t)
 	b.Take(t)
-	b.Settle(cost)
-	return t, 0
 }
 
 // pick is the whole ordering rule for a budget: the lane in turn of the class that would

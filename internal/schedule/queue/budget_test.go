@@ -1,6 +1,7 @@
 package queue_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -168,5 +169,34 @@ func TestWhatNewcomersMayNotUseGoesToRepairs(t *testing.T) {
 	}
 	if newcomer.got < mb/11 || newcomer.got > mb/9 || repair.doneAt > 5100*time.Millisecond {
 		t.Errorf("the newcomer got %d bytes, and the repair took %v", newcomer.got, repair.doneAt)
+	}
+}
+
+func TestWhatMayPassATaskThatLacksMemory(t *testing.T) {
+	budget := queue.NewBudget[*spender](math.MaxFloat32, 800)
+	ask := func(class queue.Class, rank uint64, memory int64) *queue.Task[*spender] {
+		s := newSpender(queue.Lane{Class: class}, rank, 0, 0)
+		s.cost = queue.Cost{Bytes: int64(rank), Memory: memory, Repair: class == queue.History}
+		budget.Add(&s.task)
+		for task, _ := budget.Next(time.Second); task != nil; {
+			task, _ = budget.Next(time.Second)
+		}
+		return &s.task
+	}
+	ask(queue.Page, 0, 5000) // a huge row
+	large, small := ask(queue.Page, 0, 400), ask(queue.Page, 1, 1)
+	if relay, repair := ask(queue.Page, 2, 0), ask(queue.History, 1000, 100); relay.Waiting() || repair.Waiting() || !large.Waiting() {
+		t.Errorf("behind a large page, a relay waits: %t, and a repair: %t", relay.Waiting(), repair.Waiting())
+	}
+	budget.Settle(queue.Cost{Memory: -4600})
+	if repair := ask(queue.History, 1000, 100); !repair.Waiting() || !small.Waiting() {
+		t.Error("a small page, or a repair beyond the reserve, took the memory that the large page waits for")
+	}
+	if short, lasted := budget.MemoryShortage(time.Minute + time.Second); !short || lasted != time.Minute {
+		t.Errorf("memory is short: %t, for %v", short, lasted)
+	}
+	budget.Settle(queue.Cost{Memory: -400})
+	if ask(queue.Page, 3, 0); large.Waiting() || small.Waiting() {
+		t.Error("the pages wait though there is room")
 	}
 }
