@@ -17,6 +17,9 @@ import (
 // MaxRowBytes is the largest row that a snapshot can carry, eight times the store's default limit.
 const MaxRowBytes = 64 << 20
 
+// maxReplyBytes holds such a row with its framing.
+const maxReplyBytes = MaxRowBytes + minPageBytes
+
 const (
 	// A node limits a page only by rows, and builds all of it in memory. The rows of one shard say
 	// little of the next one's, so each begins with firstPageRows, and grows to no more than maxPageRows.
@@ -49,8 +52,10 @@ type snapshotState struct {
 	maxRows  int
 	rowBytes float64
 	bypass   tikv.Bypass
-	// tooLarge says that its next row fits no page. All that is left is to find out which key that is.
+	// tooLarge says that a row fitted no page, so the next key is looked up. That is then the suspect, and is read alone:
+	// the row may have changed meanwhile, or have gone to another task with a split.
 	tooLarge bool
+	suspect  keys.Range
 }
 
 // maxPiledUp is 0: a snapshot waits for a slow node, since each shard that it passed would be a hole
@@ -67,7 +72,7 @@ func (s *Snapshot) plan(r *read, mostBytes int) {
 	r.rolling = s.Rolling
 	r.maxBytes = min(mostBytes, growth*maxPageBytes) // a page that does not fit wastes its slot, so a blind guess is generous
 	if rowBytes > 0 {
-		r.maxBytes = int(max(min(slack*pageBytes, float64(min(mostBytes, maxPageBytes))), min(slack*rowBytes, MaxRowBytes+minPageBytes), minPageBytes))
+		r.maxBytes = int(max(min(slack*pageBytes, float64(min(mostBytes, maxPageBytes))), min(slack*rowBytes, maxReplyBytes), minPageBytes))
 	}
 }
 
@@ -108,7 +113,11 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		state.bypass = tikv.Bypass{TS: r.oldest}
 	}
 	var page tikv.Page
-	began, maxRows := time.Now(), s.maxRows(r)
+	began, span, maxRows := time.Now(), t.span, s.maxRows(r)
+	suspected := state.suspect.Contains(span.Start)
+	if suspected {
+		span = state.suspect
+	}
 	// A large page takes a while to arrive, and its slot is freed meanwhile. But a refusal must
 	// close the slot, so a shard keeps it to the end unless the node served its last page.
 	var answering func()
@@ -117,20 +126,25 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 	}
 	err = r.inSlot(ticket, func(ctx context.Context, _ func()) (err error) {
 		page, err = store.ReadPage(ctx, tikv.PageRequest{
-			Route: t.route, Span: t.span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes,
+			Route: t.route, Span: span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes,
 			KeyOnly: state.tooLarge, Bypass: state.bypass, Answering: answering,
 		})
 		return err
 	})
 	defer page.Recycle()
 	switch large, tooLarge := errors.AsType[*tikv.PageTooLargeError](err); {
+	case tooLarge && suspected && large.Bytes > maxReplyBytes:
+		return fmt.Errorf("%w: the one with key %q", ErrRowTooLarge, span.Start)
 	case tooLarge:
 		s.askForLess(state, maxRows, large.Bytes)
 		return nil
 	case err != nil:
 		return t.setback(err)
 	case state.tooLarge && len(page.Rows) > 0:
-		return fmt.Errorf("%w: the one with key %q", ErrRowTooLarge, page.Rows[0].Key)
+		// The page ends before that key. If the job does not want it, the task moves on to the next that it does.
+		key := string(page.Rows[0].Key)
+		state.tooLarge, state.suspect = false, keys.Range{Start: key, End: keys.Next(key)}
+		page.Rows, page.Locks, page.End = nil, nil, key
 	}
 	r.slotTime = time.Since(began)
 	if len(page.Rows) == maxRows && began.Sub(asked) < r.slotTime { // the shard has more, and the node has slots to spare
@@ -153,7 +167,7 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 
 // askForLess follows a page that was dropped unread. It may have had fewer rows than were asked for, and larger ones.
 func (s *Snapshot) askForLess(state *snapshotState, maxRows, bytes int) {
-	state.tooLarge = maxRows == 1 && bytes > MaxRowBytes+minPageBytes
+	state.tooLarge = maxRows == 1 && bytes > maxReplyBytes
 	s.learn(state, maxRows, bytes)
 	state.maxRows = max(min(maxRows/growth, maxRows*maxPageBytes/bytes), 1)
 }
