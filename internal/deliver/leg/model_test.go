@@ -207,6 +207,15 @@ func (f feedOf) Resolved(set keys.Set) (resolved uint64) {
 	return resolved
 }
 
+func (f feedOf) Unresolved(set keys.Set, ts uint64) (unresolved keys.Set) {
+	for _, letter := range letters {
+		if own := set.Clip(shard(letter)); len(own) > 0 && f.Resolved(own) <= ts {
+			unresolved = unresolved.Union(own)
+		}
+	}
+	return unresolved
+}
+
 func (f feedOf) Missing(set keys.Set, _ bool, progress keys.Progress) (missing keys.Set, upTo uint64) {
 	f.m.locked(func() {
 		for _, step := range f.m.since {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -19,6 +20,8 @@ import (
 
 const (
 	resolvePoll = 50 * time.Millisecond
+	// heldPoll is how often a repair that waits looks for the shards that it waits for. That takes longer.
+	heldPoll = time.Second
 	// The store sends history up to the present, but a repair can use only what is resolved. A running
 	// stream's repair begins before all of its debt is resolved only if one part in usefulParts is.
 	usefulParts = 16
@@ -47,6 +50,9 @@ type repair struct {
 	done chan struct{}
 	// highestResolved is the most that the feed has reported. Its figure falls for a moment while merged shards register.
 	highestResolved uint64
+	// held is the keys that the store has left behind. None of them has come free since heldSince.
+	held      keys.Set
+	heldSince time.Time
 }
 
 // planRepair returns the repair that some lacking keys need. It has no ranges if the log can serve them all.
@@ -70,7 +76,9 @@ func (r *repair) run(ctx context.Context) (err error) {
 		}
 	}()
 	defer r.status.repairing()()
+	looks := rate.Sometimes{Interval: heldPoll}
 	for !r.due() {
+		looks.Do(r.leaveHeldKeys)
 		if _, _, err := await(ctx, r.leg, time.After(resolvePoll)); err != nil || r.outdated.Load() {
 			return err
 		}
@@ -93,6 +101,21 @@ func (r *repair) run(ctx context.Context) (err error) {
 // the watermark then follows the store's, however often gaps come. A leg's first repair may be a whole slice, and is made once.
 func (r *repair) due() bool {
 	return r.resolved() > r.upTo || r.stream == streamRunning && r.resolvedDebt() > r.wholeDebt()/usefulParts && r.resolvedDebt() > 0
+}
+
+// leaveHeldKeys leaves to a later repair the keys that an open transaction or an absent node holds back, so that the others need not wait.
+// A leg's first repair is made once if it can be, so it waits for as long as shards keep coming free, as they do while they register.
+func (r *repair) leaveHeldKeys() {
+	feed := r.service.config.Feed
+	held := feed.Unresolved(r.ranges, min(r.upTo, tso.Add(feed.Now(), -maxStride)))
+	if len(r.held) == 0 || len(r.held.Subtract(held)) > 0 {
+		r.heldSince = time.Now()
+	}
+	r.held = held
+	free := r.ranges.Subtract(held)
+	if len(held) > 0 && len(free) > 0 && (r.stream == streamRunning || time.Since(r.heldSince) >= maxStride) {
+		r.ranges, r.pace = free, newPace(r.leg, free)
+	}
 }
 
 func (r *repair) from() uint64 { return r.progress().Min(r.ranges) }

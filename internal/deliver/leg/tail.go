@@ -142,11 +142,12 @@ func (t *tail) mend(ctx context.Context) {
 	progress := t.progress()
 	replace(&t.pin, log.Pin(progress.Min(t.lacking)))
 	r := t.planRepair(t.lacking, &t.debt)
-	if len(r.ranges) > 0 {
+	missing := r.ranges // a repair that runs may leave some to the next
+	if len(missing) > 0 {
 		t.repair = r
 		t.group.Go(func() error { return r.run(ctx) })
 	}
-	ready := t.lacking.Subtract(r.ranges)
+	ready := t.lacking.Subtract(missing)
 	if len(ready) == 0 {
 		return
 	}
@@ -156,7 +157,7 @@ func (t *tail) mend(ctx context.Context) {
 			t.behind, t.rejoining = behind, ready
 		}
 	} else if cursor, err := t.seek(ctx, t.ranges, progress.Min(ready)); err == nil {
-		t.cursor, t.lacking, t.reached, t.marks = cursor, r.ranges, 0, marks{}
+		t.cursor, t.lacking, t.reached, t.marks = cursor, missing, 0, marks{}
 	}
 }
 

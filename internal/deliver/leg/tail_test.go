@@ -148,3 +148,33 @@ func TestAPageThatSpansHeldKeysLeavesThemOwed(t *testing.T) {
 		}
 	})
 }
+
+// The log lacks the held shard's changes, and some others'. That is so as the leg opens, or from a later gap.
+func TestAnOpenTransactionKeepsNoOtherShardFromItsRepair(t *testing.T) {
+	for name, gaps := range map[string]int{"at the start": 0, "one gap": 1, "steady gaps": 120} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m, service := startModel(t, 0, 1<<30, time.Second, 0)
+				r := &reader{model: m, service: service, established: true, ts: now()}
+				m.hold(shard('f'))
+				time.Sleep(time.Minute)
+				r.readDuring(t, func() {
+					time.Sleep(10 * time.Second)
+					for i := range 120 {
+						if i < gaps {
+							m.gapIn('b')
+						}
+						time.Sleep(500 * time.Millisecond)
+					}
+				})
+				for _, key := range []string{"a", "b"} {
+					if lag := tso.Sub(now(), r.latest[key]); lag > 10*time.Second {
+						t.Errorf("the last change of %s is %v old", key, lag)
+					}
+				}
+				m.hold(keys.Range{})
+				r.readUntil(t, now())
+			})
+		})
+	}
+}
