@@ -143,7 +143,7 @@ func readTogether(ticket *slots.Ticket, readers []*historyReader) {
 			return pages.add(&c)
 		})
 	})
-	result := pages.finish(len(readers))
+	result := pages.finish(readers)
 	for _, r := range readers {
 		r.result = result
 		if err != nil {

@@ -123,12 +123,16 @@ func (p *historyPages) endPage(end string) {
 	}
 }
 
-func (p *historyPages) finish(readers int) *result {
+func (p *historyPages) finish(readers []*historyReader) *result {
 	p.endKey()
 	p.endPage(p.left.End)
 	bufpool.Put(p.oldest)
 	defer p.pool.Gate.Settle(queue.Cost{Memory: -int64(p.grownBytes)})
-	return newResult(p.pool.Gate, readers, p.pages)
+	reads := make([]*read, len(readers))
+	for i, r := range readers {
+		reads[i] = r.read
+	}
+	return newResult(p.pages, reads...)
 }
 
 // keyPage is some changes of one key, in order.

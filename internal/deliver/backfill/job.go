@@ -65,6 +65,14 @@ type Request struct {
 	Rank   uint64
 	// Clock says since when the job's nth shard has waited, and when it is due.
 	Clock func(n int) (since, due time.Time)
+	// Recall, if set, is called again and again while others need the memory of a batch that the receiver is slow to finish.
+	// A receiver that waits for a consumer must then end the job and drop the batch. Recall must not block.
+	Recall func()
+}
+
+// memory returns the cost of so many bytes that are held for the request.
+func (r *Request) memory(bytes int64) queue.Cost {
+	return queue.Cost{Memory: bytes, Repair: r.Lane.Class == queue.History}
 }
 
 // Job runs one request. Its own goroutine owns the tasks, and lends each to another for a read.
@@ -90,7 +98,7 @@ func (p *Pool) NewJob(request Request) *Job {
 	j := &Job{pool: p, request: request, started: make(chan *read), finished: make(chan *read)}
 	j.meanBytes = min(cmp.Or(p.lastMeanBytes.Load(), minPageBytes), minPageBytes)
 	j.routes = router{pool: p, request: &j.request, status: &j.status, fresh: request.Ranges}
-	j.outbox = outbox{pool: p, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
+	j.outbox = outbox{pool: p, request: &j.request, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start
 	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)
 	return j
@@ -168,7 +176,8 @@ func (j *Job) dispatch(ctx context.Context) {
 			r.rank = j.request.Rank
 		}
 		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
-		r.cost = queue.Cost{Bytes: min(j.meanBytes, int64(r.maxBytes)), Memory: int64(r.maxBytes)}
+		r.cost = j.request.memory(int64(r.maxBytes))
+		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))
 		j.reservedBytes += r.cost.Memory
 		select {
 		case j.started <- r:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
@@ -13,15 +12,18 @@ const (
 	maxUnsentBytes = 16 << 20
 	// stalledAfter is how long a receiver may keep a batch before its job stops reading ahead.
 	stalledAfter = time.Second
+	// starvedAfter is how long reads may get no memory at all before stalled jobs lose even their share.
+	starvedAfter = 500 * time.Millisecond
 )
 
 // outbox holds a job's finished reads, and hands their pages to its receiver a batch at a time.
 type outbox struct {
-	pool   *Pool
-	routes *router
-	status *status
-	pages  chan []Page
-	done   chan struct{}
+	pool    *Pool
+	request *Request
+	routes  *router
+	status  *status
+	pages   chan []Page
+	done    chan struct{}
 
 	reads []*read
 	// batch is the pages for the receiver, which have been ready since readyAt. batched is the reads whose
@@ -90,7 +92,7 @@ func (o *outbox) endBatch() {
 func (o *outbox) chargeBatch(bytes int64) {
 	if bytes != 0 {
 		o.bytes, o.batchBytes = o.bytes+bytes, o.batchBytes+bytes
-		o.pool.Gate.Settle(queue.Cost{Memory: bytes})
+		o.pool.Gate.Settle(o.request.memory(bytes))
 	}
 }
 
@@ -103,13 +105,24 @@ func (o *outbox) remove(i int) *read {
 	return r
 }
 
-// shrink drops the pages that were read ahead, if memory is short and the receiver is stalled. They would otherwise be held for as long as it likes.
+// shrink takes memory back from a stalled receiver while it is short, or it would be held for as long as a consumer likes.
+// The pages that were read ahead go first, and then the batch. All are read again later.
 func (o *outbox) shrink() {
-	_, short := o.pool.Gate.Shortage()
-	for short && o.stalled() && o.bytes > o.pool.share()/2 && len(o.reads) > 0 {
+	short, lasted := o.pool.Gate.MemoryShortage()
+	if !short || !o.stalled() {
+		return
+	}
+	keepBytes := o.pool.share() / 2
+	if lasted > starvedAfter {
+		keepBytes = 0
+	}
+	for o.bytes > keepBytes && len(o.reads) > 0 {
 		r := o.remove(len(o.reads) - 1)
 		o.status.forget(r)
 		o.routes.advance(r.task)
+	}
+	if o.bytes > keepBytes && o.request.Recall != nil {
+		o.request.Recall()
 	}
 }
 

@@ -79,7 +79,7 @@ type read struct {
 
 func (r *read) perform(ctx context.Context) {
 	r.err = r.job.request.Source.read(ctx, r)
-	r.job.pool.Gate.Settle(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: -r.paid.Memory})
+	r.job.pool.Gate.Settle(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: -r.paid.Memory, Repair: r.paid.Repair})
 	if r.err == nil {
 		r.err = r.checkSafepoint(ctx)
 	}

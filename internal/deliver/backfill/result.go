@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -46,24 +47,27 @@ type result struct {
 	// memory is what it holds of gate's until its last reader has released it.
 	gate    *headroom.Gate
 	memory  int64
+	repair  bool
 	readers atomic.Int32
 }
 
-func newResult(gate *headroom.Gate, readers int, pages []storedPage) *result {
-	r := &result{pages: pages, gate: gate}
-	r.readers.Store(int32(readers))
+// newResult counts as a repair's only if no newcomer can hold on to it.
+func newResult(pages []storedPage, readers ...*read) *result {
+	r := &result{pages: pages, gate: readers[0].job.pool.Gate}
+	r.repair = !slices.ContainsFunc(readers, func(reader *read) bool { return !reader.cost.Repair })
+	r.readers.Store(int32(len(readers)))
 	for i := range pages {
-		pages[i].shared = readers > 1
+		pages[i].shared = len(readers) > 1
 		r.memory += int64(cap(pages[i].Changes))
 	}
-	gate.Settle(queue.Cost{Memory: r.memory})
+	r.gate.Settle(queue.Cost{Memory: r.memory, Repair: r.repair})
 	return r
 }
 
 // release does nothing to the zero result.
 func (r *result) release() {
 	if r.readers.Add(-1) == 0 {
-		r.gate.Settle(queue.Cost{Memory: -r.memory})
+		r.gate.Settle(queue.Cost{Memory: -r.memory, Repair: r.repair})
 		removeFiles(r.pages)
 	}
 }

@@ -161,7 +161,7 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		}
 	}
 	done := keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: r.oldest}
-	r.result = newResult(r.job.pool.Gate, 1, []storedPage{{Page: Page{Step: done, Changes: s.encode(r, page.Rows)}}})
+	r.result = newResult([]storedPage{{Page: Page{Step: done, Changes: s.encode(r, page.Rows)}}}, r)
 	return nil
 }
 

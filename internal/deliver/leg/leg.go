@@ -31,9 +31,14 @@ type leg struct {
 	watch   watch
 	// scanPace is shared with the subscription's other legs here.
 	scanPace *scanPace
+	booking  booking
+	// unsent outlines the keys whose rows the snapshot has yet to send. It changes only during a send.
+	unsent keys.Set
+	// overlay is set for a rolling snapshot.
+	overlay *overlay
 
-	sub         atomic.Pointer[catalog.Subscription]
-	established atomic.Bool
+	sub                   atomic.Pointer[catalog.Subscription]
+	established, recalled atomic.Bool
 	// sent is what the stream has been told that it has. Only transmit changes it.
 	sent      atomic.Pointer[keys.Progress]
 	heartbeat *time.Ticker
@@ -43,21 +48,20 @@ type leg struct {
 	guard  *headroom.Guard
 
 	out struct {
-		// lock is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.
-		lock chan struct{}
+		// free has a token, which is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.
+		free chan struct{}
 		send sender
 		// err is why a send failed. No message may follow that one, or its progress would cover changes that never went.
 		err error
 		// copies says that send keeps nothing of a message.
 		copies bool
-		// overlay is set while a rolling snapshot is unfinished.
-		overlay *overlay
 	}
 }
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), guard: new(headroom.Guard)}
-	l.out.send, l.out.lock = send, make(chan struct{}, 1)
+	l.out.send, l.out.free = send, make(chan struct{}, 1)
+	l.unlockOut()
 	l.sub.Store(sub)
 	l.sent.Store(new(keys.ProgressOf(request.Leg)))
 	l.status.scanning = len(request.Unscanned) > 0
@@ -81,6 +85,7 @@ func (l *leg) run(ctx context.Context) error {
 func (l *leg) serve(ctx context.Context, watch watch) error {
 	l.watch, l.heartbeat = watch, time.NewTicker(heartbeatInterval)
 	defer l.heartbeat.Stop()
+	defer l.lockOut() // no send may outlast the call
 	group, ctx := errgroup.WithContext(ctx)
 	t := newTail(l, group)
 	defer t.close()

@@ -45,7 +45,9 @@ func newRecorder(t *testing.T, sub *catalog.Subscription, request *pullerv1.Read
 
 // sendPages waits at the leg's gate, as a snapshot does.
 func (r *recorder) sendPages(ctx context.Context, request *backfill.Request, pages []backfill.Page) error {
-	return r.leg.sendPages(ctx, request, pages, func(bytes, _ int) error { return r.awaitTurn(ctx, turn{}, time.Now(), bytes, nil) })
+	return r.leg.sendPages(ctx, request, pages, func(ctx context.Context, bytes, _ int) error {
+		return r.awaitTurn(ctx, turn{}, time.Now(), bytes, nil)
+	})
 }
 
 func atOnce(int) (since, due time.Time) { return time.Now(), time.Now() }

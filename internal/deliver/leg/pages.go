@@ -2,13 +2,7 @@ package leg
 
 import (
 	"context"
-	"errors"
 	"math"
-	"sync/atomic"
-	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -18,39 +12,7 @@ import (
 )
 
 // awaitSpare returns once a message of so many bytes and pages may be sent.
-type awaitSpare func(bytes, pages int) error
-
-// fetch sends the pages of one backfill, and shows its job in shown.
-func (l *leg) fetch(ctx context.Context, request backfill.Request, shown *atomic.Pointer[backfill.Job], spare awaitSpare) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	job := l.service.config.Backfill.NewJob(request)
-	shown.Store(job) // before it reads a page, which an overlay must know of
-	job.Start(ctx)
-	for {
-		pages, open, err := await(ctx, l, job.Pages())
-		switch {
-		case err != nil:
-			return err
-		case !open:
-			return jobError(job.Err())
-		}
-		if err := l.sendPages(ctx, &request, pages, spare); err != nil {
-			return err
-		}
-		job.Done()
-	}
-}
-
-func jobError(err error) error {
-	switch gone, isGone := errors.AsType[*backfill.GoneError](err); {
-	case isGone:
-		return status.Error(codes.OutOfRange, gone.Error())
-	case errors.Is(err, backfill.ErrRowTooLarge):
-		return change.TooLarge(err.Error())
-	}
-	return status.FromContextError(err).Err()
-}
+type awaitSpare func(ctx context.Context, bytes, pages int) error
 
 // packer gathers pages into messages.
 type packer struct {
@@ -169,23 +131,25 @@ func (p *packer) flush(ctx context.Context) error {
 	if len(p.done) == 0 {
 		return nil
 	}
-	if err := p.spare(p.bytes, len(p.done)); err != nil {
+	if err := p.spare(ctx, p.bytes, len(p.done)); err != nil {
 		return err
 	}
 	message := &pullerv1.ReadResponse{Pages: p.done, Snapshot: p.snapshot, Rows: uint32(p.rows)}
-	if len(p.changes) == 1 {
-		message.Changes = p.changes[0]
-	} else if len(p.changes) > 1 {
-		message.Changes = bufpool.Concat(p.changes)
-		if p.out.copies {
-			defer bufpool.Put(message.Changes)
-		}
+	// A reader that keeps a small message must not keep a whole page alive with it.
+	joined := len(p.changes) > 1 || !p.out.copies && 0 < p.bytes && p.bytes <= maxMessageBytes
+	var changes []byte
+	if joined {
+		changes = bufpool.Concat(p.changes)
+	} else if len(p.changes) == 1 {
+		changes = p.changes[0]
 	}
-	if err := p.send(ctx, message); err != nil {
+	message.Changes = changes
+	if err := p.sendPaged(ctx, message); err != nil {
 		return err
 	}
-	p.service.snapshotRows.Add(float64(p.rows))
-	p.status.update(func() { p.status.snapshotRows += uint64(p.rows) })
+	if joined && p.out.copies {
+		bufpool.Put(changes)
+	}
 	*p = packer{leg: p.leg, request: p.request, spare: p.spare, snapshot: p.snapshot}
 	return nil
 }
@@ -202,15 +166,16 @@ func (p *packer) throttle(ctx context.Context, encoded []byte, rowsPerSecond flo
 			rows++
 		}
 	}
-	delay := p.scanPace.reserve(time.Duration(float64(rows) / rowsPerSecond * float64(time.Second)))
-	if delay <= 0 {
+	if p.bookRows(rows) <= 0 {
+		p.booking = booking{}
 		return nil
 	}
-	over := time.Now().Add(delay)
 	if err := p.flush(ctx); err != nil {
 		return err
 	}
-	defer p.status.hinder(overScanRate)()
-	_, _, err := await(ctx, p.leg, time.After(time.Until(over)))
-	return err
+	if err := p.awaitBooking(ctx); err != nil {
+		return err
+	}
+	p.booking = booking{}
+	return nil
 }

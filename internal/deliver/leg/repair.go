@@ -146,11 +146,15 @@ func (r *repair) sendInKeyOrder(ctx context.Context) error {
 	// Each shard's page is taken to cover an equal share of the debt.
 	unsent := r.resolvedDebt()
 	perPage := unsent / time.Duration(max(r.service.config.Feed.Count(r.ranges).Total, 1))
-	return r.fetch(ctx, request, &r.status.history, func(bytes, pages int) error {
+	err := r.fetch(ctx, request, &r.status.history, func(ctx context.Context, bytes, pages int) error {
 		covered := min(time.Duration(pages)*perPage, unsent)
 		unsent -= covered
 		return r.pace.await(ctx, bytes, covered)
 	})
+	if errors.Is(err, errRecalled) {
+		return nil // the leg's next repair takes the keys that are still lacking
+	}
+	return err
 }
 
 // sendRefills sends the debt in time order, as far as that is worth it. The leg's next repair sends any rest in key order.

@@ -1,8 +1,9 @@
 package leg
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,6 @@ const (
 	// scanWindow is how long after acceptance a snapshot's last shard falls due.
 	// It leaves two of the promised ten minutes for the wait that follows.
 	scanWindow = 8 * time.Minute
-	// rateSteps is how many messages a second a rate-limited scan is cut into.
-	rateSteps = 10
 )
 
 // scanExact sends the leg's snapshot as of its progress.
@@ -35,18 +34,41 @@ func (l *leg) scanExact(ctx context.Context, unscanned keys.Set) error {
 
 // scan sends the rows of unscanned, each page as of what ts then gives.
 func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
-	if len(unscanned) == 0 {
-		return nil
+	l.unsent = l.ranges.Outline(unscanned)
+	for len(unscanned) > 0 {
+		if err := l.scanOnce(ctx, unscanned, ts); !errors.Is(err, errRecalled) {
+			return err
+		}
+		// It reads nothing more until a page could go.
+		if err := cmp.Or(l.awaitBooking(ctx), l.awaitWindow(ctx)); err != nil {
+			return err
+		}
+		unscanned = unscanned.Intersect(l.unsent)
 	}
+	return nil
+}
+
+func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
 	turn := snapshotTurn(l.sub.Load())
 	request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts, Rolling: l.request.Rolling}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
-	return l.fetch(ctx, request, &l.status.snapshot, func(bytes, _ int) error {
+	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
 		if err := l.awaitTurn(ctx, turn, due, bytes, nil); err != nil {
 			return err
 		}
-		return l.awaitWindow(ctx, bytes)
+		return l.awaitWindow(ctx)
 	})
+}
+
+// noteScannedLocked follows a message of the snapshot that has been sent.
+func (l *leg) noteScannedLocked(pages []*pullerv1.Progress, rows uint32) {
+	done := make([]keys.Range, len(pages))
+	for i, page := range pages {
+		done[i] = keys.FromProto(page.Range)
+	}
+	l.unsent = l.ranges.Outline(l.unsent.Subtract(keys.NewSet(done...)))
+	l.service.snapshotRows.Add(float64(rows))
+	l.status.update(func() { l.status.snapshotRows += uint64(rows) })
 }
 
 // endScan sends the last page of a snapshot, which covers the leg's whole span.
@@ -92,40 +114,4 @@ func (s *Service) paced(sub *catalog.Subscription) bool {
 	return admission.Scan{
 		Census: sub.Census, Left: float64(sub.Census.Shards), Rivals: s.config.Catalog.Rivals(sub.Ticket()), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
 	}.Forecast().Paced
-}
-
-// rowsPerSecond returns this puller's share of sub's rate limit, or 0 if it has none.
-func (s *Service) rowsPerSecond(sub *catalog.Subscription) float64 {
-	if sub.ScanRowsPerSecond == 0 {
-		return 0
-	}
-	var owed keys.Set
-	for _, part := range s.config.Catalog.Progress(sub) {
-		owed = owed.Union(part.Owed)
-	}
-	scanning := make(map[string]bool)
-	for _, slice := range s.config.Layout().Slices {
-		for _, r := range owed.Clip(keys.FromProto(slice.Range)) {
-			if sub.Ranges.Overlaps(r) {
-				scanning[slice.Pullers[0]] = true
-			}
-		}
-	}
-	return float64(sub.ScanRowsPerSecond) / float64(max(len(scanning), 1))
-}
-
-// scanPace spaces the rows of one subscription's legs.
-type scanPace struct {
-	mu   sync.Mutex
-	next time.Time
-}
-
-// reserve books the pace for so long, and returns the wait until that begins.
-func (p *scanPace) reserve(length time.Duration) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	// A late timer is made up for, but not an idle spell.
-	wait := max(time.Until(p.next), -time.Second/rateSteps)
-	p.next = time.Now().Add(wait + length)
-	return wait
 }

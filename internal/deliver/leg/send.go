@@ -23,12 +23,14 @@ const (
 type sender func(*pullerv1.ReadResponse) error
 
 // await receives from ready, and meanwhile sends heartbeats and obeys changes to the subscription.
+// It never waits for the consumer, so its caller may hold, or be granted, what other streams need.
 func await[T any](ctx context.Context, l *leg, ready <-chan T) (value T, open bool, err error) {
 	return awaitUntil[T, struct{}](ctx, l, ready, nil)
 }
 
 // awaitUntil is await that gives up, with no error, at latest.
 func awaitUntil[T, U any](ctx context.Context, l *leg, ready <-chan T, latest <-chan U) (value T, open bool, err error) {
+	var beaten <-chan error
 	for err == nil {
 		select {
 		case value, open = <-ready:
@@ -40,10 +42,26 @@ func awaitUntil[T, U any](ctx context.Context, l *leg, ready <-chan T, latest <-
 		case <-l.sub.Load().Outdated():
 			err = l.refresh(ctx)
 		case <-l.heartbeat.C:
-			err = l.transmit(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()})
+			beaten = l.beat()
+		case err = <-beaten:
 		}
 	}
 	return value, false, err
+}
+
+// beat begins to send a heartbeat, and returns the channel for its outcome. That is nil if another message is on its way.
+func (l *leg) beat() <-chan error {
+	select {
+	case <-l.out.free:
+	default:
+		return nil
+	}
+	outcome := make(chan error, 1)
+	go func() {
+		defer l.unlockOut()
+		outcome <- l.transmitLocked(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()})
+	}()
+	return outcome
 }
 
 func (l *leg) refresh(ctx context.Context) error {
@@ -58,6 +76,13 @@ func (l *leg) messageBytes() int { return min(maxMessageBytes, l.service.config.
 
 // send waits while the subscription is paused, and fails once its consumer may no longer read.
 func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
+	if err := l.awaitUnpaused(ctx); err != nil {
+		return err
+	}
+	return l.transmit(message)
+}
+
+func (l *leg) awaitUnpaused(ctx context.Context) error {
 	for {
 		sub := l.sub.Load()
 		select {
@@ -72,7 +97,7 @@ func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
 			return err
 		}
 		if !sub.Paused {
-			return l.transmit(message)
+			return nil
 		}
 		if _, _, err := await(ctx, l, sub.Outdated()); err != nil {
 			return err
@@ -80,13 +105,18 @@ func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
 	}
 }
 
-func (l *leg) lockOut() (unlock func()) {
-	l.out.lock <- struct{}{}
-	return func() { <-l.out.lock }
-}
+func (l *leg) lockOut()   { <-l.out.free }
+func (l *leg) unlockOut() { l.out.free <- struct{}{} }
 
 // transmit hands a message to the consumer, less the keys of other parts and the rows that a change has replaced.
 func (l *leg) transmit(message *pullerv1.ReadResponse) error {
+	l.dropOtherParts(message)
+	l.lockOut()
+	defer l.unlockOut()
+	return l.transmitLocked(message)
+}
+
+func (l *leg) dropOtherParts(message *pullerv1.ReadResponse) {
 	if keep := l.sub.Load().Parts[l.request.Leg.Reader.Part].Keep; keep != nil {
 		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool {
 			kept := keep(c.Key)
@@ -96,14 +126,19 @@ func (l *leg) transmit(message *pullerv1.ReadResponse) error {
 			return kept
 		})
 	}
-	defer l.lockOut()()
+}
+
+func (l *leg) transmitLocked(message *pullerv1.ReadResponse) error {
 	if l.out.err != nil {
 		return l.out.err
 	}
-	if l.out.overlay != nil {
-		if err := l.overlayLocked(message); err != nil {
+	if l.overlay != nil {
+		if err := l.overlay.see(message); err != nil {
 			return err
 		}
+	}
+	if message.Snapshot && l.window != nil {
+		l.window.add(len(message.Changes))
 	}
 	message.LayoutVersion, message.Established = l.service.config.Layout().Version, l.established.Load()
 	l.guard.Sending(message)

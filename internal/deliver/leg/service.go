@@ -91,6 +91,7 @@ type Service struct {
 	sentBytes, snapshotRows prometheus.Counter
 	recheckTimeout          time.Duration
 	legCount                atomic.Int64
+	overlays                overlayMemory
 
 	mu   sync.Mutex
 	open map[string]*openStreams // by subscription

@@ -139,6 +139,20 @@ func (s *legStatus) consumerWaitLocked() time.Duration {
 	return s.consumerWait + s.blockedForLocked()
 }
 
+// awaitsConsumer reports whether the leg is in a wait that its consumer or its subscription can make as long as it likes.
+func (l *leg) awaitsConsumer() bool {
+	s := &l.status
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return l.sub.Load().Paused || s.blockedForLocked() > slowSend || s.hindrances[overScanRate] > 0
+}
+
+func (s *legStatus) blockedFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.blockedForLocked()
+}
+
 // obstacle returns what the leg waits for, or "" if that is only its shards, and whether it is held back to spare other streams.
 func (l *leg) obstacle() (what string, heldBack bool) {
 	s := &l.status

@@ -43,15 +43,17 @@ func (w *window) messageBytes() int {
 	return w.limit / 2
 }
 
-// tryAdd counts a message that is about to be sent, if there is room.
-func (w *window) tryAdd(bytes int) bool {
+func (w *window) hasRoom() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.used >= w.limit {
-		return false
-	}
+	return w.used < w.limit
+}
+
+// add counts a message that is being sent.
+func (w *window) add(bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.used, w.sent = w.used+bytes, append(w.sent, sentPages{bytes, time.Now()})
-	return true
 }
 
 // take notes that the reader has taken the oldest message. The window doubles in a round trip while they are taken promptly, and else halves.
@@ -73,12 +75,12 @@ func (w *window) take() {
 }
 
 // awaitWindow returns once a message of the snapshot may be sent.
-func (l *leg) awaitWindow(ctx context.Context, bytes int) error {
-	if l.window == nil || l.window.tryAdd(bytes) {
+func (l *leg) awaitWindow(ctx context.Context) error {
+	if l.window == nil || l.window.hasRoom() {
 		return nil
 	}
 	defer l.status.awaitConsumer()()
-	for !l.window.tryAdd(bytes) {
+	for !l.window.hasRoom() {
 		if _, _, err := await(ctx, l, l.window.taken); err != nil {
 			return err
 		}

@@ -17,10 +17,11 @@ func TestAWindowHoldsLittleForASlowReaderAndDoesNotSlowAFastOne(t *testing.T) {
 			var queued time.Duration
 			for time.Since(began) < length {
 				bytes := min(w.messageBytes(), maxMessageBytes)
-				if !w.tryAdd(bytes) {
+				if !w.hasRoom() {
 					<-w.taken
 					continue
 				}
+				w.add(bytes)
 				queued = max(time.Until(readerFree), trip)
 				readerFree = time.Now().Add(queued + time.Duration(float64(bytes)/bytesPerSecond*float64(time.Second)))
 				time.AfterFunc(time.Until(readerFree)+trip, w.take)

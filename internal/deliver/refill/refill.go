@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // Order asks for the changes above From, up to To, which the store must have resolved.
@@ -61,12 +60,16 @@ func (s *Shelf) start(order Order) *Refill {
 func (r *Refill) fill(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	gate, charged := r.shelf.config.Backfill.Gate, int64(0)
-	defer func() { gate.Settle(queue.Cost{Memory: -charged}) }()
+	var charged int64
+	defer func() { r.shelf.charge(-charged) }()
 	r.job.Start(ctx)
 	for pages := range r.job.Pages() {
 		buffers := r.add(pages, r.shelf.memoryEach())
-		gate.Settle(queue.Cost{Memory: buffers - charged})
+		// Those that began when there were fewer may hold more than their share, and be waiting for the gate.
+		if !r.shelf.charge(buffers - charged) {
+			buffers = r.add(nil, 0)
+			r.shelf.charge(-charged)
+		}
 		charged = buffers
 		if r.failed() {
 			cancel()

@@ -10,6 +10,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
@@ -48,6 +50,8 @@ type Shelf struct {
 	config  Config
 	passes  *prometheus.CounterVec
 	running sync.WaitGroup
+	// bufferBytes is the memory of all refills' buffers.
+	bufferBytes atomic.Int64
 	// diskMu is held while any refill writes, since one may take room from another. It comes before mu.
 	diskMu sync.Mutex
 
@@ -194,5 +198,17 @@ func (s *Shelf) largest(r *Refill) *Refill {
 func (s *Shelf) memoryEach() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.config.Backfill.Gate.Memory() / 8 / int64(max(len(s.refills), 1))
+	return s.memory() / int64(max(len(s.refills), 1))
+}
+
+func (s *Shelf) memory() int64 { return s.config.Backfill.Gate.Memory() / 8 }
+
+// charge takes memory for buffers from the read gate, or gives it back. It reports false if all buffers together may not have that much.
+func (s *Shelf) charge(bytes int64) bool {
+	if s.bufferBytes.Add(bytes) > s.memory() && bytes > 0 {
+		s.bufferBytes.Add(-bytes)
+		return false
+	}
+	s.config.Backfill.Gate.Settle(queue.Cost{Memory: bytes})
+	return true
 }
