@@ -137,7 +137,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} cannot reload its certificate or access file, so revoked tokens may still work; or other pullers would refuse its certificate. The log says which."
+          summary: "{{ $labels.instance }} cannot read all of its certificate or access file, so an edit may not be in force; or other pullers would refuse its certificate. The log says which."
 
       - alert: FairfeedCertificateExpiring
         expr: fairfeed_certificate_expiry_timestamp_seconds - time() < 7 * 86400

@@ -1,9 +1,11 @@
 package security
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,7 +30,8 @@ var (
 	// A # within a word starts none, lest it shorten a token in silence.
 	comment = regexp.MustCompile(`(^|\s)#.*`)
 	// RFC 6750's alphabet, and too long to guess.
-	tokenSyntax = regexp.MustCompile(`^[A-Za-z0-9._~+/-]{16,512}=*$`)
+	tokenLike   = regexp.MustCompile(`[A-Za-z0-9._~+/-]{16,512}=*`)
+	tokenSyntax = regexp.MustCompile(`^` + tokenLike.String() + `$`)
 	// A subscription's name, or the start of one and a star.
 	patternSyntax = regexp.MustCompile(`^([A-Za-z0-9._-]+\*?|\*)$`)
 )
@@ -69,15 +72,47 @@ func parseAccessList(contents [][]byte) (*accessList, error) {
 // nothing from the file: on a bad line, any word may be the token.
 func parseGrants(contents [][]byte) (*accessList, error) {
 	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
-	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(contents[0]))
-	for i, line := range strings.Split(lines, "\n") {
-		if words := strings.Fields(comment.ReplaceAllString(line, "")); len(words) > 0 {
-			if err := list.add(words, i+1); err != nil {
-				return nil, fmt.Errorf("line %d: %w", i+1, err)
-			}
+	for line, words := range accessLines(contents[0]) {
+		if err := list.add(words, line); err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 	return list, nil
+}
+
+// salvageGrants applies the good lines of a wrong file, so that a typo does not keep revoked tokens alive. A token on
+// a bad line keeps what it had, so that a typo ends no streams either. A file with no good line is taken for no edit.
+func salvageGrants(contents [][]byte, previous *accessList) *accessList {
+	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
+	var doubtful []string
+	for line, words := range accessLines(contents[0]) {
+		if list.add(words, line) != nil {
+			doubtful = append(doubtful, tokenLike.FindAllString(strings.Join(words, " "), -1)...)
+		}
+	}
+	if len(list.grants) == 0 {
+		return previous
+	}
+	for _, word := range doubtful {
+		digest := sha256.Sum256([]byte(word))
+		if had, known := previous.grants[digest]; known && list.grants[digest].role == 0 {
+			list.grants[digest] = had
+		}
+	}
+	list.peerToken = cmp.Or(list.peerToken, previous.peerToken)
+	return list
+}
+
+// accessLines yields the number and the words of each line that has any outside its comment.
+func accessLines(content []byte) iter.Seq2[int, []string] {
+	return func(yield func(int, []string) bool) {
+		lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
+		for i, line := range strings.Split(lines, "\n") {
+			if words := strings.Fields(comment.ReplaceAllString(line, "")); len(words) > 0 && !yield(i+1, words) {
+				return
+			}
+		}
+	}
 }
 
 func (l *accessList) add(words []string, line int) error {

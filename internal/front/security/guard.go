@@ -65,6 +65,7 @@ func Load(files Files) (*Guard, error) {
 			parse = parseGrants
 		}
 		g.access = watch(g, parse, files.Access)
+		g.access.salvage = salvageGrants
 	}
 	for _, r := range g.reloaders {
 		if _, err := r.reload(); err != nil {
@@ -83,7 +84,7 @@ func (g *Guard) Encrypts() bool { return g.certificate != nil }
 // Authenticates reports whether callers need a token.
 func (g *Guard) Authenticates() bool { return g.access != nil }
 
-// Run applies changes to the files until ctx ends. A file that turns bad leaves its last good contents in force.
+// Run applies changes to the files until ctx ends. A file that turns bad leaves its last good contents in force, but see salvageGrants.
 // The address is the one that other pullers connect to, which the certificate must name.
 func (g *Guard) Run(ctx context.Context, address string, logger *slog.Logger) {
 	for wait.Sleep(ctx, reloadInterval) {
@@ -91,7 +92,7 @@ func (g *Guard) Run(ctx context.Context, address string, logger *slog.Logger) {
 			wasStale := r.stale()
 			switch changed, err := r.reload(); {
 			case err != nil && (changed || !wasStale):
-				logger.Error("keeping the previous credentials", "error", err)
+				logger.Error("keeping the previous credentials for what cannot be read", "error", err)
 			case err == nil && changed:
 				logger.Info("reloaded credentials", "files", r.String())
 			}

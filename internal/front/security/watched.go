@@ -23,6 +23,8 @@ type reloader interface {
 type watched[T any] struct {
 	paths []string
 	parse func(contents [][]byte) (T, error)
+	// salvage, if set, returns what is in force when parse fails. By default that is the last good value.
+	salvage func(contents [][]byte, previous T) T
 
 	current atomic.Pointer[loaded[T]]
 	failed  atomic.Bool
@@ -65,10 +67,13 @@ func (w *watched[T]) reload() (changed bool, err error) {
 	w.contents, w.parseErr = contents, nil
 	if err != nil {
 		w.parseErr = fmt.Errorf("%s: %w", w, err)
-		return true, w.parseErr
+		if w.salvage == nil || w.current.Load() == nil {
+			return true, w.parseErr
+		}
+		value = w.salvage(contents, w.get())
 	}
 	if old := w.current.Swap(&loaded[T]{value, make(chan struct{})}); old != nil {
 		close(old.replaced)
 	}
-	return true, nil
+	return true, w.parseErr
 }

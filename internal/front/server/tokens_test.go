@@ -171,6 +171,24 @@ func TestBadAccessFileLeavesTheOldOneInForce(t *testing.T) {
 	eventually(t, "the recovery", staleIs("0"))
 }
 
+func TestRevocationTakesEffectThoughAnotherLineIsWrong(t *testing.T) {
+	t.Parallel()
+	f, files := startSecure(t)
+	revoked := f.subscribe("admin"+suffix, "orders")
+	edited := strings.NewReplacer("admin"+suffix, "replaced"+suffix, " eu-*", " eu-*, us-*").Replace(accessFile)
+	replaceFile(t, files.Access, edited)
+	eventually(t, "the revocation", func() bool {
+		code, _ := f.fetch("GET /metrics", "", "Authorization", "Bearer admin"+suffix)
+		return code == http.StatusUnauthorized
+	})
+	_, err := revoked.Recv()
+	wantCode(t, "a revoked token", err, codes.Unauthenticated)
+	f.subscribe("consumer"+suffix, "eu-west") // Its own line is the wrong one.
+	if _, metrics := f.fetch("GET /metrics", "", "Authorization", "Bearer replaced"+suffix); !strings.Contains(metrics, "\nfairfeed_credentials_stale 1") {
+		t.Error("the wrong line is not reported")
+	}
+}
+
 func TestPullersFollowTheirOwnTokensRotation(t *testing.T) {
 	t.Parallel()
 	f, files := startSecure(t)
