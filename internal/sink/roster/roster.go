@@ -188,7 +188,11 @@ func (r *Roster) publish(stored membership.Stored) {
 	defer r.mu.Unlock()
 	close(r.view.Replaced)
 	r.view = view
-	r.listed = r.listed || slices.ContainsFunc(view.Runners, func(other Runner) bool { return other.Address == r.self.Address })
+	if slices.ContainsFunc(view.Runners, func(other Runner) bool { return other.Address == r.self.Address }) {
+		r.listed = true
+	} else if view.Known {
+		r.dirty.Raise() // A process that was started with the same address takes the record with it when it exits.
+	}
 }
 
 func viewOf(stored membership.Stored) *View {
