@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -25,11 +28,14 @@ identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGI
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	draft := newDraft(cmd.Flags())
-	file := cmd.Flags().String("file", "", "YAML `FILE` of settings, or - for standard input; NAME and flags override it")
+	files := cmd.Flags().StringArray("file", nil, "YAML `FILE` of settings, or - for standard input; NAME and flags override it")
 	wait := cmd.Flags().Bool("wait", false, "show progress until a consumer has read the snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
-		if *file != "" {
-			if err := draft.load(cmd, *file); err != nil {
+		if len(*files) > 1 || len(*files) == 1 && slices.ContainsFunc(args, namesYAML) {
+			return usagef("a create takes one file, for one subscription; run it once for each")
+		}
+		for _, file := range *files {
+			if err := draft.load(cmd, file); err != nil {
 				return err
 			}
 		}
@@ -39,6 +45,11 @@ identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGI
 		}
 		return in.create(spec, *wait)
 	})
+}
+
+// namesYAML tells the second file of "--file *.yaml" from a NAME.
+func namesYAML(word string) bool {
+	return strings.HasSuffix(word, ".yaml") || strings.HasSuffix(word, ".yml")
 }
 
 func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error {

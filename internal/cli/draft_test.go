@@ -16,7 +16,11 @@ func draftSpec(flags, file string) (*fairfeedv1.SubscriptionSpec, error) {
 	cmd.SetIn(strings.NewReader(file))
 	d := newDraft(cmd.Flags())
 	readNumbersAsDecimal(cmd)
-	if err := cmd.ParseFlags(attachOptionalValues(strings.Fields(flags))); err != nil {
+	args, err := pairWords(cmd, strings.Fields(flags))
+	if err == nil {
+		err = cmd.ParseFlags(args)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if file != "" {
@@ -35,6 +39,8 @@ func TestSettingsBecomeASpec(t *testing.T) {
 		{flags: "s --prefix a --snapshot=no", want: `prefixes: "a" start: NOW`},
 		{flags: "s --prefix a --snapshot=rolling", want: `prefixes: "a" start: ROLLING`},
 		{flags: "--snapshot rolling --diff s --prefix a", want: `prefixes: "a" start: ROLLING previous_values: true`},
+		{flags: "--snapshot off --previous-values 0", file: "name: s\nprefixes: a\nprevious_values: yes", want: `prefixes: "a" start: NOW`},
+		{flags: "s --prefix=--diff --prefix --a", want: `prefixes: ["--diff", "--a"]`},
 		{flags: "--snapshot no", file: "name: s\nprefixes: a", want: `prefixes: "a" start: NOW`},
 		{file: "name: s\nprefixes: a\nstart: now\nsnapshot: Exact", want: `prefixes: "a" start: SNAPSHOT`},
 		{flags: "s --prefix a --start " + ts, want: `prefixes: "a" start: TIMESTAMP start_ts: ` + ts},

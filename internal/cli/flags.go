@@ -37,25 +37,6 @@ func keyFlags(flags *pflag.FlagSet, stem, verb string) *fairfeedv1.Keys {
 
 func hasKeys(keys *fairfeedv1.Keys) bool { return len(keys.GetRanges())+len(keys.GetPrefixes()) > 0 }
 
-var (
-	flagsWithOptionalValue = []string{"--snapshot", "--initial-scan", "--previous-values", "--diff"}
-	optionalValues         = []string{"yes", "no", "true", "false", "exact", "rolling"}
-)
-
-// attachOptionalValues turns "--snapshot rolling" into "--snapshot=rolling".
-// The flag parser would take the second word for the subscription's name.
-func attachOptionalValues(args []string) (attached []string) {
-	for _, arg := range args {
-		last := len(attached) - 1
-		if last >= 0 && slices.Contains(flagsWithOptionalValue, attached[last]) && slices.Contains(optionalValues, strings.ToLower(arg)) {
-			attached[last] += "=" + arg
-		} else {
-			attached = append(attached, arg)
-		}
-	}
-	return attached
-}
-
 // moment is a flag's timestamp. "now" stays 0, so that the store's clock decides.
 type moment struct {
 	ts  uint64

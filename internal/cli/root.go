@@ -23,11 +23,15 @@ Common Flags:
 // Run executes one command line and returns its exit status.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
-	root.SetArgs(attachOptionalValues(args))
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, _, _ := root.Find(args) // Execution reports an unknown command.
+	args, err := pairWords(cmd, args)
+	if err == nil {
+		root.SetArgs(args)
+		cmd, err = root.ExecuteContextC(ctx)
+	}
 	if err != nil {
 		return report(cmd, err)
 	}

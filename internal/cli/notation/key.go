@@ -85,13 +85,15 @@ func ParsePrefix(text string) ([]byte, error) {
 		return nil, errors.New("the prefix is empty; to follow every key, give the range .. instead")
 	case strings.Contains(text, ","):
 		return nil, errors.New(`a comma does not separate prefixes: repeat --prefix, or in a file write [a/, b/]. For a comma in the key, write \x2c`)
+	case strings.Contains(text, rangeMark):
+		return nil, errors.New(`START..END is a range, for --range or a file's ranges. For two dots in a prefix, write \x2e\x2e`)
 	case strings.Contains(text, "*"):
 		return nil, errors.New(`a prefix is no pattern: order/ alone matches every key that begins with it. For an asterisk in the key, write \x2a`)
 	}
 	return ParseKey(text)
 }
 
-var prefixEscapes = strings.NewReplacer(",", `\x2c`, "*", `\x2a`)
+var prefixEscapes = strings.NewReplacer(",", `\x2c`, "*", `\x2a`, rangeMark, `\x2e\x2e`)
 
 // Prefix writes key as ParsePrefix reads it.
 func Prefix(key []byte) string { return prefixEscapes.Replace(Key(key)) }
