@@ -364,6 +364,17 @@ func TestEveryReturnRenewsTheHoldThoughOtherPartsAreTakenOverMeanwhile(t *testin
 	}
 }
 
+func TestReturnIsPromisedInTheNextRound(t *testing.T) {
+	w := newWorld(t)
+	sub, k := w.consume("orders"), newUpkeep(w.Catalog)
+	w.lead(k, time.Hour)
+	now := w.fake.Advance(time.Second)
+	w.NoteReturn(sub, 0, now)
+	eventually(func() bool { return w.Progress(sub)[0].advanceTS == now })
+	w.lead(k, 0)
+	w.wantPromise(sub, DefaultHoldTTL)
+}
+
 func TestAnotherPullerKeepsTheHoldWhileTheChosenOneCannot(t *testing.T) {
 	w := newWorld(t)
 	sub, chosen, other := w.consume("orders"), newUpkeep(w.Catalog), newUpkeep(w.Catalog)

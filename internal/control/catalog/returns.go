@@ -4,10 +4,14 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
+
+// A crowd of returns waits for the write budget anyway, so it is gone through less often.
+const returnRetry, pausePerReturn = 100 * time.Millisecond, 100 * time.Microsecond
 
 // returns holds the store's time at which each part's consumer came back, until its position says so.
 type returns struct {
@@ -41,8 +45,9 @@ func (c *Catalog) NoteReturn(sub *Subscription, part uint32, now uint64) {
 
 // storeReturns offers each return until it is stored. Any takeover or acknowledgement can make one offer fail.
 func (c *Catalog) storeReturns(ctx context.Context) {
-	for wait.Sleep(ctx, c.roundInterval()) {
+	for pause := returnRetry; wait.Sleep(ctx, pause); {
 		c.returns.mu.Lock()
+		pause = returnRetry + time.Duration(len(c.returns.at))*pausePerReturn
 		maps.DeleteFunc(c.returns.at, func(returned returnedPart, at uint64) bool { return !c.offerReturn(returned, at) })
 		c.returns.mu.Unlock()
 	}

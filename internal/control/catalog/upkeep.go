@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	maxRoundInterval = time.Second
+	roundInterval = time.Second
 	// A round changes at most roundCalls failures, and sweeps as many markers of each kind.
 	roundCalls  = 1000
 	concurrency = 16
@@ -43,16 +43,12 @@ func newUpkeep(c *Catalog) *upkeep {
 	return &upkeep{Catalog: c, keeper: gchold.NewKeeper(c.holds, holdLedger{c})}
 }
 
-func (c *Catalog) roundInterval() time.Duration {
-	return min(maxRoundInterval, max(c.HoldTTL()/8, maxRoundInterval/10))
-}
-
 // RunUpkeep keeps the cluster's GC hold and every subscription's failure up to date while chosen reports
 // true, or while the chosen puller does not. Two leaders at once do no harm. It returns nil when ctx ends.
 func (c *Catalog) RunUpkeep(ctx context.Context, chosen func() bool) error {
 	u := newUpkeep(c)
 	failing := false
-	for wait.Sleep(ctx, c.roundInterval()) {
+	for wait.Sleep(ctx, min(roundInterval, max(c.HoldTTL()/8, roundInterval/10))) {
 		err := u.round(ctx, chosen())
 		if err != nil && !failing && ctx.Err() == nil {
 			c.logger.Warn("cannot maintain GC holds; retrying", "error", err)

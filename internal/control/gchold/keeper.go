@@ -205,9 +205,11 @@ func (k *Keeper) lowestNeeded(needs []Need, now, floor uint64) (ts, expireTS uin
 // isDue reports whether it is time to replace the hold that was placed with next.
 func (k *Keeper) isDue(placed, next *catalogv1.Hold, now uint64) bool {
 	uncovered := next.Ts < placed.Ts || placed.ExpireTs <= now && next.Ts != 0
+	// Positions that advance put the expiry off by as much time as passes. More is a consumer that has come back.
+	returned := tso.Sub(next.ExpireTs, placed.ExpireTs) > tso.Sub(now, k.term.placedAt)+MoveInterval
 	interval := RenewInterval
 	switch {
-	case k.term.placedAt == 0 || next.Sole != placed.Sole || uncovered:
+	case k.term.placedAt == 0 || next.Sole != placed.Sole || uncovered || returned:
 		return true
 	case !proto.Equal(placed, next):
 		interval = MoveInterval
