@@ -32,6 +32,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/control/lease"
+	"github.com/fairfeed/fairfeed/internal/control/splits"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
@@ -102,6 +103,7 @@ type Puller struct {
 	slots     *slots.Broker
 	log       *changelog.Log
 	feed      *feed.Feed
+	splits    *splits.Record
 	headroom  *headroom.Governor
 	backfill  *backfill.Pool
 	refills   *refill.Shelf
@@ -215,9 +217,10 @@ func (p *Puller) assemble(now uint64) {
 		Disk: disk, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.feed = feed.New(feed.Config{
-		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Lost: p.catalog.FailLost,
+		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Lost: p.failLost,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
+	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Subscribed: p.subscribed.Load}
 	p.headroom = headroom.New(headroom.Config{
 		Self: config.Advertise, Memory: p.memoryShare(backfillShare), Echo: p.store.Echo,
 		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: p.alarm, LinkQueue: p.setWires,
@@ -275,7 +278,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.feed.Run, p.headroom.Run, p.followCluster, p.collectGarbage} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.headroom.Run, p.followCluster, p.collectGarbage} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -115,6 +115,9 @@ type Feed struct {
 
 	wakeRouter, wakeChecker wait.Signal
 	outdatedRoutes          chan tikv.Route
+	// split is the keys that any puller has seen past version 1, and newlySplit those that this one has lately. mu guards both.
+	split      keys.Set
+	newlySplit []keys.Range
 
 	mu      sync.Mutex
 	table   keyspace.Table[*shard]

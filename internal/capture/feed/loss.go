@@ -11,7 +11,33 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// suspectLossLocked is called when a look-up gives s an older route than it has had. Usually
+// SetSplit names keys whose shards are past version 1, which makes a route of that version an old one.
+func (f *Feed) SetSplit(set keys.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.split = set
+}
+
+// TakeSplit returns the keys that have been routed to a shard past version 1 since the last call.
+func (f *Feed) TakeSplit() keys.Set {
+	f.mu.Lock()
+	taken := f.newlySplit
+	f.newlySplit = nil
+	f.mu.Unlock()
+	return keys.NewSet(taken...)
+}
+
+func (f *Feed) noteVersionLocked(route tikv.Route) {
+	switch last := len(f.newlySplit) - 1; {
+	case route.Version <= 1:
+	case last >= 0 && f.newlySplit[last].End == route.Range.Start:
+		f.newlySplit[last].End = route.Range.End
+	default:
+		f.newlySplit = append(f.newlySplit, route.Range)
+	}
+}
+
+// suspectLossLocked is called when a look-up gives s an older route than its keys have had. Usually
 // the placement server is only behind, so the route goes to detectLoss only if that lasts.
 func (f *Feed) suspectLossLocked(s *shard, route tikv.Route) {
 	if s.State() == lookingUp && time.Since(s.attempt.began) > flapWindow {

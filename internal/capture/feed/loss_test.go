@@ -65,3 +65,32 @@ func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss(t *testing.T) {
+	var split keys.Set
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(route(1, 7, 1, "a", "m"), route(2, 1, 1, "m", "q"))
+		split = r.TakeSplit()
+	})
+	withRig(t, plentyOfMemory, func(r *rig) {
+		var failed []keys.Range
+		r.store = answeringStore{r.store, nil}
+		r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
+			failed = append(failed, lost)
+			r.SetSplit(split.Subtract(keys.Set{lost}))
+			return nil
+		}
+		go r.detectLoss(r.t.Context())
+		r.SetSplit(split)
+		r.start(route(9, 1, 2, "a", "m"), route(2, 1, 1, "m", "q"))
+		r.wantRegistrations(1, "2 from 100")
+		r.wantRegistrations(2)
+		for began := time.Now(); time.Since(began) < 2*flapWindow; {
+			r.reroute()
+		}
+		if len(failed) != 1 || failed[0] != span("a", "m") {
+			t.Fatalf("the subscriptions of %v were failed", failed)
+		}
+		r.wantRegistrations(2, "9 from 100")
+	})
+}

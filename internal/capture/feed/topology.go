@@ -139,7 +139,7 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 	overlapped := f.table.Find(keys.Set{route.Range}, nil)
 	wanted := false
 	for _, s := range overlapped {
-		if s.route.Version > route.Version {
+		if s.route.Version > route.Version || route.Version == 1 && f.split.Overlaps(s.Span().Intersect(route.Range)) {
 			f.suspectLossLocked(s, route)
 			return nil
 		}
@@ -160,6 +160,7 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 	}
 	s := f.mergeLocked(f.isolateLocked(route.Range))
 	s.route = route
+	f.noteVersionLocked(route)
 	s.SetState(lookingUp)
 	return s
 }
