@@ -25,7 +25,7 @@ What is shared is either never held across one of those waits, or is taken back 
 | The disk for a very hot key's history | Yes | A read with less disk keeps the oldest part, and reads again |
 | The feed's memory and its registrations | No | The feed never waits for a leg |
 | What merged streams remember having delivered | Yes | A stream that is refused sends `Rewind` at its next change of leg |
-| The budget for messages in transit | Yes | Stalled connections are closed |
+| The budget for messages in transit | Yes | Connections that stall are closed, and so are [those whose streams do](bugs/stalled-readers-block-other-pullers-sends.md). A stream that is reset [gives back all that it has](bugs/closed-streams-leak-send-budget.md) |
 | Promises of the heap | No | They end with a call's first message |
 | A subscription's scan rate | Yes, among its own legs | A booking lapses by itself |
 

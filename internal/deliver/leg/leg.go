@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -46,6 +47,7 @@ type leg struct {
 	// window is set for a rolling snapshot whose reader is at the other end of a connection.
 	window *window
 	guard  *headroom.Guard
+	port   *budget.Waits
 
 	out struct {
 		// free has a token, which is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.

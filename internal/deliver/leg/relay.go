@@ -5,6 +5,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
@@ -14,12 +15,13 @@ type Relay struct {
 	service *Service
 	reader  *pullerv1.Reader
 	guard   *headroom.Guard
+	port    *budget.Waits
 	status  legStatus
 }
 
 // Relay lists the stream of the gRPC call that ctx belongs to, until leave is called.
 func (s *Service) Relay(ctx context.Context, reader *pullerv1.Reader) (_ *Relay, leave func()) {
-	r := &Relay{service: s, reader: reader, guard: s.config.Sockets.Guard(ctx)}
+	r := &Relay{service: s, reader: reader, guard: s.config.Sockets.Guard(ctx), port: budget.WaitsOf(ctx)}
 	_, leave = s.enrol(reader.Name, r)
 	return r, leave
 }
@@ -49,6 +51,9 @@ func (r *Relay) obstacle() (what string, heldBack bool) {
 	r.status.mu.Unlock()
 	if path := r.guard.Short(r.service.config.Self); path != "" {
 		return path, false
+	}
+	if r.port.Any() {
+		return r.service.portShortage(), false
 	}
 	what = r.service.shortage(hindrances)
 	return what, what != ""

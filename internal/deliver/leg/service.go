@@ -21,6 +21,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
@@ -167,7 +168,7 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 	if len(l.ranges) == 0 {
 		return status.Errorf(codes.InvalidArgument, "subscription %q has no keys in %s", sub.Name, keys.FromProto(request.Leg.Span))
 	}
-	l.guard = s.config.Sockets.Guard(ctx)
+	l.guard, l.port = s.config.Sockets.Guard(ctx), budget.WaitsOf(ctx)
 	defer l.guard.Close()
 	open, leave := s.enrol(sub.Name, l)
 	defer leave()

@@ -168,6 +168,8 @@ func (l *leg) obstacle() (what string, heldBack bool) {
 		return "the subscription to be resumed", false
 	case path != "":
 		return path, false
+	case blocked > blockedAfter && l.port.Any():
+		return l.service.portShortage(), false
 	case blocked > blockedAfter:
 		return "its consumer", false
 	case shortage != "":
@@ -180,6 +182,10 @@ func (l *leg) obstacle() (what string, heldBack bool) {
 		return job.WaitingFor()
 	}
 	return "", false
+}
+
+func (s *Service) portShortage() string {
+	return "memory for its messages at puller " + s.config.Self
 }
 
 // shortage says what the gate at which some work waits is short of, or returns "".
@@ -228,5 +234,8 @@ func (l *leg) report() *peerv1.LegReport {
 	report.SecondsGained = max(max(tso.Sub(report.SentTs, s.earlierTS), 0)-time.Since(s.earlierAt), 0).Seconds()
 	report.SecondsWaitingForConsumer = s.consumerWaitLocked().Seconds()
 	report.ConsumerKeepsUp = s.blockedForLocked() <= slowSend && time.Since(s.lastSlowSend) > keptUpAfter
+	if l.port.Any() {
+		report.ConsumerKeepsUp, report.SecondsBlocked = true, 0
+	}
 	return report
 }

@@ -2,13 +2,16 @@ package leg
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -40,6 +43,23 @@ func TestALegNamesAConsumerThatDoesNotRead(t *testing.T) {
 		}
 		if err := r.send(t.Context(), new(pullerv1.ReadResponse)); err != nil || waitingFor != "its consumer" {
 			t.Errorf("it was waiting for %q: %v", waitingFor, err)
+		}
+	})
+}
+
+func TestALegDoesNotBlameItsConsumerForThePullersMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest))
+		var report *peerv1.LegReport
+		r.port, r.out.send = new(budget.Waits), func(*pullerv1.ReadResponse) error {
+			r.port.Begin()
+			defer r.port.End()
+			time.Sleep(time.Second)
+			report = r.report()
+			return nil
+		}
+		if err := r.send(t.Context(), new(pullerv1.ReadResponse)); err != nil || !strings.HasPrefix(report.WaitingFor, "memory") || report.SecondsBlocked > 0 {
+			t.Errorf("it reported %v: %v", report, err)
 		}
 	})
 }

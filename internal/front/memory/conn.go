@@ -19,6 +19,8 @@ const (
 	chatterBytes = 1 << 10
 	// writeStep cuts a long write, so that its progress shows.
 	writeStep = 128 << 10
+	// A stream is given linkPatience times as long while its connection waits for the network, which its streams share.
+	linkPatience = 16
 )
 
 var (
@@ -63,7 +65,7 @@ func (g *Guard) enrol(accepted net.Conn) *conn {
 		return nil
 	}
 	g.lastID++
-	c := &conn{Conn: accepted, guard: g, id: g.lastID}
+	c := &conn{Conn: accepted, guard: g, id: g.lastID, holders: make(map[*call]struct{})}
 	c.open, c.markClosed = context.WithCancel(context.Background())
 	g.conns[c.id] = c
 	return c
@@ -80,11 +82,15 @@ type conn struct {
 	// movedAt is its last sizeable read or write, or when it began to hold anything. sentAt is when a send last began or ended.
 	movedAt, sentAt moment
 	sending         atomic.Int64
+	// writeTime is how long its finished writes have taken.
+	writeTime atomic.Int64
 	// work is what its present JSON request has been promised.
 	work promises
 
 	mu   sync.Mutex
 	held int64
+	// holders is the calls whose messages have some of held.
+	holders map[*call]struct{}
 	// received is the bytes read since the last whole request, and receivedHeld what is held for them.
 	received, receivedHeld int64
 	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
@@ -153,6 +159,24 @@ func (c *conn) stalledFor() time.Duration {
 	return 0
 }
 
+// clock is the time by which its streams are judged.
+func (c *conn) clock() time.Duration {
+	return time.Since(started) - time.Duration(c.writeTime.Load())/linkPatience*(linkPatience-1)
+}
+
+// heldByStalledStreams returns what is held by those that have not moved for maxPatience, though others on the connection may have.
+func (c *conn) heldByStalledStreams() (bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.clock()
+	for call := range c.holders {
+		if now-call.movedAt > maxPatience {
+			bytes += call.held
+		}
+	}
+	return bytes
+}
+
 // Read charges a request as it arrives, since neither gRPC nor HTTP need say beforehand how long it is.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
@@ -188,7 +212,9 @@ func (c *conn) requestReceived() {
 func (c *conn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		var n int
+		began := time.Now()
 		n, err = c.Conn.Write(p[written:min(written+writeStep, len(p))])
+		c.writeTime.Add(int64(time.Since(began)))
 		written += n
 		if n >= chatterBytes {
 			c.movedAt.set()

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 )
 
 // ServerOptions ration a gRPC server's streams. They must come before any option that looks at requests.
@@ -31,6 +33,7 @@ func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.St
 	}
 	c := g.newCall(stream.Context())
 	defer c.end()
+	defer c.releaseIfReset()
 	return handle(server, rationedStream{stream, c})
 }
 
@@ -119,10 +122,16 @@ type call struct {
 	conn    *conn
 	relayed bool
 	work    promises
+	waits   budget.Waits
+
+	// These are under conn.mu. held is what its messages have of conn.held, and movedAt the connection's clock when they last moved.
+	held    int64
+	movedAt time.Duration
 }
 
 func (g *Guard) newCall(ctx context.Context) *call {
-	c := &call{ctx: ctx, guard: g}
+	c := &call{guard: g}
+	c.ctx = budget.WithWaits(ctx, &c.waits)
 	caller, _ := peer.FromContext(ctx)
 	if local, direct := caller.LocalAddr.(localAddr); direct {
 		c.conn = local.conn
@@ -136,7 +145,7 @@ func (g *Guard) newCall(ctx context.Context) *call {
 		g.mu.Unlock()
 	}
 	if c.conn != nil { // The puller finds a stream's socket by its peer, to learn whether the path to it is short.
-		c.ctx = peer.NewContext(ctx, &peer.Peer{Addr: c.conn.RemoteAddr()})
+		c.ctx = peer.NewContext(c.ctx, &peer.Peer{Addr: c.conn.RemoteAddr()})
 	}
 	return c
 }
@@ -194,38 +203,21 @@ func (c *call) prepare(message any) (any, error) {
 	if c.relayed { // The JSON API is for light consumers, and is turned away first.
 		charge, queueBytes = charge*jsonCost.Bytes, queueBytes/2
 	}
-	var err error
-	m.held, err = c.conn.take(c.ctx, charge, queueBytes)
-	return m, err
+	c.waits.Begin()
+	defer c.waits.End()
+	held, err := c.conn.take(c.ctx, charge, queueBytes)
+	if err != nil {
+		return nil, err
+	}
+	m.held = held
+	c.hold(held)
+	return m, nil
 }
 
 // undecoded stands in for a request whose size is not known yet.
 type undecoded struct{ data mem.BufferSlice }
 
-// outgoing is a message that holds some of the transit budget. It is
-// the pool of its own buffer, which tells it when gRPC is done with that.
-type outgoing struct {
-	message proto.Message
-	size    int
-	call    *call
-	held    int64
-}
-
-func (m *outgoing) Get(length int) *[]byte { return mem.DefaultBufferPool().Get(length) }
-
-func (m *outgoing) Put(buffer *[]byte) {
-	mem.DefaultBufferPool().Put(buffer)
-	c := m.call.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if m.call.relayed {
-		c.relayed += m.held
-	} else {
-		c.giveBackLocked(m.held)
-	}
-}
-
-// codec is protobuf's, but for the two types above.
+// codec is protobuf's, but for undecoded and outgoing.
 type codec struct{ encoding.CodecV2 }
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
@@ -233,14 +225,7 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	if !ours {
 		return c.CodecV2.Marshal(v)
 	}
-	buffer := m.Get(m.size)
-	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], m.message)
-	m.message = nil
-	if err != nil {
-		m.Put(buffer)
-		return nil, err
-	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, m)}, nil
+	return m.encode()
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, v any) error {

@@ -3,12 +3,15 @@
 // Two things are rationed. Bytes in transit, which are messages that a connection has yet to
 // take and requests that it has yet to finish, share a fixed budget. The work on a request, which
 // can be many times its size, is let in only while the heap has room for it. When either runs
-// short, the connections that hold memory and make no progress are closed. See journal/memory-limit.md.
+// short, the connections that hold memory and make no progress, or whose streams do, are closed. See journal/memory-limit.md.
 package memory
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +106,7 @@ func (g *Guard) Run(ctx context.Context) {
 	for wait.Sleep(ctx, reviewInterval) {
 		if patience, short := g.patience(); short {
 			g.closeStalled(patience)
+			g.closeStalledStreams()
 		}
 	}
 }
@@ -128,8 +132,36 @@ func (g *Guard) closeStalled(patience time.Duration) {
 	}
 	g.mu.Unlock()
 	for _, c := range stalled {
-		g.refusals.WithLabelValues(closedStalled).Inc()
-		g.config.Logger.Warn("closed a connection that had stopped reading or sending, to stay within --memory-limit", "remote", c.RemoteAddr().String())
-		_ = c.Close() // It is of no further use either way.
+		g.evict(c, "closed a connection that had stopped reading or sending, to stay within --memory-limit")
 	}
+}
+
+// closeStalledStreams takes the budget back from streams that have stalled beside others that move, as those of relays and gateways do.
+// gRPC cannot drop one stream's queue, so the others must reconnect. It therefore closes only as many connections as the waiting sends need.
+func (g *Guard) closeStalledStreams() {
+	wanted := g.wanted.Load()
+	if wanted == 0 {
+		return
+	}
+	stalled, excess := make(map[*conn]int64), -min(g.transitBytes/2, max(g.transitBytes-wanted, 0))
+	g.mu.Lock()
+	for _, c := range g.conns {
+		if bytes := c.heldByStalledStreams(); bytes > 0 {
+			stalled[c], excess = bytes, excess+bytes
+		}
+	}
+	g.mu.Unlock()
+	for _, c := range slices.SortedFunc(maps.Keys(stalled), func(a, b *conn) int { return cmp.Compare(stalled[b], stalled[a]) }) {
+		if excess <= 0 {
+			return
+		}
+		excess -= stalled[c]
+		g.evict(c, "closed a connection on which some streams had stopped being read, to stay within --memory-limit")
+	}
+}
+
+func (g *Guard) evict(c *conn, why string) {
+	g.refusals.WithLabelValues(closedStalled).Inc()
+	g.config.Logger.Warn(why, "remote", c.RemoteAddr().String())
+	_ = c.Close() // It is of no further use either way.
 }
