@@ -99,6 +99,9 @@ func (e *endpoint) post(ctx context.Context, b *batch) (retryAfter time.Duration
 // errTimeout also stands for the timeout of a gateway before the receiver.
 var errTimeout = errors.New("no answer")
 
+// throttled is an answer that smaller batches would only bring more often.
+type throttled struct{ error }
+
 // refusal is an answer that finds fault with the body.
 type refusal struct {
 	code int
@@ -119,6 +122,8 @@ func (e *endpoint) judge(code int) error {
 		return destination.Permanentf("%s", answer)
 	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge || code == http.StatusUnprocessableEntity:
 		return refusal{code, answer}
+	case code == http.StatusTooManyRequests:
+		return throttled{errors.New(answer)}
 	case code == http.StatusRequestTimeout || code == http.StatusGatewayTimeout:
 		return fmt.Errorf("%s: %w in time", answer, errTimeout)
 	}

@@ -152,10 +152,11 @@ func TestBatchesFitTheReceiver(t *testing.T) {
 	}
 	large := func(body string) bool { return len(body) > 3000 }
 	for name, r := range map[string]rule{
-		"a limit on size":         {large, http.StatusRequestEntityTooLarge, []string{"large"}},
-		"a row that it rejects":   {func(body string) bool { return strings.Contains(body, `"k77"`) }, http.StatusBadRequest, []string{"k77"}},
-		"a gateway that gives up": {func(body string) bool { return strings.Count(body, `"op"`) > 20 }, http.StatusGatewayTimeout, nil},
-		"too slow for many rows":  {func(body string) bool { return strings.Count(body, `"op"`) > 150 }, neverAnswers, nil},
+		"a limit on size":          {large, http.StatusRequestEntityTooLarge, []string{"large"}},
+		"a row that it rejects":    {func(body string) bool { return strings.Contains(body, `"k77"`) }, http.StatusBadRequest, []string{"k77"}},
+		"a gateway that gives up":  {func(body string) bool { return strings.Count(body, `"op"`) > 20 }, http.StatusGatewayTimeout, nil},
+		"a platform that gives up": {func(body string) bool { return strings.Count(body, `"op"`) > 100 }, http.StatusBadGateway, nil},
+		"too slow for many rows":   {func(body string) bool { return strings.Count(body, `"op"`) > 150 }, neverAnswers, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -145,9 +145,11 @@ func (w *writer) send(b *batch) error {
 			w.quietUntil.Store(&until)
 		}
 		w.part.Report(err)
-		if errors.Is(err, errTimeout) && b.rows > 1 {
+		// A receiver with a time limit of its own fails a long request in any way that it likes.
+		mayBeTooLong := failures > 0 && retryAfter == 0 && !errors.As(err, new(throttled))
+		if b.rows > 1 && (errors.Is(err, errTimeout) || mayBeTooLong && w.takesEmptyBatch()) {
 			w.part.Pace.TimedOut(len(b.body))
-			return err
+			return errTimeout
 		}
 	}
 	return context.Cause(w.ctx)
@@ -156,10 +158,12 @@ func (w *writer) send(b *batch) error {
 // blamesRows reports whether the receiver has refused a body and yet takes one without rows.
 // A receiver that is broken, and refuses everything, thus sends no row to the dead letters.
 func (w *writer) blamesRows(err error) bool {
-	if _, refused := errors.AsType[refusal](err); !refused {
-		return false
-	}
-	_, err = w.endpoint.post(w.ctx, emptyBatch(w.notice))
+	_, refused := errors.AsType[refusal](err)
+	return refused && w.takesEmptyBatch()
+}
+
+func (w *writer) takesEmptyBatch() bool {
+	_, err := w.endpoint.post(w.ctx, emptyBatch(w.notice))
 	return err == nil
 }
 
