@@ -220,6 +220,7 @@ func (n *node) markDown(cause error) {
 		s.attempt.cause = why
 		n.parkLocked(s)
 	}
+	n.parkQueuedLocked()
 	if errors.Is(cause, errFailedOver) {
 		n.unparkLocked(len(n.parked))
 	}

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 const (
@@ -66,6 +69,7 @@ func (n *node) judgeSilenceLocked() {
 func (n *node) doubtLocked() {
 	n.feed.logger.Warn("a storage node is silent", "node", n.id, "shards", n.shards.count())
 	n.state = nodeDoubted
+	n.parkQueuedLocked()
 	s := n.anyInitializedLocked()
 	for other := range n.shards.all() {
 		if other.initialized && other.rows.OldestLock() == never && n.feed.mayRegisterAgain(other) {
@@ -115,13 +119,28 @@ func (n *node) recallLocked() {
 	n.departedSince = 0
 	for _, s := range n.returned {
 		if s.State() == queued {
-			n.feed.interruptLocked(s)
-			// Its slot may have been granted already, and must not be used.
-			next := *s.attempt
-			s.attempt.abandoned, s.attempt = true, &next
+			n.dequeueLocked(s)
 			n.feed.backOffLocked(s, time.Now())
 		}
 	}
+}
+
+// parkQueuedLocked takes the node's shards out of the scheduler, which grants nothing
+// on a node that does not answer. A queued shard cannot take a new route. The caller holds both mutexes.
+func (n *node) parkQueuedLocked() {
+	for _, s := range n.feed.table.Find(keys.Set{keys.Everything}, func(leaf *keyspace.Summary) bool { return leaf.States[queued] > 0 }) {
+		if s.State() == queued && s.route.Node == n.id {
+			n.dequeueLocked(s)
+			n.parkLocked(s)
+		}
+	}
+}
+
+func (n *node) dequeueLocked(s *shard) {
+	n.feed.interruptLocked(s)
+	// Its slot may have been granted already, and must not be used.
+	next := *s.attempt
+	s.attempt.abandoned, s.attempt = true, &next
 }
 
 func (n *node) parkLocked(s *shard) {

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -266,5 +268,26 @@ func TestShardsQueuedForANodeThatCameBackEmptyFollowTheirLeaders(t *testing.T) {
 		if live := r.nodes[2].shards.count(); live != 500 || refused > 2*routeProbes {
 			r.t.Fatalf("%d shards reached their new leader, after %d refusals by the old one", live, refused)
 		}
+	})
+}
+
+// The scheduler grants no slot on a node that does not answer, and a long catch-up starts only in a slot.
+func TestShardsThatAreQueuedForALostNodeTakeTheirNewLeaders(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		for range 2 * slotsPerNode {
+			defer r.slots.Submit(slots.Task{Node: 1, Class: queue.Recovery, Owner: slots.LongOwner, Start: func(*slots.Ticket) {}}).Release()
+		}
+		r.pass(time.Second)
+		r.reject(left, tikv.ShardError{Reason: tikv.NotLeader})
+		r.table.At(left.Range.Start).attempt.long = true
+		r.reroute()
+		r.wantRegistrations(1)
+
+		r.crash(1)
+		r.directory = []tikv.Route{route(left.Shard, left.Version, 2, "a", "m")}
+		r.watchdogTurn()
+		r.reroute()
+		r.wantRegistrations(2, "1 from 100")
 	})
 }

@@ -49,7 +49,7 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 		}
 		ticket.Release()
 		var safepoint uint64
-		if err == nil && result.To > request.From {
+		if err == nil && (result.To > request.From || result.CaughtUp) {
 			safepoint, err = f.store.Safepoint(ctx)
 		}
 		n.lock()
@@ -74,11 +74,11 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 
 // logPollLocked publishes what a poll has read. The caller holds both mutexes.
 func (n *node) logPollLocked(s *shard, result poll.Result, safepoint uint64) {
-	if result.To <= s.checkpoint() {
+	if result.To <= s.resolved && len(result.Rows) == 0 {
 		return
 	}
 	n.noteSafepointLocked(s, safepoint)
-	if result.Overflowed {
+	if result.Overflowed && result.To > s.checkpoint() {
 		n.gapLocked(s, result.To, "out_of_memory")
 	}
 	n.finishCatchUpLocked(s, result.Rows)
@@ -97,10 +97,19 @@ func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	f, a, period := n.feed, s.attempt, n.pollPeriodLocked()
 	next := attempt{hinted: true, pollUntil: a.pollUntil}
 	switch {
-	case result.To < request.Goal:
-		if tso.Sub(request.Goal, result.To) >= locks.Lifetime || f.agedUnseen(result.To) {
+	case max(result.To, request.From) < request.Goal:
+		isOld := func(ts uint64) bool { return tso.Sub(request.Goal, ts) >= locks.Lifetime || f.agedUnseen(ts) }
+		if heldAt := max(result.To, request.From); isOld(heldAt) {
 			next.cause = heldByTransaction
-			f.resolver.Report(s.route, result.To)
+			f.resolver.Report(s.route, heldAt)
+		}
+		for _, lock := range result.Locks {
+			if isOld(lock.LockVersion) {
+				f.resolver.Report(s.route, lock.LockVersion)
+			}
+		}
+		if len(result.Locks) > 0 && len(result.Rows) == 0 {
+			next.idlePolls = 1
 		}
 	case len(result.Rows) == 0 && !result.Overflowed:
 		next.idlePolls = 1

@@ -19,6 +19,7 @@ type polledStore struct {
 	Store
 	rows              []tikv.Row
 	lockTS, safepoint uint64
+	laterLocks        []*tikv.Lock
 	catchUps          int
 	// small says that a glance can show it to be unchanged.
 	small bool
@@ -33,6 +34,10 @@ func (s *polledStore) Resolve(ctx context.Context, route tikv.Route, floor, ts u
 
 func (s *polledStore) ResolveSettled(_ context.Context, _ tikv.Route, floor, ts uint64) (uint64, error) {
 	return max(floor, min(ts, s.lockTS)), nil
+}
+
+func (s *polledStore) ScanLocks(context.Context, tikv.Route, uint64) ([]*tikv.Lock, keys.Range, error) {
+	return append([]*tikv.Lock{{LockVersion: s.lockTS}}, s.laterLocks...), keys.Range{}, nil
 }
 
 func (s *polledStore) Unchanged(_ context.Context, _ tikv.Route, from, to uint64) bool {
@@ -65,19 +70,20 @@ func withPolls(t *testing.T, memoryBytes int64, followed keys.Set, store *polled
 	})
 }
 
-func TestUnfedKeysArePolledShortOfTheirLocks(t *testing.T) {
+func TestUnfedKeysAreResolvedShortOfTheirLocksWhileOtherChangesArrive(t *testing.T) {
 	store := &polledStore{lockTS: 130, rows: []tikv.Row{committed("refund/1", "3", 140), committed("refund/1", "2", 120), committed("refund/1", "1", 110)}}
 	withPolls(t, plentyOfMemory, set("refund/", "refund0"), store, func(r *rig) {
 		r.wantRegistrations(1)
-		r.wantLogged("PUT refund/1=1@110", "PUT refund/1=2@120")
+		r.wantLogged("PUT refund/1=1@110", "PUT refund/1=2@120", "PUT refund/1=3@140")
 		r.reroute()
+		r.wantLogged()
 		r.wantCoverage(span("r", "s"), 100, 130)
-		if slowest := r.Slowest(set("r", "s"), 1)[0]; store.catchUps != 1 || len(r.blocked[130]) != 1 || !strings.Contains(slowest.WaitingFor, "transaction") {
+		if slowest := r.Slowest(set("r", "s"), 1)[0]; store.catchUps != 2 || len(r.blocked[130]) != 1 || !strings.Contains(slowest.WaitingFor, "transaction") {
 			t.Fatalf("after %d catch-ups the resolver is given %v, and the shard is %v", store.catchUps, r.blocked, slowest)
 		}
 		store.lockTS = never
 		r.reroute()
-		r.wantLogged("PUT refund/1=3@140")
+		r.wantLogged()
 		r.wantCoverage(span("r", "s"), 100, r.Now())
 	})
 }
@@ -191,5 +197,23 @@ func TestPollThatAimsAheadOfAStoppedClockIsSoonFollowedByAnother(t *testing.T) {
 		r.pass(maxPollPeriod)
 		r.reroute()
 		r.wantCoverage(span("r", "s"), 100, r.Now())
+	})
+}
+
+func TestEveryOldTransactionOnUnfedKeysGoesToTheResolverAtOnce(t *testing.T) {
+	store := &polledStore{lockTS: 130, laterLocks: []*tikv.Lock{{LockVersion: 131}, {LockVersion: 132}}}
+	withPolls(t, plentyOfMemory, set("r", "s"), store, func(r *rig) {
+		r.settle()
+		if len(r.blocked) != 3 {
+			t.Fatalf("after one poll the resolver is given %v", r.blocked)
+		}
+	})
+}
+
+// A successor takes over only once its shards are resolved, and it starts them where that transaction holds the stream.
+func TestUnfedKeysThatStartAtAnOpenTransactionAreResolvedUpToIt(t *testing.T) {
+	withPolls(t, plentyOfMemory, set("r", "s"), &polledStore{lockTS: 100}, func(r *rig) {
+		r.wantLogged()
+		r.wantCoverage(span("r", "s"), 100, 100)
 	})
 }
