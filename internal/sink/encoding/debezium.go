@@ -48,10 +48,14 @@ func (e *Encoder) RecordKey(written []byte) (key []byte, ok bool) {
 	return key, ok && opened && closed
 }
 
-// AppendKey appends the key of c's Kafka record in Debezium's encoding.
-func (e *Encoder) AppendKey(dst []byte, c *change.Change) ([]byte, error) {
-	dst, err := e.appendKey(append(append(dst, e.envelope.keyOpening...), '{'), c)
-	return append(append(dst, '}'), e.envelope.closing...), err
+// AppendKey appends the key of c's Kafka record in Debezium's encoding, and reports whether RecordKey will get c's back from it.
+// A key in JSON loses its spaces here, since other bytes would move it to another partition, away from its rows.
+func (e *Encoder) AppendKey(dst []byte, c *change.Change) (_ []byte, exact bool, _ error) {
+	dst = append(append(dst, e.envelope.keyOpening...), `{"key":`...)
+	keyAt := len(dst)
+	dst, err := e.Keys.appendJSON(dst, c.Key)
+	exact = e.Keys != JSON || len(dst)-keyAt == len(c.Key)
+	return append(append(dst, '}'), e.envelope.closing...), exact, misfit(theKey, err)
 }
 
 func (e *Encoder) appendEnvelope(dst []byte, c *change.Change) ([]byte, error) {

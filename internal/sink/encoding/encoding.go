@@ -5,6 +5,7 @@
 package encoding
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strconv"
@@ -54,7 +55,9 @@ func (o Options) JSONShape() string {
 type Encoder struct {
 	Options
 	previousValues bool
-	envelope       envelope
+	// omitPrevious leaves out even a previous value that fits the format.
+	omitPrevious bool
+	envelope     envelope
 }
 
 // New returns an encoder for source.
@@ -62,6 +65,21 @@ func New(options Options, source destination.Source) *Encoder {
 	e := &Encoder{Options: options, previousValues: source.PreviousValues, envelope: newEnvelope(options, source.Name)}
 	e.SetTime(time.Now())
 	return e
+}
+
+// WithoutPrevious returns an encoder for a change that the destination takes only without its previous value.
+//
+// A row is never refused for that value, which has often been refused itself: the destination
+// would then miss the very write or delete that mends the key.
+func (e *Encoder) WithoutPrevious() *Encoder {
+	without := *e
+	without.omitPrevious = true
+	return &without
+}
+
+// omitsPrevious reports whether c has a previous value that is not written.
+func (e *Encoder) omitsPrevious(c *change.Change) bool {
+	return len(c.PreviousValue) > 0 && (e.omitPrevious || e.Values.check(c.PreviousValue) != nil)
 }
 
 // OpName returns the name of an operation in the raw encoding.
@@ -77,7 +95,11 @@ func OpName(op fairfeedv1.Change_Op) string {
 }
 
 // Fields is a change's bytes, for a destination that keeps each in a field of its own. An absent one is nil.
-type Fields struct{ Key, Value, Previous []byte }
+type Fields struct {
+	Key, Value, Previous []byte
+	// PreviousOmitted says that the change has a previous value, which is left out.
+	PreviousOmitted bool
+}
 
 // Fields returns c in the raw encoding. The result may point into c.
 func (e *Encoder) Fields(c *change.Change) (f Fields, err error) {
@@ -92,10 +114,8 @@ func (e *Encoder) Fields(c *change.Change) (f Fields, err error) {
 			f.Value = []byte{}
 		}
 	}
-	if len(c.PreviousValue) > 0 {
-		if f.Previous, err = e.Values.plain(c.PreviousValue); err != nil {
-			return f, misfit(thePrevious, err)
-		}
+	if f.PreviousOmitted = e.omitsPrevious(c); len(c.PreviousValue) > 0 && !f.PreviousOmitted {
+		f.Previous = e.Values.encodePlain(c.PreviousValue)
 	}
 	return f, nil
 }
@@ -110,6 +130,9 @@ func (e *Encoder) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
 	dst, err := e.appendRow(dst, c, theValue)
 	if err == nil && e.previousValues {
 		dst, err = e.appendValue(append(dst, `,"previous_value":`...), c, thePrevious)
+		if e.omitsPrevious(c) {
+			dst = append(dst, `,"previous_value_omitted":true`...)
+		}
 	}
 	return append(dst, '}'), err
 }
@@ -123,24 +146,30 @@ const (
 	thePrevious field = "previous value"
 )
 
-// appendRow appends the members key and value.
+// appendRow appends the members key and value. Clears and versions go by a key's bytes, so a key in JSON keeps
+// its spaces, short of breaking the line. Parsers drop them, and so such a key also comes as key_bytes.
 func (e *Encoder) appendRow(dst []byte, c *change.Change, value field) ([]byte, error) {
-	dst, err := e.appendKey(dst, c)
+	dst = append(dst, `"key":`...)
+	keyAt := len(dst)
+	dst, err := e.Keys.appendJSON(dst, c.Key)
 	if err != nil {
-		return dst, err
+		return dst, misfit(theKey, err)
 	}
-	return e.appendValue(append(dst, `,"value":`...), c, value)
-}
-
-func (e *Encoder) appendKey(dst []byte, c *change.Change) ([]byte, error) {
-	dst, err := e.Keys.appendJSON(append(dst, `"key":`...), c.Key)
-	return dst, misfit(theKey, err)
+	spaced := e.Keys == JSON && len(dst)-keyAt < len(c.Key)
+	if spaced && !bytes.ContainsAny(c.Key, "\r\n") {
+		dst = append(dst[:keyAt], c.Key...)
+	}
+	dst, err = e.appendValue(append(dst, `,"value":`...), c, value)
+	if spaced && err == nil {
+		dst, err = Base64.appendJSON(append(dst, `,"key_bytes":`...), c.Key)
+	}
+	return dst, err
 }
 
 func (e *Encoder) appendValue(dst []byte, c *change.Change, which field) ([]byte, error) {
 	data, absent := c.Value, c.Op == fairfeedv1.Change_DELETE
 	if which == thePrevious {
-		data, absent = c.PreviousValue, len(c.PreviousValue) == 0
+		data, absent = c.PreviousValue, len(c.PreviousValue) == 0 || e.omitsPrevious(c)
 	}
 	if absent {
 		return append(dst, "null"...), nil

@@ -38,6 +38,17 @@ func newChange(op fairfeedv1.Change_Op, value, previous string) *change.Change {
 	return &change.Change{Key: []byte("k"), Value: []byte(value), PreviousValue: []byte(previous), CommitTS: ts, Op: op}
 }
 
+func withKey(key string) *change.Change {
+	return &change.Change{Key: []byte(key), CommitTS: ts, Op: put}
+}
+
+func TestFieldsLeaveOutAPreviousValueThatDoesNotFit(t *testing.T) {
+	got, err := newEncoder(t, "value-format=text", true).Fields(newChange(put, "mended", "\xff"))
+	if err != nil || string(got.Value) != "mended" || got.Previous != nil || !got.PreviousOmitted {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func TestEncodings(t *testing.T) {
 	const debezium = "protocol=debezium&key-format=text&value-format=json"
 	envelope := func(before, after, snapshot, op string) string {
@@ -60,6 +71,15 @@ func TestEncodings(t *testing.T) {
 		{debezium, true, newChange(put, "2", "1"), envelope(`{"key":"k","value":1}`, `{"key":"k","value":2}`, "false", "u")},
 		{debezium, true, newChange(deleted, "", "2"), envelope(`{"key":"k","value":2}`, "null", "false", "d")},
 		{debezium, false, newChange(deleted, "", ""), envelope(`{"key":"k","value":null}`, "null", "false", "d")},
+
+		// A previous value that does not fit is left out.
+		{"value-format=json", true, newChange(deleted, "", "paid"),
+			`{"op":"delete","commit_ts":"262144001","key":"aw==","value":null,"previous_value":null,"previous_value_omitted":true}`},
+		{debezium, true, newChange(put, "2", "paid"), envelope(`{"key":"k","value":null}`, `{"key":"k","value":2}`, "false", "u")},
+		// A key in JSON keeps its bytes.
+		{"key-format=json", false, withKey(`[1,2]`), `{"op":"put","commit_ts":"262144001","key":[1,2],"value":""}`},
+		{"key-format=json", false, withKey(`[1, 2]`), `{"op":"put","commit_ts":"262144001","key":[1, 2],"value":"","key_bytes":"WzEsIDJd"}`},
+		{"key-format=json", false, withKey("[1,\n2]"), `{"op":"put","commit_ts":"262144001","key":[1,2],"value":"","key_bytes":"WzEsCjJd"}`},
 	} {
 		if got, err := newEncoder(t, c.query, c.previousValues).AppendJSON(nil, c.change); string(got) != c.want || err != nil {
 			t.Errorf("%s:\n got %s, %v\nwant %s", c.query, got, err, c.want)
@@ -69,7 +89,7 @@ func TestEncodings(t *testing.T) {
 
 func TestSchemasDescribeTheirPayloads(t *testing.T) {
 	e := newEncoder(t, "protocol=debezium&schemas=true&key-format=text", true)
-	key, _ := e.AppendKey(nil, newChange(put, "2", "1"))
+	key, _, _ := e.AppendKey(nil, newChange(put, "2", "1"))
 	value, _ := e.AppendJSON(nil, newChange(put, "2", "1"))
 	notice := e.Message(Notice{Epoch: 1, Watermark: ts, Clear: []Range{{Start: []byte("a"), End: []byte{}, Hashed: true}}})
 	// Kafka Connect copies only the fields that a schema declares.
@@ -127,7 +147,6 @@ func TestBytesThatDoNotFitAreRefused(t *testing.T) {
 		{"value-format=text", newChange(put, "\xff", ""), "its value is not UTF-8 text, as value-format demands"},
 		{"value-format=json", newChange(put, "{} {}", ""), "its value is not JSON"},
 		{"value-format=json", newChange(put, "\"\xff\"", ""), "its value is not UTF-8"},
-		{"value-format=json", newChange(deleted, "", "paid"), "its previous value is not JSON"},
 	} {
 		_, raw := newEncoder(t, c.query, true).AppendJSON(nil, c.change)
 		_, envelope := newEncoder(t, c.query+"&protocol=debezium", true).AppendJSON(nil, c.change)
@@ -147,7 +166,7 @@ func TestARecordsKeyComesBack(t *testing.T) {
 			e := newEncoder(t, protocol+"&key-format="+format, false)
 			fields, _ := e.Fields(c)
 			if e.Debezium {
-				fields.Key, _ = e.AppendKey(nil, c)
+				fields.Key, _, _ = e.AppendKey(nil, c)
 			}
 			if key, ok := e.RecordKey(fields.Key); !ok || !bytes.Equal(key, c.Key) {
 				t.Errorf("%s, %s: %s came back as %q", protocol, format, fields.Key, key)

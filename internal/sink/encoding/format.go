@@ -28,17 +28,31 @@ var (
 	errNotJSON = errors.New("is not JSON")
 )
 
+// check says why data does not fit f.
+func (f Format) check(data []byte) error {
+	switch {
+	case (f == Text || f == JSON) && !utf8.Valid(data):
+		return errNotText
+	case f == JSON && !json.Valid(data):
+		return errNotJSON
+	}
+	return nil
+}
+
 // plain returns data as a field of its own, such as a Kafka value or a Parquet cell.
 func (f Format) plain(data []byte) ([]byte, error) {
-	switch {
-	case f == Base64:
-		return base64.StdEncoding.AppendEncode(nil, data), nil
-	case f != Bytes && !utf8.Valid(data):
-		return nil, errNotText
-	case f == JSON && !json.Valid(data):
-		return nil, errNotJSON
+	if err := f.check(data); err != nil {
+		return nil, err
 	}
-	return data, nil
+	return f.encodePlain(data), nil
+}
+
+// encodePlain is plain for data that fits.
+func (f Format) encodePlain(data []byte) []byte {
+	if f == Base64 {
+		return base64.StdEncoding.AppendEncode(nil, data)
+	}
+	return data
 }
 
 // appendJSON appends data as one JSON value, on one line.

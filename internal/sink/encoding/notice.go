@@ -73,6 +73,24 @@ func (e *Encoder) Message(n Notice) []byte {
 	return e.appendSource(append(dst, n.JSON()...), n.Watermark, 'm')
 }
 
+// ReadMessage undoes Message.
+func (e *Encoder) ReadMessage(written []byte) (n Notice, ok bool) {
+	type envelope struct {
+		Message *Notice `json:"message"`
+	}
+	var into any = &n
+	switch {
+	case e.Schemas:
+		into = &struct {
+			Payload envelope `json:"payload"`
+		}{envelope{&n}}
+	case e.Debezium:
+		into = &envelope{&n}
+	}
+	ok = json.Unmarshal(written, into) == nil
+	return n, ok
+}
+
 // MessageKey returns the key of a Kafka record that holds a Message.
 func (e *Encoder) MessageKey(name string) []byte {
 	if !e.Debezium {

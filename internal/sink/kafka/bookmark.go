@@ -6,17 +6,35 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// bookmark is how far the topic has been read for a clear. It outlives its writer, because
-// the clear comes again after every failure, and the topic may take longer to read than the brokers stay up.
-type bookmark struct {
-	cleared keys.Share
-	// ownOnly spares the keys whose last record is not this subscription's.
+// clearing is what one clear asks for.
+type clearing struct {
+	cleared  keys.Share
+	beforeTS uint64
+	// ownOnly spares every key whose last record lacks this subscription's id.
 	ownOnly bool
-	// next is the first unread offset of each partition.
-	next map[int32]int64
-	// live has the keys of cleared that have a value below next, and whose deletes have not been committed.
-	live      map[string]struct{}
-	liveBytes int
+}
+
+// bookmark is how far a clear has come. It outlives its writer, because the clear comes
+// again after every failure, and the topic may take longer to read than the brokers stay up.
+type bookmark struct {
+	clearing
+	// swept has, for each partition, the offset below which no row is left to delete.
+	swept map[int32]int64
+	// pass is nil unless a partition is being read.
+	pass *pass
+	// announced has the keys for which each partition is known to hold the clear's notice.
+	announced map[int32]keys.Set
+	// spared has the ranges in which another subscription's rows were found.
+	spared keys.Set
+}
+
+// pass is the reading of one partition, for the keys that its tally has room for.
+type pass struct {
+	partition int32
+	next      int64
+	tally     *tally
+	// firstEnd is where the partition's first pass ended, or 0 during that.
+	firstEnd int64
 }
 
 // bookmarks are those of one epoch in one topic.
@@ -27,36 +45,36 @@ type bookmarks struct {
 }
 
 // findBookmark returns that of an earlier clear which had all these keys, or else one at the topic's start.
-func (w *writer) findBookmark(cleared keys.Share, ownOnly bool) *bookmark {
+func (w *writer) findBookmark(wanted clearing) *bookmark {
 	kept := &w.bookmarks
 	if kept.place != w.identity.Place || kept.epoch != w.notice.Epoch {
+		for _, b := range kept.all {
+			b.endPass()
+		}
 		*kept = bookmarks{place: w.identity.Place, epoch: w.notice.Epoch}
 	}
-	at := slices.IndexFunc(kept.all, func(b *bookmark) bool { return b.ownOnly == ownOnly && b.covers(cleared) })
+	at := slices.IndexFunc(kept.all, func(b *bookmark) bool { return b.covers(wanted) })
 	if at < 0 {
-		b := &bookmark{cleared: cleared, ownOnly: ownOnly, next: map[int32]int64{}, live: map[string]struct{}{}}
-		kept.all = append(kept.all, b)
-		return b
+		at = len(kept.all)
+		kept.all = append(kept.all, &bookmark{swept: map[int32]int64{}, announced: map[int32]keys.Set{}})
 	}
 	b := kept.all[at]
-	b.cleared = cleared
-	for key := range b.live {
-		if !cleared.Contains([]byte(key)) {
-			b.forget(key)
-		}
+	b.clearing = wanted
+	if b.pass != nil && b.pass.tally.spill.isLost() {
+		b.endPass()
 	}
 	return b
 }
 
-func (b *bookmark) covers(share keys.Share) bool {
-	return share.Part == b.cleared.Part && share.Parts == b.cleared.Parts &&
-		len(share.Ranges.Subtract(share.HashedRanges).Subtract(b.cleared.Ranges.Subtract(b.cleared.HashedRanges))) == 0 && len(share.HashedRanges.Subtract(b.cleared.HashedRanges)) == 0
+func (c clearing) covers(other clearing) bool {
+	whole := func(share keys.Share) keys.Set { return share.Ranges.Subtract(share.HashedRanges) }
+	return c.beforeTS == other.beforeTS && c.ownOnly == other.ownOnly && c.cleared.Part == other.cleared.Part && c.cleared.Parts == other.cleared.Parts &&
+		len(whole(other.cleared).Subtract(whole(c.cleared))) == 0 && len(other.cleared.HashedRanges.Subtract(c.cleared.HashedRanges)) == 0
 }
 
-// forget drops some keys of live.
-func (b *bookmark) forget(liveKeys ...string) {
-	for _, key := range liveKeys {
-		delete(b.live, key)
-		b.liveBytes -= len(key) + keyOverheadBytes
+func (b *bookmark) endPass() {
+	if b.pass != nil {
+		b.pass.tally.spill.close()
 	}
+	b.pass = nil
 }

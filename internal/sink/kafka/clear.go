@@ -1,145 +1,265 @@
 package kafka
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
-const (
-	// liveKeyBytes bounds the keys that wait for their deletes. Past it, a key that was written often may be deleted twice.
-	liveKeyBytes = 8 << 20
-	// keyOverheadBytes is roughly what a map spends on a key.
-	keyOverheadBytes = 48
-	// fetchBytes bounds what a broker sends at once, so that a slow one finishes it in time.
-	fetchBytes = 1 << 20
-)
+var errRetention = errors.New("retention has dropped records from the topic, so a clear could not delete the keys that only those had; " +
+	"rebuild the copies that readers made before then, and give the topic cleanup.policy=compact, or the sink watermarks=true")
 
-// sweep finds the keys of a clear that still have a value in the topic.
+// sweep carries out one clear. It reads the topic back, since only the topic knows the keys: the store has forgotten those
+// that were deleted unseen. It deletes nothing in a partition before it has read to its end, where a key may have changed hands.
 type sweep struct {
 	*writer
 	*bookmark
-	// deleteTS is just below the clear's version, so that the rows which follow it win.
-	deleteTS uint64
+	reader *reader
+	// followed is the keys that are the subscription's now, and unfollowed the ranges of the clear's others.
+	followed, unfollowed keys.Set
 }
 
-// deleteKeys reads the topic back, and deletes each key of cleared that has a value there.
-// Only the topic knows them: the store has forgotten those that were deleted unseen.
-func (w *writer) deleteKeys(cleared keys.Share, beforeTS uint64, ownOnly bool) error {
-	s := &sweep{writer: w, bookmark: w.findBookmark(cleared, ownOnly), deleteTS: max(beforeTS, 1) - 1}
-	starts, ends, err := s.extent()
-	if err != nil {
-		return err
-	}
-	if len(ends) == 0 {
-		return s.deleteLive()
-	}
-	reader, err := kgo.NewClient(append(w.connection,
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{w.topic: starts}), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
-		// A transaction's last offset is its control record.
-		kgo.KeepControlRecords(), kgo.FetchMaxBytes(fetchBytes), kgo.MaxConcurrentFetches(2), kgo.FetchMaxWait(metadataAge),
-	)...)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for len(ends) > 0 && err == nil {
-		err = s.read(reader, ends)
-	}
-	if errors.Is(err, kerr.TopicAuthorizationFailed) {
-		return fmt.Errorf("to delete the keys of a clear, the user must be allowed to read the topic: %w", err)
-	}
-	if err != nil {
-		return err
-	}
-	return s.deleteLive()
+// Clear deletes the keys one by one, for compaction and for readers that know nothing of fairfeed.
+// It also writes a notice, for a reader who holds keys that retention has dropped.
+func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
+	return w.clear(clearing{cleared: cleared, beforeTS: beforeTS})
 }
 
-// extent returns the first unread offset and the end of each partition that has unread records.
-func (s *sweep) extent() (starts map[int32]kgo.Offset, ends map[int32]int64, _ error) {
-	admin := kadm.NewClient(s.client)
-	first, firstErr := admin.ListStartOffsets(s.ctx, s.topic)
-	last, lastErr := admin.ListEndOffsets(s.ctx, s.topic)
-	starts, ends = map[int32]kgo.Offset{}, map[int32]int64{}
-	for partition, end := range last[s.topic] {
-		start := max(first[s.topic][partition].Offset, s.next[partition])
-		if end.Offset > start {
-			starts[partition], ends[partition] = kgo.NewOffset().At(start), end.Offset
-		}
-	}
-	return starts, ends, cmp.Or(firstErr, lastErr, first.Error(), last.Error())
+// ClearOwn writes a notice only if retention has dropped records, since the deletes otherwise say it all.
+func (w *writer) ClearOwn(cleared keys.Share) error {
+	return w.clear(clearing{cleared: cleared, ownOnly: true})
 }
 
-// read takes the next records, and removes from ends the partitions that they finish.
-func (s *sweep) read(reader *kgo.Client, ends map[int32]int64) error {
-	// The last records may be in another part's transaction, which stays open for a flush interval.
-	s.deadline.Reset(s.timeout + s.flushInterval)
-	fetches := reader.PollFetches(s.ctx)
-	if err := fetches.Err(); err != nil {
-		return err
+func (w *writer) clear(c clearing) error {
+	followed, others, err := w.part.Followed(w.ctx)
+	if err != nil {
+		return cmp.Or(w.failure(), err)
 	}
-	s.deadline.Reset(s.timeout)
-	for record := range fetches.RecordsAll() {
-		end, unfinished := ends[record.Partition]
-		if unfinished && record.Offset < end {
-			s.note(record)
-			s.next[record.Partition] = record.Offset + 1
-		}
-		if unfinished && record.Offset >= end-1 {
-			delete(ends, record.Partition)
-			reader.RemoveConsumePartitions(map[string][]int32{s.topic: {record.Partition}})
-		}
-	}
-	if s.liveBytes < liveKeyBytes {
+	c.cleared = without(c.cleared, others.Subtract(followed))
+	if len(c.cleared.Bounds()) == 0 {
 		return nil
 	}
-	return s.deleteLive()
+	return w.withTimeout(func() error {
+		reader, err := w.openReader()
+		if err != nil {
+			return err
+		}
+		defer reader.close()
+		s := &sweep{writer: w, bookmark: w.findBookmark(c), reader: reader, followed: followed, unfollowed: c.cleared.Bounds().Subtract(followed)}
+		return s.run()
+	})
+}
+
+func without(share keys.Share, set keys.Set) keys.Share {
+	return share.Intersect(keys.Set{keys.Everything}.Subtract(set))
+}
+
+func (s *sweep) run() error {
+	first, count := int32(0), int32(len(s.reader.ends))
+	if s.pass != nil {
+		first = s.pass.partition
+	}
+	for i := range count {
+		if err := s.sweepPartition((first + i) % count); err != nil {
+			return err
+		}
+	}
+	expired := slices.Max(s.reader.starts) > 0
+	switch {
+	case s.encoding.Debezium && !s.watermarks: // Debezium's readers fail on notices, unless they asked for them.
+		if expired {
+			s.part.Report(errRetention)
+		}
+		return nil
+	case s.ownOnly && !expired:
+		return nil
+	}
+	return s.announce()
+}
+
+func (s *sweep) sweepPartition(partition int32) error {
+	start, end := max(s.reader.starts[partition], s.swept[partition]), s.reader.ends[partition]
+	begin := func(wanted hashes, firstEnd int64) {
+		s.pass = &pass{partition: partition, tally: newTally(wanted, s.tallyBytes, newSpill(s.life, s.part.Disk)), firstEnd: firstEnd}
+	}
+	if s.pass == nil && start < end {
+		begin(allHashes, 0)
+	}
+	for s.pass != nil {
+		p := s.pass
+		p.next = max(p.next, start)
+		if err := s.reader.read(partition, &p.next, s.note); err != nil {
+			return err
+		}
+		if err := p.tally.each(s.deleteRows); err != nil {
+			return err
+		}
+		s.endPass()
+		if firstEnd := cmp.Or(p.firstEnd, end); p.tally.to == allHashes.to {
+			s.swept[partition] = firstEnd
+		} else {
+			begin(hashes{p.tally.to + 1, allHashes.to}, firstEnd)
+		}
+	}
+	return nil
 }
 
 func (s *sweep) note(record *kgo.Record) {
-	if len(record.Headers) == 0 || record.Headers[0].Key != opHeader {
-		return // It is a control record, or another producer's.
+	h := readHeaders(record)
+	ownID := bytes.Equal(h.source, s.records.source)
+	if h.op == clearOp && ownID && h.version.epoch == s.notice.Epoch {
+		s.noteNotice(record.Value)
 	}
-	key, ours := s.records.encoder.RecordKey(record.Key)
-	if !ours || !s.cleared.Contains(key) {
+	if !h.isChange() {
 		return
 	}
-	_, wasLive := s.live[string(key)]
-	op := string(record.Headers[0].Value)
-	switch live := (op == "put" || op == "snapshot") && (!s.ownOnly || s.records.isOwn(record)); {
-	case wasLive && !live:
-		s.forget(string(key))
-	case live && !wasLive:
-		s.live[string(key)] = struct{}{}
-		s.liveBytes += len(key) + keyOverheadBytes
+	var n nature
+	key, readable := s.rowKey(record.Key, h.keyBytes)
+	switch {
+	case !readable && !ownID:
+		return
+	case !readable:
+		n = isOwned // The subscription wrote it in another shape, so no later change can reach it.
+	case s.cleared.Contains(key) && (ownID || s.inherits(key, h)):
+		n = isOwned
+	case s.cleared.Contains(key):
+		n = isForeign
+	case h.keyBytes == nil || !s.clearsRecordKey(record.Key):
+		return
+	default:
+		// It is not the clear's, and replaces any record without key_bytes that seemed to be.
 	}
+	if h.op != deleteOp {
+		n |= isRow
+	}
+	if ownID && h.version.epoch == s.notice.Epoch {
+		n |= isOfEpoch
+	}
+	s.pass.tally.add(string(record.Key), history{last: n, highest: n, version: h.version, keyBytes: string(h.keyBytes)})
 }
 
-// deleteLive leaves no transaction open, since the reading of this part and of others would wait for it.
-func (s *sweep) deleteLive() error {
+// inherits reports whether a record without the subscription's id is its own all the same. Those of the keys that it follows
+// are. Of the keys that it has given up, those are that have no id, or are from before it was created, as its predecessor's.
+func (s *sweep) inherits(key []byte, h headers) bool {
+	return !s.ownOnly && (s.followed.Contains(string(key)) || h.source == nil || h.version.epoch < s.part.ID)
+}
+
+// rowKey returns the store's key for a record, or false if the record is of another shape.
+func (s *sweep) rowKey(recordKey, keyBytes []byte) ([]byte, bool) {
+	key, readable := s.records.encoder.RecordKey(recordKey)
+	if len(keyBytes) > 0 && s.encoding.Debezium {
+		key = keyBytes
+	}
+	return key, readable
+}
+
+func (s *sweep) clearsRecordKey(recordKey []byte) bool {
+	key, _ := s.rowKey(recordKey, nil)
+	return s.cleared.Contains(key)
+}
+
+// deleteVersion is just below the clear's, so that the rows which follow it win.
+func (s *sweep) deleteVersion() version { return version{s.notice.Epoch, max(s.beforeTS, 1) - 1} }
+
+// dooms reports whether some reader holds a row of the key that the clear voids.
+func (s *sweep) dooms(h history) bool {
+	// The clear is being repeated, and the key has had its new row or its delete.
+	renewed := h.last.has(isOfEpoch) && h.highest.has(isOfEpoch) && h.version.commitTS >= s.beforeTS
+	outlivedDelete := h.highest.has(isRow|isOwned) && h.version.below(s.deleteVersion())
+	return h.last.has(isOwned) && !renewed && (h.last.has(isRow) || outlivedDelete)
+}
+
+// deleteRows deletes each row in the partition that has it, which need not be the one that its key hashes to now.
+// It leaves no transaction open, since the reading of this part and of others would wait for it.
+func (s *sweep) deleteRows(histories map[string]history) error {
+	s.reader.renewDeadline()
 	s.records.setTime(time.Now())
-	var uncommitted []string
-	for key := range s.live {
-		if err := s.write(&change.Change{Key: []byte(key), Op: fairfeedv1.Change_DELETE, CommitTS: s.deleteTS}); err != nil {
+	for recordKey, h := range histories {
+		key, readable := s.rowKey([]byte(recordKey), []byte(h.keyBytes))
+		if readable && !s.cleared.Contains(key) {
+			continue // An earlier try had more keys to clear.
+		}
+		if h.last.has(isRow|isForeign) && !s.spared.Contains(string(key)) {
+			s.spared = s.spared.Union(s.unfollowed.Meeting(keys.Range{Start: string(key), End: keys.Next(string(key))}))
+		}
+		if !s.dooms(h) {
+			continue
+		}
+		records := []*kgo.Record{s.records.tombstone([]byte(recordKey), s.deleteVersion().commitTS)}
+		if readable {
+			records = s.records.ofDelete(key, records[0], s.deleteVersion().commitTS)
+		}
+		for _, record := range records {
+			record.Partition = s.pass.partition
+		}
+		if err := s.add(records...); err != nil {
 			return err
 		}
-		if uncommitted = append(uncommitted, key); s.transaction == nil {
-			s.forget(uncommitted...)
-			uncommitted = nil
+	}
+	return s.commit()
+}
+
+// noteNotice takes a notice of the clear's own epoch. A reader who keeps no versions would apply a second to the rows that followed the first.
+func (s *sweep) noteNotice(value []byte) {
+	notice, ok := s.records.encoder.ReadMessage(value)
+	if !ok || notice.Part != s.notice.Part {
+		return
+	}
+	ranges := notice.Clear
+	if s.ownOnly {
+		ranges = notice.ClearOwn
+	}
+	var announced []keys.Range
+	for _, r := range ranges {
+		if r.BeforeTS >= s.beforeTS {
+			announced = append(announced, keys.NewRange(r.Start, r.End))
 		}
 	}
-	if err := s.commit(); err != nil {
-		return err
+	s.announced[s.pass.partition] = s.announced[s.pass.partition].Union(keys.NewSet(announced...))
+}
+
+// announce gives each partition the notices that it lacks. A clear would void other subscriptions' rows too, so it leaves out their ranges.
+func (s *sweep) announce() error {
+	cleared := s.cleared
+	if !s.ownOnly {
+		cleared = without(cleared, s.spared)
 	}
-	s.live, s.liveBytes = map[string]struct{}{}, 0
-	return nil
+	s.records.setTime(time.Now())
+	for partition := range int32(len(s.reader.ends)) {
+		for _, notice := range s.notice.Clearing(without(cleared, s.announced[partition]), s.beforeTS) {
+			if err := s.addNotice(notice.Clear, partition); err != nil {
+				return err
+			}
+		}
+	}
+	return s.commit()
+}
+
+// addNotice takes as many notices for ranges as the topic's limit on size demands.
+func (s *sweep) addNotice(ranges []encoding.Range, partition int32) error {
+	notice := s.notice
+	if s.ownOnly {
+		notice.ClearOwn = ranges
+	} else {
+		notice.Clear = ranges
+	}
+	record, err := s.records.ofNotice(clearOp, notice, partition)
+	switch half := len(ranges) / 2; {
+	case err == nil:
+		return s.add(record)
+	case half == 0:
+		return err
+	default:
+		if err := s.addNotice(ranges[:half], partition); err != nil {
+			return err
+		}
+		return s.addNotice(ranges[half:], partition)
+	}
 }

@@ -55,7 +55,9 @@ type kafka struct {
 
 	timeout, flushInterval time.Duration
 
-	bookmarks bookmarks
+	tallyBytes int
+	bookmarks  bookmarks
+	learned    learnedLimit
 }
 
 // Parse reads kafka://HOST:PORT,HOST:PORT/TOPIC.
@@ -76,6 +78,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		password:        params.Secret("sasl-password"),
 		timeout:         params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
 		flushInterval:   params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
+		tallyBytes:      tallyBytes,
 	}
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
@@ -111,7 +114,7 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 	defer w.Close()
 	return destination.Finding{Identity: w.identity}, w.withTimeout(func() error {
 		w.records.setTime(time.Now())
-		probe := w.records.ofNotice("check", w.notice, 0)
+		probe, _ := w.records.ofNotice("check", w.notice, 0)
 		probe.Value = nil // A reader who does see aborted records skips a tombstone.
 		if err := w.produce(probe); err != nil {
 			return err
@@ -141,29 +144,38 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 		return nil, err
 	}
 	// Kafka lets the last producer to start win, even a former owner that has just woken up.
-	if err := part.Confirm(ctx); err != nil {
+	err = part.Confirm(ctx)
+	if err == nil && part.Identity.Partitions == 0 && w.allPartitions > 1 {
+		err = w.withTimeout(func() (err error) {
+			w.identity.Partitions, err = w.findSpread(w.allPartitions)
+			return err
+		})
+	}
+	if err != nil {
 		w.Close()
 		return nil, err
 	}
 	return w, nil
 }
 
-// connection returns the options that reach the brokers.
-func (k *kafka) connection(env destination.Environment) ([]kgo.Opt, error) {
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// connection returns the options that reach the brokers, but for their addresses, and the dialer that is among them.
+func (k *kafka) connection(env destination.Environment) (dialFunc, []kgo.Opt, error) {
 	dial := destination.Dialer().DialContext
 	if k.enableTLS {
 		config, err := env.LoadTLS(k.tls)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		dial = (&tls.Dialer{NetDialer: destination.Dialer(), Config: config}).DialContext
 	}
-	options := []kgo.Opt{kgo.SeedBrokers(k.brokers...), kgo.ClientID(k.clientID), kgo.Dialer(dial), kgo.DisableClientMetrics()}
+	options := []kgo.Opt{kgo.ClientID(k.clientID), kgo.Dialer(dial), kgo.DisableClientMetrics()}
 	if k.mechanism == "" {
-		return options, nil
+		return dial, options, nil
 	}
 	password, err := env.Read(k.password)
-	return append(options, kgo.SASL(k.sasl(password))), err
+	return dial, append(options, kgo.SASL(k.sasl(password))), err
 }
 
 func (k *kafka) sasl(password string) sasl.Mechanism {

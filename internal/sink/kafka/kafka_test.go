@@ -133,7 +133,7 @@ func TestARowOverTheTopicsLimitStopsTheSink(t *testing.T) {
 	must(t, deliver(w, fits))
 	sinktest.Stops(t, deliver(w, "a=1", fits+"x", "k=later"), `key "k" at 2: it takes 2000001 bytes, over the limit of 2000000`)
 	must(t, deliver(f.open(sinktest.Part(2)), "k=end"))
-	f.expect(fits, "k=end")
+	f.expect(fits, "a=1", "k=end")
 
 	w = sinktest.Open(t, f.sink("max-message-bytes=2048"), noEnv, sinktest.Part(3))
 	sinktest.Stops(t, deliver(w, fits), "over the limit of 2048")
@@ -158,6 +158,7 @@ func TestAClearDeletesTheKeysThatTheTopicHolds(t *testing.T) {
 	aborted := f.open(sinktest.Part(1))
 	must(t, deliver(aborted, "a1=1", "a1=2", "a2=1", "a2", "b=1"), aborted.Write(changes("a1", "a3=1")), aborted.(*writer).client.Flush(t.Context()))
 	w := f.open(sinktest.Part(2))
+	w.Begin(2)
 	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte("a")))}, 0), deliver(w, "k=end"))
 	f.expect("a1=1", "a1=2", "a2=1", "a2=", "b=1", "a1=", "clear", "k=end")
 }
@@ -165,11 +166,11 @@ func TestAClearDeletesTheKeysThatTheTopicHolds(t *testing.T) {
 // The first try reads the topic and cannot commit. The second owes fewer keys, as when some rows of the snapshot have come.
 func TestAClearThatComesAgainReadsOnlyWhatIsNew(t *testing.T) {
 	f, part := newFixture(t), sinktest.Part(2)
-	prefix := func(text string) keys.Share { return keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte(text)))} }
 	must(t, deliver(f.open(sinktest.Part(1)), "a1=1", "a2=1", "b=1"))
 	sink, failing := f.sink(""), part
 	failing.Confirm = func(context.Context) error { return errors.New("etcd is away") }
 	w := sinktest.Open(t, sink, noEnv, part).(*writer)
+	w.Begin(2)
 	w.part = failing
 	sinktest.Fails(t, w.Clear(prefix("a"), 0), "etcd is away")
 	w.Close()
@@ -185,12 +186,13 @@ func TestAClearThatComesAgainReadsOnlyWhatIsNew(t *testing.T) {
 		return nil, nil, false
 	})
 	next := sinktest.Open(t, sink, noEnv, part)
+	next.Begin(2)
 	must(t, next.Clear(prefix("a2"), 0), deliver(next, "a2=2"), next.Clear(prefix("a2"), 0))
 	if fromStart.Load() > 0 {
 		t.Error("the topic was read from its start again")
 	}
 	must(t, next.Clear(prefix("a1"), 0), deliver(next, "k=end"))
-	f.expect("a1=1", "a2=1", "b=1", "a2=", "clear", "a2=2", "a2=", "clear", "a1=", "clear", "k=end")
+	f.expect("a1=1", "a2=1", "b=1", "a2=", "clear", "a2=2", "a1=", "clear", "k=end")
 }
 
 func TestATopicThatGrowsKeepsEachKeysPartition(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
@@ -21,6 +21,16 @@ const (
 	epochHeader    = "epoch"
 	sourceHeader   = "subscription_id"
 	previousHeader = "previous_value"
+	omittedHeader  = "previous_value_omitted"
+	keyBytesHeader = "key_bytes"
+
+	// These are values of the op header.
+	deleteOp    = "delete"
+	clearOp     = "clear"
+	watermarkOp = "watermark"
+
+	// commonHeaders counts those that every record has, which come first.
+	commonHeaders = 4
 
 	// byKey, as a record's partition, leaves the choice to the hash of its key.
 	byKey = -1
@@ -47,7 +57,7 @@ type recordMaker struct {
 
 type slot struct {
 	record  kgo.Record
-	headers [5]kgo.RecordHeader
+	headers [commonHeaders + 1]kgo.RecordHeader
 }
 
 func newRecordMaker(encoder *encoding.Encoder, maxBytes int) *recordMaker {
@@ -60,48 +70,103 @@ func (m *recordMaker) setTime(now time.Time) {
 }
 
 // ofChange returns c's record, or why it can have none. A raw delete is its own tombstone, but Debezium's is followed by one.
-func (m *recordMaker) ofChange(c *change.Change) (record, tombstone *kgo.Record, _ error) {
-	fields, err := m.fields(c)
-	if err != nil {
-		return nil, nil, err
+func (m *recordMaker) ofChange(c *change.Change) (record, tombstone *kgo.Record, err error) {
+	record, err = m.encode(m.encoder, c)
+	if err == nil && limitedBytes(record) > m.maxBytes && len(c.PreviousValue) > 0 {
+		record, err = m.encode(m.encoder.WithoutPrevious(), c)
 	}
-	// A record that the brokers refused would fail alone, and later ones of its key would overtake it.
-	if size := len(fields.Key) + len(fields.Value) + len(fields.Previous) + framingBytes; size > m.maxBytes {
-		return nil, nil, fmt.Errorf("it takes %d bytes, over the limit of %d, which is the lower of the topic's max.message.bytes and the URI's max-message-bytes", size, m.maxBytes)
+	if err == nil {
+		err = m.checkSize(record)
 	}
-	record = m.newRecord(fields.Key, fields.Value, encoding.OpName(c.Op), c.CommitTS)
-	if fields.Previous != nil {
-		record.Headers = append(record.Headers, kgo.RecordHeader{Key: previousHeader, Value: fields.Previous})
+	if err == nil && m.encoder.Debezium && c.Op == fairfeedv1.Change_DELETE {
+		tombstone = m.tombstone(record.Key, c.CommitTS)
+		tombstone.Headers = append(tombstone.Headers, record.Headers[commonHeaders:]...)
 	}
-	if m.encoder.Debezium && c.Op == fairfeedv1.Change_DELETE {
-		tombstone = m.newRecord(fields.Key, nil, encoding.OpName(c.Op), c.CommitTS)
-	}
-	return record, tombstone, nil
+	return record, tombstone, err
 }
 
-func (m *recordMaker) fields(c *change.Change) (f encoding.Fields, err error) {
-	if !m.encoder.Debezium {
-		return m.encoder.Fields(c)
+// ofDelete returns the records of a clear's delete. No delete is refused: if the usual ones do not fit, bare stands in for them.
+func (m *recordMaker) ofDelete(key []byte, bare *kgo.Record, commitTS uint64) []*kgo.Record {
+	record, tombstone, err := m.ofChange(&change.Change{Key: key, Op: fairfeedv1.Change_DELETE, CommitTS: commitTS})
+	if err != nil || tombstone == nil || !bytes.Equal(record.Key, bare.Key) {
+		return []*kgo.Record{bare}
 	}
-	if f.Key, err = m.encoder.AppendKey(m.room(len(c.Key)), c); err != nil {
-		return f, err
+	return []*kgo.Record{record, tombstone}
+}
+
+func (m *recordMaker) tombstone(recordKey []byte, commitTS uint64) *kgo.Record {
+	return m.newRecord(recordKey, nil, deleteOp, commitTS)
+}
+
+func (m *recordMaker) encode(encoder *encoding.Encoder, c *change.Change) (*kgo.Record, error) {
+	if encoder.Debezium {
+		return m.envelope(encoder, c)
 	}
-	m.claim(f.Key)
-	f.Value, err = m.encoder.AppendJSON(m.room(len(c.Key)+len(c.Value)+len(c.PreviousValue)), c)
-	m.claim(f.Value)
-	return f, err
+	fields, err := encoder.Fields(c)
+	if err != nil {
+		return nil, err
+	}
+	record := m.newRecord(fields.Key, fields.Value, encoding.OpName(c.Op), c.CommitTS)
+	switch {
+	case fields.Previous != nil:
+		record.Headers = append(record.Headers, kgo.RecordHeader{Key: previousHeader, Value: fields.Previous})
+	case fields.PreviousOmitted:
+		record.Headers = append(record.Headers, kgo.RecordHeader{Key: omittedHeader, Value: []byte("true")})
+	}
+	return record, nil
+}
+
+func (m *recordMaker) envelope(encoder *encoding.Encoder, c *change.Change) (*kgo.Record, error) {
+	key, exact, err := encoder.AppendKey(m.room(len(c.Key)), c)
+	if err != nil {
+		return nil, err
+	}
+	m.claim(key)
+	value, err := encoder.AppendJSON(m.room(len(c.Key)+len(c.Value)+len(c.PreviousValue)), c)
+	if err != nil {
+		return nil, err
+	}
+	m.claim(value)
+	record := m.newRecord(key, value, encoding.OpName(c.Op), c.CommitTS)
+	if !exact {
+		record.Headers = append(record.Headers, kgo.RecordHeader{Key: keyBytesHeader, Value: c.Key})
+	}
+	return record, nil
+}
+
+// limitedBytes is what record takes of the topic's limit.
+func limitedBytes(record *kgo.Record) int {
+	size := len(record.Key) + len(record.Value) + framingBytes
+	for _, header := range record.Headers[commonHeaders:] {
+		// The framing has room for the mark of an omitted value, so that a row fits with it if it fits alone.
+		if header.Key != omittedHeader {
+			size += len(header.Value)
+		}
+	}
+	return size
+}
+
+// checkSize keeps a record from the brokers that they would refuse: it would fail alone, and later ones of its key would overtake it.
+func (m *recordMaker) checkSize(record *kgo.Record) error {
+	if size := limitedBytes(record); size > m.maxBytes {
+		return fmt.Errorf("it takes %d bytes, over the limit of %d, which is the lower of the topic's max.message.bytes and the URI's max-message-bytes", size, m.maxBytes)
+	}
+	return nil
 }
 
 // ofNotice gives the record a key, which a compacted topic demands. There each
 // part's last watermark replaces its earlier ones, but every clear must stay.
-func (m *recordMaker) ofNotice(kind string, notice encoding.Notice, partition int32) *kgo.Record {
+func (m *recordMaker) ofNotice(kind string, notice encoding.Notice, partition int32) (*kgo.Record, error) {
 	name := fmt.Sprintf("fairfeed/%s/%s/%d", kind, notice.Subscription, notice.Part)
-	if len(notice.Clear) > 0 {
+	if kind == clearOp {
 		name += "/" + rand.Text()
 	}
 	record := m.newRecord(m.encoder.MessageKey(name), m.encoder.Message(notice), kind, notice.Watermark)
 	record.Partition = partition
-	return record
+	if err := m.checkSize(record); err != nil {
+		return record, destination.Permanentf("the notice of a %s is refused: %w; raise that limit", kind, err)
+	}
+	return record, nil
 }
 
 func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *kgo.Record {
@@ -114,15 +179,40 @@ func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *
 	m.claim(text)
 	s.headers[0], s.headers[1] = kgo.RecordHeader{Key: opHeader, Value: text[:len(op)]}, kgo.RecordHeader{Key: commitTSHeader, Value: text[len(op):]}
 	s.headers[2], s.headers[3] = kgo.RecordHeader{Key: epochHeader, Value: m.epoch}, kgo.RecordHeader{Key: sourceHeader, Value: m.source}
-	s.record.Key, s.record.Value, s.record.Headers = key, value, s.headers[:4]
+	s.record.Key, s.record.Value, s.record.Headers = key, value, s.headers[:commonHeaders]
 	s.record.Timestamp, s.record.Partition = m.now, byKey
 	return &s.record
 }
 
-// isOwn reports whether a record of the topic came from this subscription.
-func (m *recordMaker) isOwn(record *kgo.Record) bool {
-	return slices.ContainsFunc(record.Headers, func(h kgo.RecordHeader) bool { return h.Key == sourceHeader && bytes.Equal(h.Value, m.source) })
+// headers are those of a record that is read back. One that is absent is zero.
+type headers struct {
+	op               string
+	version          version
+	source, keyBytes []byte
 }
+
+func readHeaders(record *kgo.Record) (h headers) {
+	if len(record.Headers) == 0 || record.Headers[0].Key != opHeader {
+		return h // It is another producer's.
+	}
+	for _, header := range record.Headers {
+		switch header.Key {
+		case opHeader:
+			h.op = string(header.Value)
+		case epochHeader:
+			h.version.epoch, _ = strconv.ParseUint(string(header.Value), 10, 64)
+		case commitTSHeader:
+			h.version.commitTS, _ = strconv.ParseUint(string(header.Value), 10, 64)
+		case sourceHeader:
+			h.source = header.Value
+		case keyBytesHeader:
+			h.keyBytes = header.Value
+		}
+	}
+	return h
+}
+
+func (h headers) isChange() bool { return h.op == "put" || h.op == "snapshot" || h.op == deleteOp }
 
 // room returns an empty slice that will probably hold the encoding of size bytes. Pass claim what it has become.
 func (m *recordMaker) room(size int) []byte {

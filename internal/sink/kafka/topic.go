@@ -1,90 +1,151 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const (
-	// brokerMessageBytes is Kafka's default limit, which is assumed where the topic's may not be read.
-	brokerMessageBytes = 1_048_588
 	// metadataAge is how soon the client asks again after a leader has moved, or for a new topic.
 	metadataAge = 100 * time.Millisecond
+	// defaultRetention is Kafka's.
+	defaultRetention = 7 * 24 * time.Hour
 )
 
-// topic is what a producer must know of its topic.
-type topic struct {
-	// id changes when the topic is made again. Brokers before Kafka 2.8 have none, and it is then zero.
-	id                          kadm.TopicID
-	cluster                     string
-	partitions, maxMessageBytes int
+// description is what a producer must know of its topic.
+type description struct {
+	// topicID changes when the topic is made again. Brokers before Kafka 2.8 have none, and it is then zero.
+	topicID       kadm.TopicID
+	cluster       string
+	allPartitions int
+	// topicLimit is its max.message.bytes, or 0 if the user may not read that.
+	topicLimit int
 }
 
-func (k *kafka) describeTopic(ctx context.Context, connection []kgo.Opt, create bool) (topic, error) {
+// findBroker asks all the URI's brokers at once, and returns the first that answers. A client that
+// is given them all asks one at a time, and waits for a hung one for longer than the writer does.
+func (w *writer) findBroker() (string, error) {
+	type answer struct {
+		broker string
+		err    error
+	}
+	answers := make(chan answer, len(w.brokers))
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	for _, broker := range w.brokers {
+		asking.Go(func() {
+			client, err := kgo.NewClient(append(w.connection, kgo.SeedBrokers(broker), kgo.RequestRetries(1), kgo.RequestTimeoutOverhead(longestRequest))...)
+			if err == nil {
+				defer client.Close()
+				_, err = kadm.NewClient(client).BrokerMetadata(ctx)
+			}
+			answers <- answer{broker, err}
+		})
+	}
+	var first error
+	for range w.brokers {
+		a := <-answers
+		if a.err == nil {
+			return a.broker, nil
+		}
+		first = cmp.Or(first, a.err)
+	}
+	return "", first
+}
+
+func (w *writer) describeTopic(create bool) error {
 	// Retrying is left to the caller, who can meanwhile say what is wrong.
-	admin, err := kadm.NewOptClient(append(connection, kgo.RequestRetries(len(k.brokers)), kgo.MetadataMinAge(metadataAge))...)
+	client, err := kgo.NewClient(append(w.connection,
+		kgo.RequestRetries(len(w.brokers)), kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest))...)
 	if err != nil {
-		return topic{}, err
+		return err
 	}
-	defer admin.Close()
-	found, err := k.lookUp(ctx, admin)
+	defer client.Close()
+	admin := kadm.NewClient(client)
+	detail, cluster, err := w.describe(w.ctx, client)
 	if errors.Is(err, kerr.UnknownTopicOrPartition) && create {
-		found, err = k.create(ctx, admin)
-	}
-	if err != nil {
-		return topic{}, err
-	}
-	limit, err := k.messageLimit(ctx, admin)
-	found.maxMessageBytes = min(limit, k.maxMessageBytes)
-	return found, err
-}
-
-func (k *kafka) lookUp(ctx context.Context, admin *kadm.Client) (topic, error) {
-	metadata, err := admin.Metadata(ctx, k.topic)
-	if err != nil {
-		return topic{}, err
-	}
-	detail := metadata.Topics[k.topic]
-	return topic{id: detail.ID, cluster: metadata.Cluster, partitions: len(detail.Partitions)}, detail.Err
-}
-
-func (k *kafka) create(ctx context.Context, admin *kadm.Client) (topic, error) {
-	_, err := admin.CreateTopic(ctx, int32(k.partitions), int16(k.replicas), nil, k.topic)
-	if err != nil && !errors.Is(err, kerr.TopicAlreadyExists) {
-		return topic{}, fmt.Errorf("creating it: %w", err)
-	}
-	for {
+		if err := w.create(admin); err != nil {
+			return fmt.Errorf("creating it: %w", err)
+		}
 		// Brokers learn of a new topic a moment later.
-		found, err := k.lookUp(ctx, admin)
-		if !kerr.IsRetriable(err) || !wait.Sleep(ctx, metadataAge) {
-			return found, err
+		for detail, cluster, err = w.describe(w.ctx, client); kerr.IsRetriable(err) && wait.Sleep(w.ctx, metadataAge); {
+			detail, cluster, err = w.describe(w.ctx, client)
 		}
 	}
+	if err != nil {
+		return err
+	}
+	w.description = description{topicID: detail.ID, cluster: cluster, allPartitions: len(detail.Partitions)}
+	w.deadline.Reset(w.timeout)
+	return w.readLimit(admin)
 }
 
-func (k *kafka) messageLimit(ctx context.Context, admin *kadm.Client) (int, error) {
-	described, err := admin.DescribeTopicConfigs(ctx, k.topic)
-	if _, denied := errors.AsType[*kadm.AuthError](err); err != nil && !denied {
-		return 0, err
+// describe asks a broker, and never a cache. It gives only the topic's id and its partitions' leaders.
+func (k *kafka) describe(ctx context.Context, broker kmsg.Requestor) (detail kadm.TopicDetail, cluster string, _ error) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &k.topic}}
+	response, err := request.RequestWith(ctx, broker)
+	if err != nil {
+		return detail, "", err
+	}
+	if len(response.Topics) != 1 {
+		return detail, "", kerr.UnknownTopicOrPartition
+	}
+	topic := response.Topics[0]
+	detail = kadm.TopicDetail{ID: topic.TopicID, Partitions: kadm.PartitionDetails{}}
+	for _, partition := range topic.Partitions {
+		detail.Partitions[partition.Partition] = kadm.PartitionDetail{Leader: partition.Leader}
+	}
+	return detail, *cmp.Or(response.ClusterID, new("")), kerr.ErrorForCode(topic.ErrorCode)
+}
+
+// create makes a topic for Debezium's encoding a compacted one. Its readers take no notices, so a clear reaches only the keys
+// that the topic still has. Every record stays for as long as the brokers' retention would have kept it, and each key's last for good.
+func (w *writer) create(admin *kadm.Client) error {
+	var settings map[string]*string
+	if w.encoding.Debezium {
+		// Whatever fails here fails again below.
+		tried, _ := admin.ValidateCreateTopics(w.ctx, int32(w.partitions), int16(w.replicas), nil, w.topic)
+		retention := tried[w.topic].Configs["retention.ms"]
+		lag := cmp.Or(retention.MaybeValue(), strconv.FormatInt(defaultRetention.Milliseconds(), 10))
+		if lag == "-1" {
+			lag = strconv.FormatInt(math.MaxInt64, 10)
+		}
+		settings = map[string]*string{"cleanup.policy": new("compact"), "min.compaction.lag.ms": &lag}
+	}
+	_, err := admin.CreateTopic(w.ctx, int32(w.partitions), int16(w.replicas), settings, w.topic)
+	if errors.Is(err, kerr.TopicAlreadyExists) {
+		return nil
+	}
+	return err
+}
+
+func (w *writer) readLimit(admin *kadm.Client) error {
+	described, err := admin.DescribeTopicConfigs(w.ctx, w.topic)
+	if _, denied := errors.AsType[*kadm.AuthError](err); denied {
+		return nil
 	}
 	for _, resource := range described {
 		for _, config := range resource.Configs {
 			if config.Key == "max.message.bytes" {
-				return strconv.Atoi(config.MaybeValue())
+				w.topicLimit, _ = strconv.Atoi(config.MaybeValue()) // One that cannot be read is learned.
 			}
 		}
 	}
-	if k.maxMessageBytes < maxMessageBytes {
-		return k.maxMessageBytes, nil
-	}
-	return brokerMessageBytes, nil
+	return err
 }

@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
@@ -40,14 +40,20 @@ var errTimeout = errors.New("no answer")
 // writer commits a transaction at each Flush, and sooner if it has grown to what the brokers can take in time.
 type writer struct {
 	*kafka
-	part       destination.Part
-	identity   destination.Identity
-	connection []kgo.Opt
-	client     *kgo.Client
-	records    *recordMaker
+	description
+	part     destination.Part
+	identity destination.Identity
+	// If the topic has no id, mark is the one that it must have, and foundMark the latest that was read.
+	mark, foundMark string
+	dial            dialFunc
+	connection      []kgo.Opt
+	client          *kgo.Client
+	records         *recordMaker
 	// notice says whom the notices are from.
 	notice encoding.Notice
 
+	// life ends with the part, and so bounds what the writer leaves for the next.
+	life context.Context
 	// ctx ends when a record fails, or when the brokers keep the writer waiting too long.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -58,6 +64,8 @@ type writer struct {
 	// dialError is why the last connection failed. The client itself only tries again.
 	dialError      atomic.Pointer[error]
 	partitionCount atomic.Int32
+	// lastWritten is the partition that last took a record.
+	lastWritten atomic.Int32
 
 	// transaction is nil unless one is open.
 	transaction *transaction
@@ -67,19 +75,22 @@ type writer struct {
 type transaction struct {
 	began           time.Time
 	bytes, maxBytes int
+	volley          volley
 }
 
 func (k *kafka) open(ctx context.Context, env destination.Environment, part destination.Part, transactionalID string) (*writer, error) {
-	connection, err := k.connection(env)
+	dial, connection, err := k.connection(env)
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{kafka: k, part: part, notice: encoding.NewNotice(part)}
+	w := &writer{kafka: k, part: part, dial: dial, life: ctx, notice: encoding.NewNotice(part)}
 	w.connection = slices.Clip(append(connection, kgo.WithHooks(w)))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
-	w.onResult = func(_ *kgo.Record, err error) {
+	w.onResult = func(record *kgo.Record, err error) {
 		if err != nil {
 			w.fail(err)
+		} else {
+			w.lastWritten.Store(record.Partition)
 		}
 	}
 	part.Pace.Start(firstTransactionBytes, mostTransactionBytes)
@@ -90,51 +101,45 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	return w, nil
 }
 
+// start gives each of its steps a deadline of its own.
 func (w *writer) start(transactionalID string) error {
-	// A topic that has had rows is not made again in silence.
-	topic, err := w.describeTopic(w.ctx, w.connection, w.createTopic && w.part.Identity.Place == "")
+	broker, err := w.findBroker()
+	if err == nil {
+		w.connection = slices.Clip(append(w.connection, kgo.SeedBrokers(broker)))
+		w.deadline.Reset(w.timeout)
+		// A topic that has had rows is not made again in silence.
+		err = w.describeTopic(w.createTopic && w.part.Identity.Place == "")
+	}
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: the broker hung up, as it does when TLS or SASL is missing or wrong", err)
 	}
 	if err != nil {
 		return err
 	}
-	w.identity = destination.Identity{
-		Place: fmt.Sprintf("topic %s (id %s) of cluster %s", w.topic, topic.id, topic.cluster), Shape: w.shape(),
-		Partitions: min(cmp.Or(w.part.Identity.Partitions, topic.partitions), topic.partitions),
-	}
-	w.partitionCount.Store(int32(topic.partitions))
-	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), topic.maxMessageBytes)
+	w.deadline.Reset(w.timeout)
+	w.partitionCount.Store(int32(w.allPartitions))
+	recordBytes, _ := w.limits()
+	batchBytes := min(cmp.Or(w.topicLimit, w.maxMessageBytes), w.maxMessageBytes)
+	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), recordBytes)
 	w.records.source = strconv.AppendUint(nil, w.part.ID, 10)
 	w.client, err = kgo.NewClient(append(w.connection,
 		kgo.MetadataMinAge(metadataAge), kgo.MetadataMaxAge(partitionsAge), kgo.RequestTimeoutOverhead(transactionTimeout/3),
 		kgo.TransactionalID(transactionalID), kgo.TransactionTimeout(transactionTimeout),
 		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
-		kgo.ProducerBatchMaxBytes(int32(topic.maxMessageBytes)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
-		kgo.MaxBufferedBytes(max(bufferedBytes, topic.maxMessageBytes)), kgo.MaxBufferedRecords(bufferedRecords),
+		kgo.ProducerBatchMaxBytes(int32(batchBytes)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
+		kgo.MaxBufferedBytes(max(bufferedBytes, batchBytes)), kgo.MaxBufferedRecords(bufferedRecords),
 	)...)
-	if err == nil {
-		_, _, err = w.client.ProducerID(w.ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, _, err = w.client.ProducerID(w.ctx); err != nil {
+		return err
+	}
+	w.deadline.Reset(w.timeout)
+	return w.identify()
 }
 
 func (w *writer) Identity() destination.Identity { return w.identity }
-
-// partitioner hashes keys as Java's producer does, unless a record names its partition. Partitions that were added
-// later get no keys: a key that moved would leave its old rows where neither order nor compaction reaches them.
-func (w *writer) partitioner(topic string) func(*kgo.Record, int) int {
-	java := kgo.StickyKeyPartitioner(nil).ForTopic(topic)
-	return func(record *kgo.Record, partitions int) int {
-		if int32(partitions) > w.partitionCount.Load() {
-			w.partitionCount.Store(int32(partitions))
-		}
-		if record.Partition != byKey {
-			return int(record.Partition)
-		}
-		return java.Partition(record, w.identity.Partitions)
-	}
-}
 
 // OnBrokerConnect is a hook of the client's.
 func (w *writer) OnBrokerConnect(_ kgo.BrokerMetadata, _ time.Duration, _ net.Conn, err error) {
@@ -153,12 +158,22 @@ func (w *writer) withTimeout(work func() error) error {
 	if err := work(); err != nil {
 		w.fail(err)
 	}
+	err := w.failure()
+	switch {
+	case w.transaction == nil:
+	case errors.Is(err, errTimeout):
+		w.part.Pace.TimedOut(w.transaction.bytes)
+	case errors.Is(err, kerr.MessageTooLarge) && w.topicLimit == 0:
+		w.learnFrom(w.transaction.volley)
+	}
+	return err
+}
+
+// failure returns why the writer can only be closed, or nil.
+func (w *writer) failure() error {
 	err := context.Cause(w.ctx)
 	if err == nil {
 		return nil
-	}
-	if errors.Is(err, errTimeout) && w.transaction != nil {
-		w.part.Pace.TimedOut(w.transaction.bytes)
 	}
 	return fmt.Errorf("topic %s at %s: %w", w.topic, strings.Join(w.brokers, ","), err)
 }
@@ -181,20 +196,36 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 
 func (w *writer) write(c *change.Change) error {
 	record, tombstone, err := w.records.ofChange(c)
-	if err != nil {
-		// Putting the row on record is not the brokers' time.
-		w.deadline.Stop()
-		defer w.deadline.Reset(w.timeout)
-		return w.part.Refuse(new(*c), err)
+	switch {
+	case err != nil:
+		return w.refuse(c, err)
+	case tombstone != nil:
+		return w.add(record, tombstone)
 	}
-	err = w.produce(record)
-	if err == nil && tombstone != nil {
-		err = w.produce(tombstone)
+	return w.add(record)
+}
+
+// refuse leaves no transaction open and no deadline running, since putting rows on record may take any time.
+func (w *writer) refuse(c *change.Change, reason error) error {
+	if err := w.commit(); err != nil {
+		return err
 	}
-	if err == nil && w.transaction.bytes >= w.transaction.maxBytes {
-		err = w.commit()
+	w.deadline.Stop()
+	defer w.deadline.Reset(w.timeout)
+	return w.part.Refuse(new(*c), reason)
+}
+
+// add produces records in one transaction, and commits that if it is then full.
+func (w *writer) add(records ...*kgo.Record) error {
+	for _, record := range records {
+		if err := w.produce(record); err != nil {
+			return err
+		}
 	}
-	return err
+	if w.transaction.bytes < w.transaction.maxBytes {
+		return nil
+	}
+	return w.commit()
 }
 
 func (w *writer) produce(record *kgo.Record) error {
@@ -204,55 +235,40 @@ func (w *writer) produce(record *kgo.Record) error {
 		}
 		w.transaction = &transaction{began: time.Now(), maxBytes: w.part.Pace.Size()}
 	}
-	w.transaction.bytes += len(record.Key) + len(record.Value)
+	bytes := len(record.Key) + len(record.Value)
 	for _, header := range record.Headers {
-		w.transaction.bytes += len(header.Key) + len(header.Value)
+		bytes += len(header.Key) + len(header.Value)
 	}
+	if err := w.makeRoom(record, bytes); err != nil {
+		return err
+	}
+	w.transaction.bytes += bytes
 	w.client.Produce(w.ctx, record, w.onResult)
 	return w.ctx.Err()
 }
 
-// broadcast produces a notice to every partition, behind the rows that it covers.
-func (w *writer) broadcast(kind string, notice encoding.Notice) error {
+// addWatermark produces a notice to every partition, behind the rows that it covers.
+func (w *writer) addWatermark() error {
+	notice := w.notice
+	notice.Watermark = w.watermark
 	w.records.setTime(time.Now())
 	for partition := range w.partitionCount.Load() {
-		if err := w.produce(w.records.ofNotice(kind, notice, partition)); err != nil {
+		record, err := w.records.ofNotice(watermarkOp, notice, partition)
+		if err == nil {
+			err = w.add(record)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Clear deletes the keys one by one, for compaction and for readers that know nothing of fairfeed. It also writes
-// a notice, for a reader who holds keys that retention has dropped. Debezium's readers fail on notices, unless they asked for them.
-func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
-	return w.withTimeout(func() error {
-		if err := w.deleteKeys(cleared, beforeTS, false); err != nil || w.encoding.Debezium && !w.watermarks {
-			return err
-		}
-		for _, notice := range w.notice.Clearing(cleared, beforeTS) {
-			if err := w.broadcast("clear", notice); err != nil {
-				return err
-			}
-			if err := w.commit(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// ClearOwn writes no notice, since the deletes say it all.
-func (w *writer) ClearOwn(cleared keys.Share) error {
-	return w.withTimeout(func() error { return w.deleteKeys(cleared, 0, true) })
-}
-
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	return w.withTimeout(func() error {
 		if w.watermarks && checkpoint.Watermark > w.watermark {
-			notice := w.notice
-			notice.Watermark, w.watermark = checkpoint.Watermark, checkpoint.Watermark
-			if err := w.broadcast("watermark", notice); err != nil {
+			w.watermark = checkpoint.Watermark
+			if err := w.addWatermark(); err != nil {
 				return err
 			}
 		}
@@ -268,6 +284,9 @@ func (w *writer) commit() error {
 		return nil
 	}
 	if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
+		return err
+	}
+	if err := w.confirmTopic(); err != nil {
 		return err
 	}
 	if err := w.part.Confirm(w.ctx); err != nil {

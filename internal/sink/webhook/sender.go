@@ -25,6 +25,9 @@ func (s *sender) sendAll(rows []byte) error {
 			continue
 		}
 		err = s.send(b)
+		if _, refused := errors.AsType[refusal](err); refused && b.rows == 1 {
+			err = s.sendWithoutPrevious(rows, err)
+		}
 		answer, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil:
@@ -46,6 +49,19 @@ func (s *sender) sendAll(rows []byte) error {
 		}
 	}
 	return nil
+}
+
+// sendWithoutPrevious tries the first of rows again, in case its previous value was at fault. If it has none, refused stands.
+func (s *sender) sendWithoutPrevious(rows []byte, refused error) error {
+	var c change.Change
+	if change.Next(rows, &c); len(c.PreviousValue) == 0 {
+		return refused
+	}
+	b, err := newBatch(s.notice, s.encoder.WithoutPrevious(), rows, 1, 0)
+	if err != nil {
+		return err
+	}
+	return s.send(b)
 }
 
 // refuseFirst gives up on the first of rows, and returns the others.

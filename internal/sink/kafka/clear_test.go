@@ -1,0 +1,400 @@
+package kafka
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+const debezium = "protocol=debezium&key-format=text&value-format=text"
+
+func prefix(text string) keys.Share {
+	return keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte(text)))}
+}
+
+// begin opens a writer as a new process would, with nothing kept from earlier ones. The subscription's id is 7.
+func (f fixture) begin(params string, epoch uint64, amend ...func(*destination.Part)) *writer {
+	part := sinktest.Part(1)
+	for _, change := range amend {
+		change(&part)
+	}
+	w := sinktest.Open(f, f.sink(params), noEnv, part)
+	w.Begin(epoch)
+	return w.(*writer)
+}
+
+func withID(id uint64) func(*destination.Part) { return func(part *destination.Part) { part.ID = id } }
+
+func following(own, others string) func(*destination.Part) {
+	return func(part *destination.Part) {
+		part.Followed = func(context.Context) (_, _ keys.Set, _ error) { return prefix(own).Ranges, prefix(others).Ranges, nil }
+	}
+}
+
+func (f fixture) client(options ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(f.ListenAddrs()...))...)
+	must(f, err)
+	f.Cleanup(client.Close)
+	return client
+}
+
+// records returns all that is committed, with each partition's in order. No transaction may be open.
+func (f fixture) records() (all []*kgo.Record) {
+	client := f.client(kgo.ConsumeTopics("orders"), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.FetchMaxWait(10*time.Millisecond))
+	starts, startsErr := kadm.NewClient(client).ListStartOffsets(f.Context(), "orders")
+	listed, err := kadm.NewClient(client).ListEndOffsets(f.Context(), "orders")
+	must(f, startsErr, err)
+	ends := listed["orders"]
+	maps.DeleteFunc(ends, func(partition int32, end kadm.ListedOffset) bool {
+		return end.Offset == starts["orders"][partition].Offset
+	})
+	for len(ends) > 0 {
+		for record := range client.PollFetches(f.Context()).RecordsAll() {
+			if !record.Attrs.IsControl() {
+				all = append(all, record)
+			}
+			if record.Offset >= ends[record.Partition].Offset-1 {
+				delete(ends, record.Partition)
+			}
+		}
+	}
+	return all
+}
+
+// expectRows checks the record keys that compaction would leave in any partition, and those that have a row as their highest version.
+func (f fixture) expectRows(want ...string) {
+	f.Helper()
+	type placed struct {
+		partition int32
+		key       string
+	}
+	last, highest := map[placed]bool{}, map[string]headers{}
+	for _, record := range f.records() {
+		if h, key := readHeaders(record), string(record.Key); h.isChange() {
+			last[placed{record.Partition, key}] = record.Value != nil
+			if !h.version.below(highest[key].version) {
+				highest[key] = h
+			}
+		}
+	}
+	var compacted []string
+	for at, live := range last {
+		if live {
+			compacted = append(compacted, at.key)
+		}
+	}
+	maps.DeleteFunc(highest, func(_ string, h headers) bool { return h.op == deleteOp })
+	slices.Sort(compacted)
+	slices.Sort(want)
+	if byVersion := slices.Sorted(maps.Keys(highest)); !slices.Equal(compacted, want) || !slices.Equal(byVersion, want) {
+		f.Errorf("compaction leaves %d rows and versions %d, want %d: %.200s", len(compacted), len(byVersion), len(want), fmt.Sprint(compacted, byVersion, want))
+	}
+}
+
+func (f fixture) ops() (ops []string) {
+	for _, record := range f.records() {
+		ops = append(ops, readHeaders(record).op)
+	}
+	return ops
+}
+
+func (f fixture) expectOps(want ...string) {
+	f.Helper()
+	if got := f.ops(); !slices.Equal(got, want) {
+		f.Errorf("the topic holds %q, want %q", got, want)
+	}
+}
+
+func numbered(format string, count int) (texts []string) {
+	for i := range count {
+		texts = append(texts, fmt.Sprintf(format, i))
+	}
+	return texts
+}
+
+func TestLeftoversAreJudgedByTheirLastRecordHoweverMany(t *testing.T) {
+	for name, diskBytes := range map[string]int64{"on disk": 1 << 30, "with a full disk": 0} {
+		t.Run(name, func(t *testing.T) {
+			f, padding := newFixture(t), strings.Repeat("k", 2000)
+			must(t, deliver(f.begin("compression=none", 8), numbered("m/%d"+padding+"=ours", 6000)...))
+			must(t, deliver(f.begin("compression=none", 9, withID(9)), numbered("m/%d"+padding+"=theirs", 5000)...))
+			disk := scratch.Open(t.TempDir(), diskBytes)
+			must(t, f.begin("", 10, func(part *destination.Part) { part.Disk = disk }).ClearOwn(prefix("m/")))
+			f.expectRows(numbered("m/%d"+padding, 5000)...)
+			if disk.Used() != 0 {
+				t.Errorf("%d bytes are left on disk", disk.Used())
+			}
+		})
+	}
+}
+
+func TestARemovalSparesTheKeysThatAnotherSinkFollows(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 8), "m/ours=1", "m/shared=1"))
+	w := f.begin("", 9, following("a/", "m/s"))
+	must(t, w.Clear(prefix("m/"), 0))
+	f.expectRows("m/shared")
+	for _, record := range f.records()[3:] {
+		notice, _ := w.records.encoder.ReadMessage(record.Value)
+		for _, r := range notice.Clear {
+			if keys.NewRange(r.Start, r.End).Contains("m/shared") {
+				t.Errorf("the notice clears %v", r)
+			}
+		}
+	}
+}
+
+// The subscription with the id 9 is in another cluster, or has lost its sink.
+func TestARemovalDeletesItsPredecessorsRowsAndSparesItsHeirs(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 3, withID(3)), "m/inherited=1"), deliver(f.begin("", 8), "m/own=1", "m/handed=1"))
+	must(t, f.client().ProduceSync(t.Context(), &kgo.Record{
+		Topic: "orders", Key: []byte("m/without id"), Value: []byte("1"), Headers: []kgo.RecordHeader{{Key: opHeader, Value: []byte("put")}},
+	}).FirstErr())
+	must(t, deliver(f.begin("", 10, withID(9)), "m/handed=2"))
+	must(t, f.begin("", 11, following("a/", "z/")).Clear(prefix("m/"), 0))
+	f.expectRows("m/handed")
+	if slices.Contains(f.ops(), clearOp) {
+		t.Error("a notice voids the heir's row")
+	}
+	must(t, f.begin("", 12, following("m/", "z/")).Clear(prefix("m/"), 0))
+	f.expectRows()
+}
+
+func TestAClearDeletesRowsInThePartitionThatHasThem(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 8), numbered("k%d=1", 20)...))
+	_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), 5, "orders")
+	must(t, err)
+	spread := func(part *destination.Part) { part.Identity.Partitions = 5 }
+	must(t, deliver(f.begin("", 9, spread), numbered("k%d=2", 20)...), f.begin("", 10, spread).Clear(prefix("k"), 0))
+	f.expectRows()
+}
+
+func TestASinkThatIsNewToAGrownTopicLeavesKeysWhereTheyAre(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin("", 8), numbered("k%d=1", 100)...))
+	if got := f.begin("", 9).Identity().Partitions; got != 3 {
+		t.Errorf("keys are hashed over %d partitions of 3", got)
+	}
+	_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), 6, "orders")
+	must(t, err)
+	must(t, deliver(f.begin("", 10, withID(10)), numbered("k%d", 100)...))
+	f.expectRows()
+}
+
+// Earlier releases repeated a clear's delete after a put of a higher version.
+func TestAClearDeletesARowThatOutlivedAnOlderDelete(t *testing.T) {
+	f := newFixture(t)
+	w := f.begin(debezium, 8)
+	must(t, w.Write(slices.Values([]change.Change{
+		{Key: []byte("k"), Value: []byte("v"), Op: fairfeedv1.Change_PUT, CommitTS: 50}, {Key: []byte("k"), Op: fairfeedv1.Change_DELETE, CommitTS: 39},
+	})), w.Flush(nowhere))
+	must(t, f.begin(debezium, 9).Clear(prefix("k"), 0))
+	f.expectRows()
+}
+
+func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
+	for _, params := range []string{"", debezium + "&watermarks=true", debezium + "&watermarks=true&schemas=true"} {
+		t.Run(params, func(t *testing.T) {
+			f := newFixture(t)
+			must(t, deliver(f.begin(params, 8), "k1=old", "k2=old"))
+			w := f.begin(params, 9)
+			// The first change is from before the clear, and every try replays it.
+			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2), deliver(w, "z=1", "k1=new"))
+			want := append(f.ops(), "put")
+			w = f.begin(params, 9)
+			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2))
+			f.expectOps(want...)
+		})
+	}
+}
+
+func TestAClearFindsKeysInJSONByTheirOwnBytes(t *testing.T) {
+	const params = "protocol=debezium&key-format=json"
+	f := newFixture(t)
+	must(t, deliver(f.begin(params, 8), `{"t": "gone"}=1`, `{"t": "kept"}=1`))
+	must(t, f.begin(params, 9).Clear(prefix(`{"t": "g`), 0), f.begin(params, 9).ClearOwn(prefix(`{"t":"`)))
+	f.expectRows(`{"key":{"t":"kept"}}`)
+}
+
+func TestAClearDeletesItsOwnRowsOfAnotherShape(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 8), "m/ours=1"), deliver(f.begin("", 9, withID(9)), "m/theirs=1"))
+	must(t, f.begin(debezium, 10).Clear(prefix("m/"), 0))
+	f.expectRows("m/theirs")
+}
+
+func (f fixture) expire() {
+	admin := kadm.NewClient(f.client())
+	_, err := admin.AlterTopicConfigs(f.Context(), []kadm.AlterConfig{{Name: "retention.ms", Value: new("1")}}, "orders")
+	must(f, err)
+	time.Sleep(10 * time.Millisecond)
+	f.ApplyRetention()
+	_, err = admin.AlterTopicConfigs(f.Context(), []kadm.AlterConfig{{Name: "retention.ms", Value: new("-1")}}, "orders")
+	must(f, err)
+}
+
+// Only the settings can be checked, since kfake, unlike Kafka, applies retention to compacted topics too.
+func TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear(t *testing.T) {
+	f, got := newFixture(t), map[string]string{}
+	f.begin(debezium, 8)
+	described, err := kadm.NewClient(f.client()).DescribeTopicConfigs(t.Context(), "orders")
+	must(t, err)
+	for _, config := range described[0].Configs {
+		got[config.Key] = config.MaybeValue()
+	}
+	if got["cleanup.policy"] != "compact" || got["min.compaction.lag.ms"] != got["retention.ms"] {
+		t.Errorf("the topic's settings are %v", got)
+	}
+}
+
+func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 8), "k=1"))
+	f.expire()
+	must(t, f.begin("", 9).ClearOwn(prefix("k")))
+	if got := f.records(); len(got) != 1 || !strings.Contains(string(got[0].Value), `"clear_own":[{"start":"aw=="`) {
+		t.Errorf("the topic holds %q", f.ops())
+	}
+}
+
+func TestAClearOfKeysThatAnExistingTopicHasDropped(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 1, nil), deliver(f.begin(debezium, 8), "k=1"))
+	f.expire()
+	var reported, wrong error
+	must(t, f.begin(debezium, 9, func(part *destination.Part) { part.Report = func(err error) { reported = err } }).Clear(prefix("k"), 0))
+	sinktest.Fails(t, reported, "cleanup.policy=compact")
+	if len(f.records()) == 0 {
+		wrong = errors.New("a reader who has the row is told nothing")
+	}
+	testtool.KnownIssue(t, "retention-hides-cleared-keys", wrong)
+}
+
+func TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 8), "k=1"), f.begin("", 9).Clear(prefix("k"), 0))
+	var fromStart atomic.Bool
+	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.KeepControl()
+		if request.(*kmsg.FetchRequest).Topics[0].Partitions[0].FetchOffset == 0 {
+			fromStart.Store(true)
+		}
+		return nil, nil, false
+	})
+	must(t, f.begin("", 9).Clear(prefix("k"), 0))
+	var wrong error
+	if fromStart.Load() {
+		wrong = errors.New("the topic was read from its start again")
+	}
+	testtool.KnownIssue(t, "clear-starts-over-in-a-new-process", wrong)
+}
+
+func TestNoticesAreCutToTheTopicsLimit(t *testing.T) {
+	f := newFixture(t)
+	var cleared keys.Share
+	for _, text := range numbered("%02d"+strings.Repeat("k", 200), 16) {
+		cleared.Ranges = cleared.Ranges.Union(prefix(text).Ranges)
+	}
+	w := f.begin("max-message-bytes=2048", 8)
+	must(t, w.Clear(cleared, 0))
+	ranges := 0
+	for _, record := range f.records() {
+		notice, _ := w.records.encoder.ReadMessage(record.Value)
+		ranges += len(notice.Clear)
+	}
+	if ranges != 16 {
+		t.Errorf("the notices have %d ranges of 16", ranges)
+	}
+	sinktest.Stops(t, w.Clear(prefix(strings.Repeat("z", 2000)), 0), "raise that limit")
+}
+
+// slowAnswers is a listener whose connections send 400 KB a second each.
+type slowAnswers struct{ net.Listener }
+
+func (l slowAnswers) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowAnswersConn{conn}, err
+}
+
+type slowAnswersConn struct{ net.Conn }
+
+func (c slowAnswersConn) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, 16<<10) {
+		time.Sleep(time.Duration(len(piece)) * time.Second / 400_000)
+		if _, err := c.Conn.Write(piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// The aborted records take twice the timeout to read, and so does the one that follows them.
+func TestAClearGetsPastWhatTakesLongerThanTheTimeoutToRead(t *testing.T) {
+	f := newFixture(t, kfake.ListenFn(func(network, address string) (net.Listener, error) {
+		listener, err := net.Listen(network, address)
+		return slowAnswers{listener}, err
+	}))
+	must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "4000000"}))
+	producer := f.client(kgo.TransactionalID("other"), kgo.ProducerBatchCompression(kgo.NoCompression()))
+	must(t, producer.BeginTransaction())
+	for range 32 {
+		must(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: make([]byte, 100_000)}).FirstErr())
+	}
+	must(t, producer.EndTransaction(t.Context(), kgo.TryAbort), deliver(f.begin("compression=none", 8), "k="+strings.Repeat("x", 3_200_000)))
+	sink := sinktest.Parse(t, Parse, "kafka://"+f.ListenAddrs()[0]+"/orders?write-timeout=4s")
+	w := sinktest.Open(t, sink, noEnv, sinktest.Part(2))
+	w.Begin(9)
+	must(t, w.Clear(prefix("k"), 0))
+}
+
+// It runs alone, to measure the heap.
+func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
+	f := fixture{t, kfake.MustCluster()}
+	defer f.Close()
+	w := f.begin("compression=zstd", 8)
+	must(t, deliver(w, slices.Repeat([]string{"k=" + rand.Text() + strings.Repeat(" ", 100_000)}, 2000)...))
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before, peak, seen := heap(), int64(0), 0
+	must(t, w.withTimeout(func() error {
+		r, err := w.openReader()
+		must(t, err)
+		defer r.close()
+		return r.read(0, new(int64), func(*kgo.Record) {
+			if seen++; seen%500 == 1 {
+				peak = max(peak, heap())
+			}
+		})
+	}))
+	if seen != 2000 || peak-before > 32<<20 {
+		t.Errorf("reading %d rows of 2000 took %d bytes", seen, peak-before)
+	}
+}

@@ -1,0 +1,130 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+func TestARunningWriterCommitsNothingToATopicThatIsMadeAgain(t *testing.T) {
+	for _, release := range []string{"v2.7", "v3.9"} {
+		t.Run(release, func(t *testing.T) {
+			f := newFixture(t, kfake.MaxVersions(kversion.FromString(release)))
+			w := f.begin("", 8)
+			must(t, deliver(w, "k=1"), f.DeleteTopic("orders"), f.CreateTopic("orders", 1, nil))
+			if deliver(w, "k=2") == nil {
+				t.Error("the new topic took a row")
+			}
+			w.Close()
+			must(t, deliver(f.begin("", 9), "k=end"))
+			f.expect("k=end")
+		})
+	}
+}
+
+func TestAHungBrokerInTheURIIsPassedOver(t *testing.T) {
+	f := newFixture(t)
+	hung, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer hung.Close()
+	brokers := []string{hung.Addr().String(), f.ListenAddrs()[0]}
+	for range 2 {
+		slices.Reverse(brokers)
+		sink := sinktest.Parse(t, Parse, "kafka://"+brokers[0]+"/orders").(*kafka)
+		sink.brokers = brokers
+		w := sinktest.Open(t, sink, noEnv, sinktest.Part(1))
+		must(t, sinktest.Check(t, sink, noEnv, sinktest.Source), deliver(w, "k=1"), w.Clear(prefix("k"), 0))
+	}
+}
+
+func TestNoTransactionIsOpenWhileARowIsPutOnRecord(t *testing.T) {
+	f := newFixture(t)
+	var w *writer
+	w = f.begin("value-format=json", 8, func(part *destination.Part) {
+		part.Refuse = func(*change.Change, error) error {
+			if w.transaction != nil {
+				return errors.New("a transaction is open, and may expire meanwhile")
+			}
+			return nil
+		}
+	})
+	must(t, deliver(w, "a=1", "b=not JSON", "c=1"))
+	f.expectRows("a", "c")
+}
+
+func TestALimitThatTheUserMayNotReadIsLearned(t *testing.T) {
+	row := func(key string, size int) string { return key + "=" + strings.Repeat("x", size) }
+	for limit, refused := range map[string][]string{"200000": {"huge", "large"}, "3000000": {"huge"}} {
+		t.Run(limit, func(t *testing.T) {
+			f, part := newFixture(t), sinktest.Part(1)
+			must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": limit}))
+			f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
+			rows := slices.Concat(numbered(row("k%d", 1000), 6000), []string{row("huge", 4_000_000), row("large", 2_000_000)})
+			sink, err := f.sink("compression=none"), errors.New("it has yet to try")
+			var passed func() []string
+			for tries := 0; err != nil && tries < 10; tries++ {
+				passed = sinktest.PassRefused(&part)
+				w := sinktest.Open(t, sink, noEnv, part)
+				err = deliver(w, rows...)
+				w.Close()
+			}
+			must(t, err)
+			if !slices.Equal(passed(), refused) {
+				t.Errorf("%q were refused, want %q", passed(), refused)
+			}
+		})
+	}
+}
+
+func TestARowIsNotRefusedForItsPreviousValue(t *testing.T) {
+	for _, params := range []string{"value-format=json", "protocol=debezium&value-format=json"} {
+		t.Run(params, func(t *testing.T) {
+			f := newFixture(t)
+			w := f.begin(params+"&max-message-bytes=2048", 8, func(part *destination.Part) { part.PreviousValues = true })
+			for _, previous := range []string{"not JSON", strings.Repeat("1", 3000)} {
+				must(t, w.Write(slices.Values([]change.Change{
+					{Key: []byte("mended"), Value: []byte("1"), PreviousValue: []byte(previous), Op: fairfeedv1.Change_PUT},
+					{Key: []byte("deleted"), PreviousValue: []byte(previous), Op: fairfeedv1.Change_DELETE},
+				})), w.Flush(nowhere))
+			}
+			records := f.records()
+			if len(records) < 4 {
+				t.Errorf("the topic holds %q", f.ops())
+			}
+			for _, record := range records {
+				if mark := record.Headers[len(record.Headers)-1].Key; !w.encoding.Debezium && mark != omittedHeader {
+					t.Errorf("the last header of %s is %s", record.Key, mark)
+				}
+			}
+		})
+	}
+}
+
+func TestAWatermarkForManyPartitionsIsCutIntoTransactions(t *testing.T) {
+	f, commits := newFixture(t), 0
+	must(t, f.CreateTopic("orders", 100, nil))
+	w := f.begin("watermarks=true", 8, func(part *destination.Part) {
+		part.Pace.Start(2000, 2000)
+		part.Confirm = func(context.Context) error {
+			commits++
+			return nil
+		}
+	})
+	must(t, w.Flush(destination.Checkpoint{Watermark: 9}))
+	if got := len(f.records()); got != 100 || commits < 8 {
+		t.Errorf("%d partitions of 100 got it, in %d transactions", got, commits)
+	}
+}

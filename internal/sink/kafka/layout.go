@@ -1,0 +1,66 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// convincingKeys is so many that they would not all agree with a wrong number of partitions.
+const convincingKeys = 64
+
+// findSpread returns the number of partitions by which the topic's rows were hashed, for a sink that is new to it. The topic may
+// have grown since, and a key must stay where its rows are. If the rows allow several numbers it takes the highest, and if none, all.
+func (w *writer) findSpread(all int) (int, error) {
+	r, err := w.openReader()
+	if err != nil {
+		return 0, err
+	}
+	defer r.close()
+	var possible []int
+	for count := all; count > 0; count-- {
+		possible = append(possible, count)
+	}
+	java, seen := javaPartitioner(w.topic), map[string]bool{}
+	for partition, next := range r.starts {
+		if len(possible) == 0 || possible[0] == all && len(seen) >= convincingKeys {
+			break
+		}
+		if next == r.ends[partition] {
+			continue
+		}
+		enough := len(seen) + convincingKeys
+		err := r.readSome(int32(partition), &next, func(record *kgo.Record) {
+			if len(seen) < enough && readHeaders(record).isChange() {
+				seen[string(record.Key)] = true
+				possible = slices.DeleteFunc(possible, func(count int) bool { return java.Partition(record, count) != partition })
+			}
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	if len(possible) == 0 {
+		return all, nil
+	}
+	return possible[0], nil
+}
+
+func javaPartitioner(topic string) kgo.TopicPartitioner {
+	return kgo.StickyKeyPartitioner(nil).ForTopic(topic)
+}
+
+// partitioner hashes keys as Java's producer does, unless a record names its partition. Partitions that were added
+// later get no keys: a key that moved would leave its old rows where neither order nor compaction reaches them.
+func (w *writer) partitioner(topic string) func(*kgo.Record, int) int {
+	java := javaPartitioner(topic)
+	return func(record *kgo.Record, partitions int) int {
+		if int32(partitions) > w.partitionCount.Load() {
+			w.partitionCount.Store(int32(partitions))
+		}
+		if record.Partition != byKey {
+			return int(record.Partition)
+		}
+		return java.Partition(record, w.identity.Partitions)
+	}
+}

@@ -1,0 +1,208 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const (
+	fetchBytes    = 2 << 20
+	readCommitted = 1
+	// longestRequest is the most that the client allows. The writer's deadline is the one that counts.
+	longestRequest = 15 * time.Minute
+	// A batch begins with its first offset and the length of the rest.
+	batchLengthAt, batchHeadBytes = 8, 12
+)
+
+// reader reads the topic back, within one call of withTimeout. It makes its own fetches, since the
+// client's consumer unpacks a whole answer at once, and says nothing while it passes aborted records.
+type reader struct {
+	w            *writer
+	client       *kgo.Client
+	decompressor kgo.Decompressor
+	// starts and ends bound each partition's records, as of when the reader was opened.
+	starts, ends []int64
+	leaders      kadm.PartitionDetails
+
+	mu sync.Mutex
+	// deadline is the writer's, and nil once the reader is closed.
+	deadline *time.Timer
+}
+
+func (w *writer) openReader() (_ *reader, err error) {
+	r := &reader{w: w, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline}
+	r.client, err = kgo.NewClient(append(w.connection, kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(r.dial))...)
+	if err != nil {
+		return nil, err
+	}
+	admin := kadm.NewClient(r.client)
+	first, firstErr := admin.ListStartOffsets(w.ctx, w.topic)
+	last, lastErr := admin.ListEndOffsets(w.ctx, w.topic)
+	if err := cmp.Or(firstErr, lastErr, first.Error(), last.Error()); err != nil {
+		r.close()
+		return nil, err
+	}
+	for partition := range int32(len(last[w.topic])) {
+		r.starts, r.ends = append(r.starts, first[w.topic][partition].Offset), append(r.ends, last[w.topic][partition].Offset)
+	}
+	return r, nil
+}
+
+func (r *reader) close() {
+	r.mu.Lock()
+	r.deadline = nil
+	r.mu.Unlock()
+	r.client.Close()
+}
+
+// A broker sends at least a whole batch, however large, so every byte that arrives renews the deadline.
+func (r *reader) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := r.w.dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return watchedConn{conn, r}, nil
+}
+
+type watchedConn struct {
+	net.Conn
+	reader *reader
+}
+
+func (c watchedConn) Read(data []byte) (int, error) {
+	n, err := c.Conn.Read(data)
+	if n > 0 {
+		c.reader.renewDeadline()
+	}
+	return n, err
+}
+
+func (r *reader) renewDeadline() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.deadline != nil {
+		r.deadline.Reset(r.w.timeout)
+	}
+}
+
+// read visits a partition's committed records from next to its end, and moves next along.
+func (r *reader) read(partition int32, next *int64, visit func(*kgo.Record)) error {
+	for advanced := time.Now(); *next < r.ends[partition]; {
+		before := *next
+		err := r.readSome(partition, next, visit)
+		switch {
+		case err != nil && !kerr.IsRetriable(err):
+			return err
+		case *next > before:
+			advanced = time.Now()
+		// The last records may be in another part's transaction, which stays open for a flush interval.
+		case time.Since(advanced) > r.w.timeout+r.w.flushInterval:
+			return cmp.Or(err, fmt.Errorf("a clear is waiting for an open transaction at offset %d of partition %d", *next, partition))
+		case err != nil && !wait.Sleep(r.w.ctx, metadataAge):
+			return err
+		}
+	}
+	return nil
+}
+
+// readSome is read for one fetch. It unpacks one batch at a time.
+func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record)) error {
+	answer, err := r.fetch(partition, *next)
+	if errors.Is(err, kerr.TopicAuthorizationFailed) {
+		return fmt.Errorf("the user must be allowed to read the topic: %w", err)
+	}
+	if err != nil {
+		r.leaders = nil
+		return err
+	}
+	aborted, end := newAborts(answer.AbortedTransactions), r.ends[partition]
+	for rest := answer.RecordBatches; len(rest) >= batchHeadBytes && *next < end; {
+		size := batchHeadBytes + int(binary.BigEndian.Uint32(rest[batchLengthAt:]))
+		if size > len(rest) {
+			break // The broker has cut it off at the fetch's size.
+		}
+		options := kgo.ProcessFetchPartitionOpts{KeepControlRecords: true, Offset: *next}
+		batch, after := kgo.ProcessFetchPartition(options, &kmsg.FetchResponseTopicPartition{RecordBatches: rest[:size]}, r.decompressor, nil)
+		if batch.Err != nil {
+			return batch.Err
+		}
+		for _, record := range batch.Records {
+			if aborted.spares(record) && record.Offset < end {
+				visit(record)
+			}
+		}
+		rest, *next = rest[size:], min(after, end)
+		r.renewDeadline()
+	}
+	return nil
+}
+
+func (r *reader) fetch(partition int32, offset int64) (answer kmsg.FetchResponseTopicPartition, _ error) {
+	w := r.w
+	if r.leaders == nil {
+		detail, _, err := w.describe(w.ctx, r.client)
+		if err != nil {
+			return answer, err
+		}
+		r.leaders = detail.Partitions
+	}
+	leader, known := r.leaders[partition]
+	if !known || leader.Leader < 0 {
+		return answer, kerr.LeaderNotAvailable
+	}
+	wanted := kmsg.NewFetchRequestTopicPartition()
+	wanted.Partition, wanted.FetchOffset, wanted.PartitionMaxBytes = partition, offset, fetchBytes
+	request := kmsg.NewPtrFetchRequest()
+	request.IsolationLevel, request.MinBytes, request.MaxBytes, request.MaxWaitMillis = readCommitted, 1, math.MaxInt32, int32(metadataAge.Milliseconds())
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: w.topic, TopicID: w.topicID, Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
+	response, err := request.RequestWith(w.ctx, r.client.Broker(int(leader.Leader)))
+	if err != nil {
+		return answer, err
+	}
+	// A broker that throttles its client answers with no partition.
+	for _, topic := range response.Topics {
+		for _, answer = range topic.Partitions {
+			return answer, kerr.ErrorForCode(answer.ErrorCode)
+		}
+	}
+	return answer, kerr.ErrorForCode(response.ErrorCode)
+}
+
+// aborts has, for each producer, the first offsets of its aborted transactions whose ends are still to come, in order.
+type aborts map[int64][]int64
+
+func newAborts(transactions []kmsg.FetchResponseTopicPartitionAbortedTransaction) aborts {
+	a := aborts{}
+	for _, transaction := range transactions {
+		a[transaction.ProducerID] = append(a[transaction.ProducerID], transaction.FirstOffset)
+	}
+	for _, offsets := range a {
+		slices.Sort(offsets)
+	}
+	return a
+}
+
+// spares is shown every record in order, and reports whether it is committed data.
+func (a aborts) spares(record *kgo.Record) bool {
+	pending := a[record.ProducerID]
+	inAborted := record.Attrs.IsTransactional() && len(pending) > 0 && pending[0] <= record.Offset
+	if inAborted && record.Attrs.IsControl() {
+		a[record.ProducerID] = pending[1:]
+	}
+	return !inAborted && !record.Attrs.IsControl()
+}

@@ -1,0 +1,63 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+)
+
+func TestATallyGivesWholeHistoriesWhateverRoomItHas(t *testing.T) {
+	type noted struct {
+		key string
+		history
+	}
+	random, want := rand.New(rand.NewPCG(1, 2)), map[string]history{}
+	var records []noted
+	for range 6000 {
+		n := nature(random.IntN(16))
+		r := noted{fmt.Sprint("k", random.IntN(2000)), history{n, n, version{random.Uint64N(3), random.Uint64N(9)}, fmt.Sprint(random.IntN(3))}}
+		records, want[r.key] = append(records, r), want[r.key].then(r.history)
+	}
+	for _, room := range []struct {
+		memory int
+		disk   int64
+	}{{1 << 20, 0}, {8 << 10, 0}, {8 << 10, 20 << 10}, {8 << 10, 1 << 20}, {500, 1 << 20}} {
+		disk, got, passes := scratch.Open(t.TempDir(), room.disk), map[string]history{}, 0
+		for wanted, done := allHashes, false; !done; passes++ {
+			tally := newTally(wanted, room.memory, newSpill(t.Context(), disk))
+			for _, r := range records {
+				tally.add(r.key, r.history)
+			}
+			must(t, tally.each(func(group map[string]history) error {
+				if len(group)*entryBytes > room.memory {
+					t.Fatalf("%+v: %d histories are in memory", room, len(group))
+				}
+				maps.Copy(got, group)
+				return nil
+			}))
+			tally.spill.close()
+			wanted.from, done = tally.to+1, tally.to == allHashes.to
+		}
+		if !maps.Equal(got, want) || disk.Used() != 0 || room.disk == 1<<20 && passes != 1 {
+			t.Errorf("%+v: %d histories of %d in %d passes, and %d bytes left on disk", room, len(got), len(want), passes, disk.Used())
+		}
+	}
+}
+
+func TestASpillEndsWithItsPart(t *testing.T) {
+	disk := scratch.Open(t.TempDir(), 1<<20)
+	ctx, end := context.WithCancel(t.Context())
+	s := newSpill(ctx, disk)
+	must(t, s.write(map[string]history{"k": {}}))
+	for end(); !s.isLost(); {
+		time.Sleep(time.Millisecond)
+	}
+	if disk.Used() != 0 {
+		t.Errorf("%d bytes are left on disk", disk.Used())
+	}
+}

@@ -1,0 +1,15 @@
+# After a topic's retention, a Debezium sink's clear deleted nothing and said nothing
+
+**Found by** an independent model-run test of the Kafka sink.
+
+**How it showed** Retention dropped a topic's 100 rows, and 50 were then dropped from the store and scanned again. A reader kept all 100.
+
+**Cause** A clear knows only the keys that the topic still has. The notice covers the others, but Debezium's readers get none, and nor did leftover keys.
+
+**Fix** A topic that the sink creates for Debezium is compacted, and keeps every record for as long as the brokers' retention would have. Leftover keys get a `clear_own` notice if the topic has dropped records.
+
+**Open** A topic that exists already with `cleanup.policy=delete`, and has no notices. Once retention and the store have both dropped a key, nobody knows it. The part's last error now says so, with the remedy.
+Stopping the sink would bring no key back, and would stop streams of events that keep no copy. A second, compacted topic of keys would work from then on, but needs rights that users have not given.
+kfake applies retention to compacted topics too, so the first reproduction still shows there. Kafka does not, but the fix has not been run against it.
+
+**Test** `TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear`, `TestLeftoversThatRetentionHasDroppedGetANotice`, and `TestAClearOfKeysThatAnExistingTopicHasDropped`, which is expected to fail.
