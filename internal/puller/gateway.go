@@ -42,12 +42,14 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	relay, leave := g.cluster.local.Relay(ctx, plan.Reader)
 	defer leave()
+	cluster := g.cluster
+	cluster.relay = relay
 	forward := func(event *fairfeedv1.SubscribeResponse) error {
 		return relay.Send(func() error { return stream.Send(event) })
 	}
 	run := func(send lease.Send) error {
 		return merge.Follow(ctx, merge.Config{
-			Plan: plan, Ranges: g.shareRanges, Cluster: g.cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Event: send,
+			Plan: plan, Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Event: send,
 			Changes: func(encoded []byte) error { return send(merge.ChangesEvent(encoded)) },
 		}, request, g.consumers.Open)
 	}
@@ -77,13 +79,14 @@ func (g *gateway) shareRanges(plan *pullerv1.Plan) keys.Set {
 type gatewayCluster struct {
 	self    string
 	local   *leg.Service
+	relay   *leg.Relay
 	remote  merge.Remote
 	sockets *headroom.Sockets
 }
 
 func (c gatewayCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
 	if puller == c.self {
-		return c.local.Serve(ctx, request, deliver)
+		return c.relay.Serve(ctx, request, deliver)
 	}
 	// A local leg guards the consumer's connection itself.
 	guard := c.sockets.Guard(ctx)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -364,5 +365,42 @@ func TestALegUsesItsTurnAtTheDiskThoughItsConsumerHasStopped(t *testing.T) {
 			t.Errorf("a turn that came after a minute was used after %v, and the leg waits for %q: %v", time.Since(began), r.report().WaitingFor, err)
 		}
 		time.Sleep(10 * time.Minute)
+	})
+}
+
+// Nothing counts a message that a leg has handed to a merge which is busy with another.
+func TestAStalledMergeIsHandedOnePageByAllItsLegs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		relay, leave := service.Relay(t.Context(), new(pullerv1.Reader))
+		defer leave()
+		pool := service.config.Backfill
+		pool.Gate, pool.Store = headroom.NewGate(1e15, 1<<20), largeStore{pool.Store.(storeOf), map[string]int{"a": 2 << 20}}
+		var handed atomic.Int32
+		var legs sync.WaitGroup
+		released := make(chan struct{})
+		for range 8 {
+			r := newRecorder(t, new(catalog.Subscription), new(pullerv1.ReadRequest))
+			r.service, r.pageTurn, r.out.send = service, relay.pageTurn, func(message *pullerv1.ReadResponse) error {
+				if len(message.Changes) > 0 {
+					handed.Add(1)
+				}
+				if handed.Load() > 0 {
+					<-released
+				}
+				return nil
+			}
+			legs.Go(func() {
+				if err := r.scan(t.Context(), subscribed, now); err != nil || r.report().SnapshotRows != uint64(len(subscribedLetters)) {
+					t.Errorf("a leg sent %d rows: %v", r.report().SnapshotRows, err)
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		if handed.Load() != 1 {
+			t.Errorf("the merge was handed %d messages of pages", handed.Load())
+		}
+		close(released)
+		legs.Wait()
 	})
 }

@@ -45,6 +45,10 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request, shown *atomic
 	}
 	l.recalled.Store(true)
 	// Any other error that came at that moment comes again.
+	if err := l.takePageTurn(ctx); err != nil {
+		return err
+	}
+	l.pageTurn.end()
 	if _, _, err := await(ctx, l, l.out.free); err != nil {
 		return err
 	}
@@ -81,15 +85,14 @@ func jobError(err error) error {
 // sendPaged is send for a message of pages. It returns as soon as ctx ends, so that its caller can drop
 // the other pages. A message that is on its way by then goes on, and is counted if it arrives.
 func (l *leg) sendPaged(ctx context.Context, message *pullerv1.ReadResponse) error {
-	if err := l.awaitUnpaused(ctx); err != nil {
-		return err
-	}
 	rows := message.Rows
 	l.dropOtherParts(message)
-	select {
-	case <-l.out.free:
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
+	if err := l.takePageTurn(ctx); err != nil {
+		return err
+	}
+	if err := l.lockOutUnpaused(ctx); err != nil {
+		l.pageTurn.end()
+		return err
 	}
 	outcome := make(chan error, 1)
 	go l.transmitPagedAndUnlock(message, rows, outcome)
@@ -101,8 +104,21 @@ func (l *leg) sendPaged(ctx context.Context, message *pullerv1.ReadResponse) err
 	}
 }
 
+func (l *leg) lockOutUnpaused(ctx context.Context) error {
+	if err := l.awaitUnpaused(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-l.out.free:
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
 // transmitPagedAndUnlock keeps no hold on message once it has passed it on, since a connection makes its own copy before it blocks.
 func (l *leg) transmitPagedAndUnlock(message *pullerv1.ReadResponse, rows uint32, outcome chan<- error) {
+	defer l.pageTurn.end()
 	defer l.unlockOut()
 	pages, snapshot := message.Pages, message.Snapshot
 	err := l.transmitLocked(message)
@@ -110,4 +126,29 @@ func (l *leg) transmitPagedAndUnlock(message *pullerv1.ReadResponse, rows uint32
 		l.noteScannedLocked(pages, rows)
 	}
 	outcome <- err
+}
+
+// pageTurn lets one of a stream's legs at a time hand pages to a merge in this process. The port counts only the message that
+// the merge is sending, so the other legs must keep theirs where they can be taken back. It is nil for a leg over gRPC.
+type pageTurn chan struct{}
+
+func newPageTurn() pageTurn {
+	turn := make(pageTurn, 1)
+	turn.end()
+	return turn
+}
+
+func (t pageTurn) end() {
+	if t != nil {
+		t <- struct{}{}
+	}
+}
+
+func (l *leg) takePageTurn(ctx context.Context) error {
+	if l.pageTurn == nil {
+		return nil
+	}
+	defer l.status.awaitConsumer()()
+	_, _, err := await(ctx, l, l.pageTurn)
+	return err
 }

@@ -17,13 +17,20 @@ type Relay struct {
 	guard   *headroom.Guard
 	port    *budget.Waits
 	status  legStatus
+	// pageTurn is shared by the stream's legs on this puller.
+	pageTurn pageTurn
 }
 
 // Relay lists the stream of the gRPC call that ctx belongs to, until leave is called.
 func (s *Service) Relay(ctx context.Context, reader *pullerv1.Reader) (_ *Relay, leave func()) {
-	r := &Relay{service: s, reader: reader, guard: s.config.Sockets.Guard(ctx), port: budget.WaitsOf(ctx)}
+	r := &Relay{service: s, reader: reader, guard: s.config.Sockets.Guard(ctx), port: budget.WaitsOf(ctx), pageTurn: newPageTurn()}
 	_, leave = s.enrol(reader.Name, r)
 	return r, leave
+}
+
+// Serve is Service.Serve for one of the stream's own legs.
+func (r *Relay) Serve(ctx context.Context, request *pullerv1.ReadRequest, send func(*pullerv1.ReadResponse) error) error {
+	return r.service.serve(ctx, request, send, func(l *leg) { l.pageTurn = r.pageTurn })
 }
 
 // Send makes one send to the consumer.

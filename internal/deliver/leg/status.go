@@ -44,7 +44,7 @@ type legStatus struct {
 	hindered   time.Duration
 	// sendingSince is zero between sends.
 	sendingSince, lastSlowSend time.Time
-	// windowFullSince is zero unless a rolling snapshot waits for its reader to take more.
+	// windowFullSince is zero unless pages wait for the reader to take earlier ones.
 	windowFullSince time.Time
 	// consumerWait is how long the snapshot has waited for sends that are over.
 	consumerWait time.Duration
@@ -80,7 +80,7 @@ func (s *legStatus) repairing() (over func()) {
 	}
 }
 
-// awaitConsumer notes that the snapshot's window is full, until over is called.
+// awaitConsumer notes that pages wait for the reader to take earlier ones, until over is called.
 func (s *legStatus) awaitConsumer() (over func()) {
 	s.update(func() { s.windowFullSince = time.Now() })
 	return func() { s.update(func() { s.endWaitLocked(&s.windowFullSince) }) }
