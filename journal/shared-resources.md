@@ -50,6 +50,7 @@ A wait at the send gate is no reason for a recall: that is the puller's own orde
 
 - **Taking memory back was not enough.** In the seeded test, a few slow consumers with rows larger than the gate had it in turn, a second each. They were the oldest, so a healthy snapshot got three rows in 150 s. Recalled legs now share a lane, which takes turns with the others.
 - **One message for each leg was too many.** The port counts only what a merge is sending, and a stalled plain consumer had eight more waiting. Thirty of them, with rows of 1 MB, took a puller of 256 MiB to 356. The legs of a merge in the puller now take turns, so that the others' pages stay where they can be taken back.
+- **A job that had ended still pointed to its last batch,** and its leg kept the job for its status. Every account said that the memory was free; only a heap profile did not.
 - **The window counted a message before it was sent.** A recall between the two would have left it full for ever. It now counts at the send.
 - **A rate limit would never have let a recalled leg send,** since each new page booked anew at the back of the line. The booking now outlasts the page.
 

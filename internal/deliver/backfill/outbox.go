@@ -132,4 +132,5 @@ func (o *outbox) close() {
 		o.status.forget(o.remove(len(o.reads) - 1))
 	}
 	o.chargeBatch(-o.batchBytes)
+	o.batch = nil
 }

@@ -2,11 +2,14 @@ package backfill
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
@@ -60,4 +63,18 @@ func TestAStalledReceiversPagesAreGivenUpAndNotReadAgainMeanwhile(t *testing.T) 
 	if reads != 1 || !othersServed {
 		t.Errorf("its shard was read %d times, and other work was served: %t", reads, othersServed)
 	}
+}
+
+// A leg keeps its last job for its status, also while its consumer stands still.
+func TestAJobThatHasEndedKeepsNoPageAlive(t *testing.T) {
+	run(t, newWideStore(minPageBytes), func(f *fixture) {
+		job, stop := f.start(snapshot(keys.Everything))
+		page := weak.Make(&(<-job.Pages())[0].Changes[0])
+		stop()
+		runtime.GC()
+		if page.Value() != nil {
+			t.Error("the batch is still in memory")
+		}
+		runtime.KeepAlive(job)
+	})
 }
