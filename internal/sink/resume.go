@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -18,8 +19,14 @@ import (
 // checkIdentity fails unless a writer has found the destination that the earlier ones wrote to.
 // The failure is retried, because a missing mount or a wrong name in DNS can be mended.
 func checkIdentity(known, found destination.Identity) error {
-	if known == found || known == (destination.Identity{}) {
+	if known == (destination.Identity{}) {
 		return nil
+	}
+	if known.Mark = cmp.Or(known.Mark, found.Mark); known == found {
+		return nil
+	}
+	if known.Place == found.Place && known.Mark != found.Mark {
+		found.Place = "another of that name"
 	}
 	if known.Place == found.Place {
 		return fmt.Errorf("the sink began with %+v, and now finds %+v", known, found)

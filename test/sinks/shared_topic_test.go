@@ -1,7 +1,13 @@
 package sinks
 
 import (
+	"errors"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kversion"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 func startTopics(t *testing.T) (*rig, *brokers) {
@@ -47,4 +53,27 @@ func TestAReturnToATopicInAnotherShapeIsRefused(t *testing.T) {
 	r.fails("could not tell them", "subscription", "update", "shop", "--sink", kafka.uri("first", quickFiles+"&value-format=base64"))
 	r.run("subscription", "update", "shop", "--sink", kafka.uri("first", quickFiles))
 	r.awaitDelivery("shop")
+}
+
+func TestATopicWithNoIDThatIsMadeAgainIsFilledByAnUpdate(t *testing.T) {
+	t.Parallel()
+	if !have(t, "kcat") {
+		t.Skip("kcat is not installed")
+	}
+	r, cluster := startQuietRig(t), kfake.MustCluster(kfake.MaxVersions(kversion.FromString("v2.7")))
+	t.Cleanup(cluster.Close)
+	kafka := &brokers{child: &child{}, debezium: map[string]bool{}}
+	kafka.address = cluster.ListenAddrs()[0]
+	uri := kafka.uri("shop", quickFiles+"&watermarks=true")
+	r.put("shop/1", "v")
+	r.create("shop", uri)
+	r.awaitDelivery("shop")
+	check(errors.Join(cluster.DeleteTopic("shop"), cluster.CreateTopic("shop", partitions, nil)))
+	r.awaitReason("shop", fairfeedv1.Subscription_RUNNING, "finds another of that name")
+	if got := kafka.deliveries("shop"); len(got) > 0 {
+		t.Errorf("the new topic has %v", got)
+	}
+	r.run("subscription", "update", "shop", "--sink", uri)
+	r.awaitDelivery("shop")
+	expectCopy(t, kafka, "shop", table{"shop/1": "v"})
 }

@@ -2483,7 +2483,9 @@ type SinkIdentity struct {
 	Place string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
 	Shape string                 `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
 	// The number of a topic's partitions by which keys are hashed.
-	Partitions    uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// Tells apart topics of one place, where brokers give them no ids. Empty if that is not known.
+	Mark          string `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2537,6 +2539,13 @@ func (x *SinkIdentity) GetPartitions() uint32 {
 		return x.Partitions
 	}
 	return 0
+}
+
+func (x *SinkIdentity) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 // One change in place, as it concerns the positions from before it.
@@ -4554,13 +4563,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x02ts\x18\x04 \x01(\x04R\x02ts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"Z\n" +
+	"generation\"n\n" +
 	"\fSinkIdentity\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\tR\x05shape\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x01(\rR\n" +
-	"partitions\"\xe4\x02\n" +
+	"partitions\x12\x12\n" +
+	"\x04mark\x18\n" +
+	" \x01(\tR\x04mark\"\xe4\x02\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +

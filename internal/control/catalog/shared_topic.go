@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -34,10 +37,22 @@ func (c *Catalog) Uncleared(sub *Subscription) keys.Set {
 	return cleared.Subtract(sub.Ranges)
 }
 
+// IsAt reports whether known, which may be nil, is the identity of the destination that has place and mark.
+func IsAt(known *fairfeedv1.SinkIdentity, place, mark string) bool {
+	return known != nil && known.Place == place && (known.Mark == "" || mark == "" || known.Mark == mark)
+}
+
+// withMark gives an identity a mark, unless it has one.
+func withMark(known *fairfeedv1.SinkIdentity, mark string) *fairfeedv1.SinkIdentity {
+	known = proto.CloneOf(known)
+	known.Mark = cmp.Or(known.Mark, mark)
+	return known
+}
+
 // LeftTopic returns the identity that a topic had when s's sink left it, or nil.
-func (s *Subscription) LeftTopic(place string) *fairfeedv1.SinkIdentity {
+func (s *Subscription) LeftTopic(place, mark string) *fairfeedv1.SinkIdentity {
 	for _, left := range s.head.LeftTopics {
-		if left.Place == place {
+		if IsAt(left, place, mark) {
 			return left
 		}
 	}

@@ -60,7 +60,10 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.
 func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.SinkIdentity, check func(*Subscription) error) (*Subscription, error) {
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
-		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place), found)
+		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place, found.Mark), found)
+		if IsAt(head.SinkIdentity, found.Place, found.Mark) {
+			head.SinkIdentity = withMark(head.SinkIdentity, found.Mark)
+		}
 		return check(sub)
 	})
 }

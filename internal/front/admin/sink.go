@@ -102,8 +102,8 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 		return err
 	}
 	known := sub.SinkIdentity()
-	samePlace := known != nil && known.Place == found.Place
-	written := sub.LeftTopic(found.Place)
+	samePlace := catalog.IsAt(known, found.Place, found.Mark)
+	written := sub.LeftTopic(found.Place, found.Mark)
 	if samePlace {
 		written = known
 	}

@@ -10,6 +10,8 @@ type Identity struct {
 	Shape string
 	// Partitions is the number of partitions by which keys are hashed. It stays the same when the place gains more.
 	Partitions int
+	// Mark tells apart topics of one Place, where brokers give them no ids. It is empty until it is known.
+	Mark string
 }
 
 // Finding is what a check learns of a destination.

@@ -128,3 +128,18 @@ func TestAWatermarkForManyPartitionsIsCutIntoTransactions(t *testing.T) {
 		t.Errorf("%d partitions of 100 got it, in %d transactions", got, commits)
 	}
 }
+
+func TestATopicWithNoIDKeepsItsMarkWhenItsRecordsExpire(t *testing.T) {
+	f := newFixture(t, kfake.MaxVersions(kversion.FromString("v2.7")))
+	must(t, sinktest.Check(t, f.sink(""), noEnv, sinktest.Source))
+	w := f.begin("", 8)
+	known := w.Identity()
+	f.expire()
+	must(t, deliver(w, "k=1"))
+	if found := f.begin("", 8, func(part *destination.Part) { part.Identity = known }).Identity(); known.Mark == "" || found != known {
+		t.Errorf("%+v became %+v", known, found)
+	}
+	if found, err := f.sink("").Check(t.Context(), noEnv, sinktest.Source); err != nil || found.Mark != "" {
+		t.Errorf("a check finds %+v, %v", found, err)
+	}
+}

@@ -36,7 +36,7 @@ func (w *writer) identify() (err error) {
 	}
 	if !w.hasID() {
 		w.foundMark, err = w.readMark()
-		w.mark = w.markAfter("")
+		w.identity.Mark = w.markAfter(known.Mark)
 	}
 	return err
 }
@@ -50,17 +50,17 @@ func (w *writer) markAfter(known string) string {
 }
 
 // confirmTopic fails unless the open transaction's records are in the topic that the writer
-// was opened at. Before Kafka 4.1, a broker takes them for whichever topic has the name.
+// was opened at. Older brokers take them for whichever topic has the name.
 func (w *writer) confirmTopic() (err error) {
 	if !w.hasID() {
 		if w.foundMark, err = w.readMark(); err != nil {
 			return err
 		}
-		found := w.markAfter(w.mark)
-		if found != cmp.Or(w.mark, found) {
+		found := w.markAfter(w.identity.Mark)
+		if found != cmp.Or(w.identity.Mark, found) {
 			return errMadeAgain
 		}
-		w.mark = found
+		w.identity.Mark = found
 		return nil
 	}
 	// A broker that has just taken a record is up, and knows of the topic that took it.

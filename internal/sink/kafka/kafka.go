@@ -112,7 +112,11 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 		return destination.Finding{}, err
 	}
 	defer w.Close()
-	return destination.Finding{Identity: w.identity}, w.withTimeout(func() error {
+	found := destination.Finding{Identity: w.identity}
+	if found.Mark = w.foundMark; found.Mark == markExpired {
+		found.Mark = "" // It could follow any mark.
+	}
+	return found, w.withTimeout(func() error {
 		w.records.setTime(time.Now())
 		probe, _ := w.records.ofNotice("check", w.notice, 0)
 		probe.Value = nil // A reader who does see aborted records skips a tombstone.

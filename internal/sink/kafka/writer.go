@@ -43,12 +43,12 @@ type writer struct {
 	description
 	part     destination.Part
 	identity destination.Identity
-	// If the topic has no id, mark is the one that it must have, and foundMark the latest that was read.
-	mark, foundMark string
-	dial            dialFunc
-	connection      []kgo.Opt
-	client          *kgo.Client
-	records         *recordMaker
+	// foundMark is the latest that was read, if the topic has no id.
+	foundMark  string
+	dial       dialFunc
+	connection []kgo.Opt
+	client     *kgo.Client
+	records    *recordMaker
 	// notice says whom the notices are from.
 	notice encoding.Notice
 

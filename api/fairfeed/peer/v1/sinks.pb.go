@@ -94,7 +94,9 @@ type CheckSinkResponse struct {
 	// Whether it holds checkpoints of the subscription.
 	Delivered bool `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The epoch of the newest of them, or 0 if that is not known.
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Tells apart topics of one place, where brokers give them no ids. Empty if that is not known.
+	Mark          string `protobuf:"bytes,16,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *CheckSinkResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *CheckSinkResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
@@ -172,13 +181,14 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x10CheckSinkRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12'\n" +
-	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\"\x8d\x01\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\"\xa1\x01\n" +
 	"\x11CheckSinkResponse\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x03 \x01(\tR\x05shape\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x01(\bR\tdelivered\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch2]\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04mark\x18\x10 \x01(\tR\x04mark2]\n" +
 	"\x05Sinks\x12T\n" +
 	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
