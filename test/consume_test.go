@@ -150,3 +150,19 @@ func TestRowFromTheOfficialClientArrivesThroughGrpcurl(t *testing.T) {
 	stream.await(`"key": "` + encode("plain/key") + `"`)
 	stream.await(`"value": "` + encode("hello") + `"`)
 }
+
+func TestRowsThatAPipeStillHoldsAreNotAcknowledged(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put piped/1 a; fairfeed subscription create piped --prefix piped/`)
+	sh.ok(`fairfeed consume piped --ack | sleep 4`)
+	sh.equals(`fairfeed consume piped --ack --until now | cut -f4`, "piped/1")
+}
+
+func TestAFullDiskLeavesOnlyWholeLines(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`for i in 1 2 3; do put torn/$i "$(printf %0400d $i)"; done; fairfeed subscription create torn --prefix torn/`)
+	const consume = `fairfeed consume torn --ack --until now --json --encoding text >> rows`
+	sh.fails(`ulimit -f 1; `+consume, "file too large")
+	sh.ok(consume)
+	sh.equals(`jq -r .key rows | sort -u`, "torn/1", "torn/2", "torn/3")
+}

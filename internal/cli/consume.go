@@ -150,7 +150,7 @@ func (c *consumer) print(ctx context.Context) error {
 			return err
 		}
 		c.handle(event)
-		if err := c.write(event); err != nil {
+		if err := c.write(ctx, event); err != nil {
 			return err
 		}
 		c.reached = c.until.set && event.Watermark >= c.until.ts
@@ -159,14 +159,14 @@ func (c *consumer) print(ctx context.Context) error {
 }
 
 // write passes on what has been printed for event, and acknowledges a checkpoint.
-func (c *consumer) write(event client.Event) error {
+func (c *consumer) write(ctx context.Context, event client.Event) error {
 	switch {
 	case event.Kind == client.Rows:
 		return c.printer.Send()
 	case event.Kind != client.Checkpoint || !c.ack:
 		return c.printer.Flush()
 	}
-	if err := c.printer.Sync(); err != nil {
+	if err := c.printer.Sync(ctx); err != nil {
 		return err
 	}
 	c.stream.Ack(event.Position)
@@ -178,7 +178,7 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 	switch event.Kind {
 	case client.Opened:
 		// What is held is above the last checkpoint, so it comes again if its keys are still followed.
-		*c.oldest = oldestRows{released: c.oldest.released}
+		*c.oldest = oldestRows{released: c.oldest.released, floor: event.TS}
 		return event, nil
 	case client.Rows:
 		c.oldest.hold(event.Changes(), c.rowsLeft)

@@ -24,6 +24,8 @@ type oldestRows struct {
 	released bool
 	// finished is the end of the snapshot, until the snapshot's rows are released.
 	finished client.Event
+	// floor is the timestamp of the last position. An acknowledgement below it would be ignored.
+	floor uint64
 }
 
 // unprinted summarizes rows that were received but not printed.
@@ -108,9 +110,12 @@ func (o *oldestRows) narrow(checkpoint client.Event) (client.Event, error) {
 	owed := o.dropped.plus(o.held)
 	reader, at, err := position.Decode(checkpoint.Position)
 	if err != nil || owed.from == 0 {
+		o.floor = checkpoint.TS
 		return checkpoint, err
 	}
-	at.TS, at.Unscanned = min(at.TS, owed.from-1), at.Unscanned.Union(owed.unscanned)
+	// Only a rolling snapshot's row can be from below the floor, and it is enough that its key is unscanned again.
+	at.TS, at.Unscanned = max(min(at.TS, owed.from-1), o.floor), at.Unscanned.Union(owed.unscanned)
+	o.floor = at.TS
 	if at.TS < checkpoint.TS || len(at.Unscanned) > 0 {
 		checkpoint.TS, checkpoint.Watermark = at.TS, 0
 	}

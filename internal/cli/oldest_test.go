@@ -73,3 +73,19 @@ func narrowed(t *rapid.T, b *oldestRows, ts uint64) position.Position {
 	}
 	return at
 }
+
+// The cluster ignores a position that is older than one of the same session.
+func TestALateRowOfARollingSnapshotTakesNoPositionBack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var b oldestRows
+		first := narrowed(t, &b, 20)
+		pageTS := rapid.Uint64Range(10, 30).Draw(t, "page")
+		b.hold(slices.Values([]client.Change{
+			{Key: []byte("a"), Op: client.Snapshot, CommitTS: pageTS}, {Key: []byte("b"), Op: client.Snapshot, CommitTS: pageTS},
+		}), 1)
+		b.release(30, 1)
+		if last := narrowed(t, &b, 30); last.TS < first.TS || last.Unscanned.Contains("a") || !last.Unscanned.Contains("b") {
+			t.Fatalf("%+v follows %+v", last, first)
+		}
+	})
+}

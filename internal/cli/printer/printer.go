@@ -3,6 +3,7 @@
 package printer
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -42,7 +43,7 @@ func New(out io.Writer, format Format) *Printer {
 	if format.JSON && format.Encoding.inJSON != nil {
 		format.Encoding.append = format.Encoding.inJSON
 	}
-	return &Printer{out: out, format: format}
+	return &Printer{out: byKind(out), format: format}
 }
 
 // Change prints a row.
@@ -120,21 +121,44 @@ func (p *Printer) Flush() error {
 	return p.err
 }
 
-// Sync is Flush, and if the output is a file, also waits until the disk has it.
-func (p *Printer) Sync() error {
-	file, ok := p.out.(syncer)
-	if err := p.Flush(); err != nil || !ok {
+// Sync is Flush, and also waits until the disk has a file's lines, or the next program has read a pipe's.
+func (p *Printer) Sync(ctx context.Context) error {
+	if err := p.Flush(); err != nil {
 		return err
 	}
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return err
+	switch out := p.out.(type) {
+	case lineFile:
+		return out.Sync()
+	case pipe:
+		return awaitDrained(ctx, int(out.Fd()))
 	}
-	return file.Sync()
+	return nil
 }
 
-type syncer interface {
+// file is what is used of an os.File.
+type file interface {
+	io.WriteSeeker
 	Stat() (fs.FileInfo, error)
 	Sync() error
+	Truncate(size int64) error
+	Fd() uintptr
+}
+
+type pipe struct{ file }
+
+// byKind returns out as a lineFile or a pipe, if it is one.
+func byKind(out io.Writer) io.Writer {
+	f, ok := out.(file)
+	if !ok {
+		return out
+	}
+	switch info, err := f.Stat(); {
+	case err != nil || info.Mode().IsRegular():
+		return lineFile{f}
+	case info.Mode().Type() == fs.ModeNamedPipe:
+		return pipe{f}
+	}
+	return out
 }
 
 func (p *Printer) begin(kind string, ts uint64) {
