@@ -96,7 +96,9 @@ func (a *anyPuller) try(call func(grpc.ClientConnInterface) error) error {
 }
 
 func (a *anyPuller) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	return a.try(func(conn grpc.ClientConnInterface) error { return conn.Invoke(ctx, method, request, reply, options...) })
+	return sendAtCurrentEpoch(request, func(request any) error {
+		return a.try(func(conn grpc.ClientConnInterface) error { return conn.Invoke(ctx, method, request, reply, options...) })
+	})
 }
 
 func (a *anyPuller) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (stream grpc.ClientStream, err error) {

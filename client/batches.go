@@ -41,7 +41,11 @@ func NewDisk(dir string, limitBytes int64) *Disk { return scratch.Open(dir, limi
 // Batches regroups a stream by commit time. It belongs to one goroutine.
 type Batches struct {
 	next func(context.Context) (Event, error)
-	held held
+	// stream is nil unless it has a lease.
+	stream *Stream
+	held   held
+	// position is that of the last batch to have one, or else the one that the stream was given.
+	position []byte
 	// handed is the batch that Next returned last. Its changes are dropped at the next call.
 	handed *Batch
 	// preface collects the Clear and Reassigned events that belong to the next batch.
@@ -53,10 +57,13 @@ type Batches struct {
 }
 
 // Batch is what one position covers beyond the last. Store both in one transaction, and resume
-// from the stored position: each change is then applied once, and no transaction in part.
+// with Options.Load: each change is then applied once, and no transaction in part.
 type Batch struct {
 	// Position is nil only with BatchOptions.Split.
 	Position []byte
+	// After is the position that it follows. Commit only if that is still the stored one: a
+	// consumer that froze in mid-transaction may wake after its successor has begun.
+	After []byte
 	// TS is the highest commit timestamp that this batch and the earlier ones cover.
 	TS uint64
 	// Watermark, unless 0, equals TS, and says that a copy is now exactly the store as of then.
@@ -70,10 +77,18 @@ type Batch struct {
 
 	// chunks is nil once the batch has expired.
 	chunks *[]*chunk
+	guard  *batchGuard
 }
 
 // Batches takes over the reading of s, whose Next must not be called again. Close the result.
-func (s *Stream) Batches(options BatchOptions) *Batches { return newBatches(s.Next, options) }
+func (s *Stream) Batches(options BatchOptions) *Batches {
+	b := newBatches(s.Next, options)
+	b.position = s.given
+	if s.lease != nil {
+		b.stream = s
+	}
+	return b
+}
 
 func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
 	if options.Disk == nil {
@@ -112,7 +127,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			err := b.held.add(event)
 			if b.maySplit && errors.Is(err, scratch.ErrFull) {
 				b.splitTS = max(b.splitTS, b.held.newest())
-				return b.hand(Event{TS: b.splitTS, Epoch: event.Epoch}), nil
+				return b.hand(ctx, Event{TS: b.splitTS, Epoch: event.Epoch})
 			}
 			b.err = err
 		case Rewind:
@@ -120,7 +135,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		case Checkpoint:
 			if event.TS >= b.splitTS {
 				b.splitTS = 0
-				return b.hand(event), nil
+				return b.hand(ctx, event)
 			}
 		}
 	}
@@ -128,12 +143,22 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 }
 
 // hand returns the batch that ends at a checkpoint.
-func (b *Batches) hand(checkpoint Event) *Batch {
+func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 	batch := b.preface
+	if b.stream != nil {
+		if b.err = b.stream.checkGiven(); b.err != nil {
+			return nil, b.err
+		}
+		batch.guard = &batchGuard{stream: b.stream, abandoned: ctx.Err}
+	}
+	batch.After = b.position
+	if checkpoint.Position != nil {
+		b.position = checkpoint.Position
+	}
 	batch.Position, batch.TS, batch.Watermark, batch.Epoch = checkpoint.Position, checkpoint.TS, checkpoint.Watermark, checkpoint.Epoch
 	batch.chunks = &b.held.chunks
 	b.handed, b.preface = &batch, Batch{}
-	return b.handed
+	return b.handed, nil
 }
 
 // Close frees the changes that are waiting. It leaves the stream open.
@@ -147,12 +172,16 @@ func (b *Batches) Close() {
 
 // Changes yields the changes and snapshot rows up to TS that no earlier batch had,
 // each key's in commit order. It ends with an error if the disk fails, or after the next call of Next.
+//
+// It ends with ABORTED once a successor has taken over: roll back then. While the stream's lease
+// has only lapsed it waits, for a few seconds or for as long as the context given to Next lasts.
 func (b *Batch) Changes() iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		if b.chunks == nil {
 			yield(Change{}, errExpired)
 			return
 		}
+		some := false
 		for _, chunk := range *b.chunks {
 			if !chunk.hasAnyThrough(b.TS) {
 				continue
@@ -163,10 +192,20 @@ func (b *Batch) Changes() iter.Seq2[Change, error] {
 				return
 			}
 			for c := range change.All(encoded) {
-				if chunk.belongs(&c, b.TS) && !yield(c, nil) {
+				if !chunk.belongs(&c, b.TS) {
+					continue
+				}
+				if err := b.guard.await(); err != nil {
+					yield(Change{}, err)
+					return
+				}
+				if some = true; !yield(c, nil) {
 					return
 				}
 			}
+		}
+		if some {
+			b.guard.taken(b.Position)
 		}
 	}
 }

@@ -21,6 +21,8 @@ const (
 	renewInterval = time.Second
 	// renewPatience is how long a puller has to answer. It leaves time to turn to another before the leases lapse.
 	renewPatience = 2 * time.Second
+	// farewellPatience is how long a release waits for a puller to hear of it. If none does, the successor waits for the lease to lapse.
+	farewellPatience = 500 * time.Millisecond
 )
 
 var errNoLease = status.Error(codes.Unavailable, "the puller grants no leases")
@@ -56,11 +58,15 @@ type leaseHolder struct {
 	leases map[uint64]*lease
 	// unsent is the leases that were taken or released since the last request.
 	unsent []uint64
+	// handed is what the released among them have to tell their successors.
+	handed map[uint64]*pullerv1.Handed
+	// told is closed once a puller has answered the next request, or the call has ended. It is nil between calls.
+	told chan struct{}
 }
 
 func newLeaseHolder(pullers *anyPuller, pool *peers.Pool) *leaseHolder {
 	ctx, stop := context.WithCancel(context.Background())
-	h := &leaseHolder{pullers: pullers, pool: pool, changed: wait.NewSignal(), stop: stop, done: make(chan struct{}), leases: map[uint64]*lease{}}
+	h := &leaseHolder{pullers: pullers, pool: pool, changed: wait.NewSignal(), stop: stop, done: make(chan struct{}), leases: map[uint64]*lease{}, handed: map[uint64]*pullerv1.Handed{}}
 	go h.run(ctx)
 	return h
 }
@@ -81,14 +87,25 @@ func (h *leaseHolder) take(reader *pullerv1.Reader, end context.CancelCauseFunc)
 	return l
 }
 
-func (h *leaseHolder) release(l *lease) {
+// release waits for a puller to hear of it, since the program may exit next.
+func (h *leaseHolder) release(l *lease, handed *pullerv1.Handed) {
 	h.mu.Lock()
-	defer h.mu.Unlock()
+	var told chan struct{}
 	if h.leases[l.id] != nil {
 		l.lapses.Store(0)
 		delete(h.leases, l.id)
-		h.unsent = append(h.unsent, l.id)
+		h.unsent, told = append(h.unsent, l.id), h.told
+		if handed != nil && told != nil {
+			h.handed[l.id] = handed
+		}
 		h.changed.Raise()
+	}
+	h.mu.Unlock()
+	if told != nil {
+		select {
+		case <-told:
+		case <-time.After(farewellPatience):
+		}
 	}
 }
 
@@ -135,12 +152,14 @@ func (h *leaseHolder) each(do func(*lease)) {
 // holdAt keeps the leases at one puller, until it fails or there are none.
 func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	ctx, cancel := context.WithCancel(ctx)
-	// The puller takes the end of the call for a release, so the leases are void first.
+	// The leases are void before the call ends, which may release them.
+	void := func() { h.each(func(l *lease) { l.lapses.Store(0) }) }
 	hangUp := func() {
-		h.each(func(l *lease) { l.lapses.Store(0) })
+		void()
 		cancel()
 	}
 	defer hangUp()
+	defer h.endCall()
 	silence := time.AfterFunc(renewPatience, hangUp)
 	defer silence.Stop()
 	stream, err := pullerv1.NewLeasesClient(h.pool.Conn(address)).Hold(ctx)
@@ -165,15 +184,22 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	renewals := time.NewTicker(renewInterval)
 	defer renewals.Stop()
 	for renew := false; ; {
-		request, due := h.nextRequest(renew)
+		request, due, answered := h.nextRequest(renew)
 		if request == nil {
 			return nil
 		}
 		sent := time.Since(origin)
 		_ = stream.Send(request) // Recv gives the reason.
 		answer, open := <-answers
+		answered()
 		if !open {
 			return broken
+		}
+		if answer.ValidMs == 0 {
+			// A puller that is stopping waits for its leases, so they are given up.
+			void()
+			_ = stream.CloseSend()
+			<-answers
 		}
 		if !silence.Stop() || answer.ValidMs == 0 {
 			return errNoLease
@@ -191,14 +217,24 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	}
 }
 
-// nextRequest also returns the leases that its answer is about. It returns nil if there are no leases.
-func (h *leaseHolder) nextRequest(renew bool) (*pullerv1.HoldRequest, map[uint64]*lease) {
+func (h *leaseHolder) endCall() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.told != nil {
+		close(h.told)
+	}
+	h.told = nil
+	clear(h.handed)
+}
+
+// nextRequest also returns the leases that its answer is about, and what to call when that has come. It returns nil if there are no leases.
+func (h *leaseHolder) nextRequest(renew bool) (_ *pullerv1.HoldRequest, due map[uint64]*lease, answered func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.leases)+len(h.unsent) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
-	request, due := &pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{}, Renew: renew}, map[uint64]*lease{}
+	request, due := &pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{}, Renew: renew, Handed: h.handed}, map[uint64]*lease{}
 	for _, id := range h.unsent {
 		if l := h.leases[id]; l != nil {
 			request.Take[id], due[id] = l.reader, l
@@ -206,11 +242,16 @@ func (h *leaseHolder) nextRequest(renew bool) (*pullerv1.HoldRequest, map[uint64
 			request.Release = append(request.Release, id)
 		}
 	}
-	h.unsent = nil
+	told := h.told
+	h.unsent, h.handed, h.told = nil, map[uint64]*pullerv1.Handed{}, make(chan struct{})
 	if renew {
 		due = maps.Clone(h.leases)
 	}
-	return request, due
+	return request, due, func() {
+		if told != nil {
+			close(told)
+		}
+	}
 }
 
 func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, displaced []uint64) {
@@ -232,19 +273,20 @@ func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, displac
 }
 
 // awaitTurn returns once no earlier consumer can be handling the plan's rows. A puller says when that is.
-// If none answers, it waits until any earlier lease must have lapsed.
-func (c *Client) awaitTurn(ctx context.Context, plan *pullerv1.Plan) {
+// If none answers, it waits until any earlier lease must have lapsed. It returns how far the last one said that it came.
+func (c *Client) awaitTurn(ctx context.Context, plan *pullerv1.Plan) *pullerv1.Handed {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(plan.TurnWaitMs)*time.Millisecond)
 	defer cancel()
 	for ctx.Err() == nil {
 		address, _ := c.conn.pick()
 		// The renewals move on from a puller that has frozen, and this follows them.
 		try, cancel := context.WithTimeout(ctx, renewPatience)
-		_, err := pullerv1.NewLeasesClient(c.conn.pool.Conn(address)).AwaitTurn(try, plan.Reader)
+		turn, err := pullerv1.NewLeasesClient(c.conn.pool.Conn(address)).AwaitTurn(try, plan.Reader)
 		cancel()
 		if err == nil {
-			return
+			return turn.Handed
 		}
 		wait.Sleep(ctx, retryDelay)
 	}
+	return nil
 }

@@ -5,6 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -99,9 +103,14 @@ func (s *Stream) ended(err error) error {
 }
 
 func (s *Stream) release() {
-	if s.lease != nil {
-		s.leases.release(s.lease)
+	if s.lease == nil {
+		return
 	}
+	var handed *pullerv1.Handed
+	if status.Code(context.Cause(s.life)) == codes.Aborted {
+		handed = s.handed.Load()
+	}
+	s.leases.release(s.lease, handed)
 }
 
 // handout guards the rows of the latest event. A slow consumer may still be going through them when its lease lapses.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -39,6 +40,9 @@ type Options struct {
 	// LastWatermark is the highest that this consumer has ever received. Without
 	// it, watermarks are withheld until the stream reaches the present.
 	LastWatermark uint64
+	// Load, if set, reads those two from where the consumer stores them. Subscribe calls it again once the consumer
+	// that it displaces has stopped, and waits for that, since that one may store another position until then.
+	Load func(context.Context) (position []byte, lastWatermark uint64, err error)
 	// Peek reads without taking over from the current consumer, and cannot acknowledge.
 	Peek bool
 	// Gateway reads through one of Config.Addrs, for when the other pullers are out of reach.
@@ -71,6 +75,12 @@ type Stream struct {
 	leases *leaseHolder
 	// turn is closed once no predecessor can be handling rows.
 	turn chan struct{}
+	// predecessor is set before turn is closed, and handed by Batches. Each is how far a consumer has taken changes, if it has.
+	predecessor *pullerv1.Handed
+	handed      atomic.Pointer[pullerv1.Handed]
+	// given is the position that the caller gave, and unchecked says that it was read before the takeover.
+	given     []byte
+	unchecked bool
 	// Next owns these: the rows that it returned last, and an event that waits for the lease.
 	latest  *handout
 	pending *Event
@@ -79,6 +89,13 @@ type Stream struct {
 // Subscribe opens a stream, retrying while the cluster is unavailable and ctx
 // lasts. The stream outlives ctx, and reads in the background until it is closed.
 func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
+	if options.Load != nil {
+		return c.subscribeInTurn(ctx, name, options)
+	}
+	return c.subscribe(ctx, name, options)
+}
+
+func (c *Client) subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
 	request := &fairfeedv1.SubscribeRequest{
 		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
 		UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
@@ -88,6 +105,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 		return nil, err
 	}
 	s := c.newStream(ctx, request, plan)
+	s.given, s.unchecked = options.Position, options.Load == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)
 		if options.Gateway {
@@ -114,7 +132,7 @@ func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeReq
 	if !request.Peek {
 		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, cancel), make(chan struct{})
 		s.workers.Go(func() {
-			c.awaitTurn(life, plan)
+			s.predecessor = c.awaitTurn(life, plan)
 			if life.Err() == nil {
 				close(s.turn)
 			}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 )
 
@@ -129,4 +130,23 @@ func TestPythonConsumerResumesFromItsAcknowledgement(t *testing.T) {
 	}
 	sh.ok(`fairfeed subscription delete python --force`)
 	second.fails("NOT_FOUND")
+}
+
+func TestReplicaLoadsEveryRowAgainOnceItsHistoryIsGone(t *testing.T) {
+	l := newLab(t, "store.history_retention_s=1")
+	sh := l.shell(t)
+	// A cluster of its own, whose log is empty when it starts again.
+	etcd := catalogtest.Etcd(t).Endpoints()[0]
+	serve := func() (*job, string) {
+		return startServer(sh, `fairfeed serve --listen 127.0.0.1:0 --pd `+l.pd+` --etcd `+etcd+` --hold-ttl 5s --data-dir data`)
+	}
+	puller, server := serve()
+	replica := func() string { return `replica -server ` + server + ` -subscription gone -file replica.db -print` }
+	sh.ok(`put gone/ann 70; fairfeed subscription create gone --prefix gone/ --server ` + server)
+	sh.equals(replica(), `"gone/ann" "70"`)
+	sh.ok(`put gone/ann 100; until fairfeed subscription describe gone --json --server ` + server + ` | grep -q FAILED; do sleep 0.5; done`)
+	puller.Terminate()
+	puller.wait()
+	_, server = serve()
+	sh.equals(replica(), `"gone/ann" "100"`)
 }

@@ -6,6 +6,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -51,10 +52,36 @@ func replicate(ctx context.Context, name, file string, once bool) error {
 	}
 	defer api.Close()
 
-	stream, err := resume(ctx, api, name, db)
+	// A file with no position needs every row, whatever was acknowledged before.
+	position, _, err := load(db)
 	if err != nil {
 		return err
 	}
+	for reload := position == nil; ; reload = true {
+		if reload {
+			if _, err := api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: name, Snapshot: true}); err != nil {
+				return err
+			}
+			if err := db.Update(empty); err != nil {
+				return err
+			}
+		}
+		stream, err := api.Subscribe(ctx, name, client.Options{Load: func(context.Context) ([]byte, uint64, error) { return load(db) }})
+		// From Subscribe, ABORTED follows a seek or an import. Later it may mean that another consumer has taken over.
+		void := status.Code(err) == codes.Aborted
+		if err == nil {
+			err = follow(ctx, api, name, stream, db, once)
+		}
+		// OUT_OF_RANGE says that the store has forgotten the changes since the position. It may come at any time.
+		if !void && status.Code(err) != codes.OutOfRange {
+			return err
+		}
+		log.Printf("loading every row again: %s", status.Convert(err).Message())
+	}
+}
+
+// follow saves the stream's batches, and closes it.
+func follow(ctx context.Context, api *client.Client, name string, stream *client.Stream, db *bbolt.DB, once bool) error {
 	defer stream.Close()
 	sub, err := api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, WithoutKeys: true})
 	if err != nil {
@@ -79,30 +106,6 @@ func replicate(ctx context.Context, name, file string, once bool) error {
 	}
 }
 
-// resume goes on from the file's position. If the file has none, or one that is of no
-// more use, it empties the file and asks for every row, whatever was acknowledged before.
-func resume(ctx context.Context, api *client.Client, name string, db *bbolt.DB) (*client.Stream, error) {
-	saved, err := load(db)
-	if err != nil {
-		return nil, err
-	}
-	if saved.Position != nil {
-		stream, err := api.Subscribe(ctx, name, saved)
-		// ABORTED follows a seek or an import, and OUT_OF_RANGE says that the store has forgotten the changes since.
-		if code := status.Code(err); code != codes.Aborted && code != codes.OutOfRange {
-			return stream, err
-		}
-		log.Printf("loading every row again: %s", status.Convert(err).Message())
-	}
-	if _, err := api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: name, Snapshot: true}); err != nil {
-		return nil, err
-	}
-	if err := db.Update(empty); err != nil {
-		return nil, err
-	}
-	return api.Subscribe(ctx, name, client.Options{})
-}
-
 func empty(tx *bbolt.Tx) error {
 	for _, bucket := range [][]byte{rowsBucket, progressBucket} {
 		if err := tx.DeleteBucket(bucket); err != nil {
@@ -123,7 +126,7 @@ func printRows(tx *bbolt.Tx) error {
 }
 
 // load returns where the file left off.
-func load(db *bbolt.DB) (saved client.Options, _ error) {
+func load(db *bbolt.DB) (position []byte, watermark uint64, _ error) {
 	err := db.Update(func(tx *bbolt.Tx) error {
 		if _, err := tx.CreateBucketIfNotExists(rowsBucket); err != nil {
 			return err
@@ -132,16 +135,20 @@ func load(db *bbolt.DB) (saved client.Options, _ error) {
 		if err != nil {
 			return err
 		}
-		saved.Position = slices.Clone(progress.Get(positionKey))
-		saved.LastWatermark, _ = binary.Uvarint(progress.Get(watermarkKey))
+		position = slices.Clone(progress.Get(positionKey))
+		watermark, _ = binary.Uvarint(progress.Get(watermarkKey))
 		return nil
 	})
-	return saved, err
+	return position, watermark, err
 }
 
 // save applies a batch and records its position, all or nothing.
 func save(tx *bbolt.Tx, batch *client.Batch) error {
 	rows, progress := tx.Bucket(rowsBucket), tx.Bucket(progressBucket)
+	// In a database that several processes can write, this stops one that was frozen while another took over.
+	if !bytes.Equal(progress.Get(positionKey), batch.After) {
+		return errors.New("another program has saved a position meanwhile")
+	}
 	for _, keys := range batch.Clear {
 		if err := clearRows(rows, keys); err != nil {
 			return err

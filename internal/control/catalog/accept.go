@@ -110,6 +110,10 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
+	if err := checkEpoch(ctx, previous); err != nil {
+		c.abandon(ctx, a)
+		return nil, err
+	}
 	acceptTS := a.head.AcceptTs
 	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))

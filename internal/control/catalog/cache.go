@@ -220,6 +220,7 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	next := &entry{sub: sub, progress: startOf(sub)}
 	if e != nil {
 		c.removeLocked(e)
+		sub.inheritTakeovers(e.sub)
 		if e.sub.sameAcceptance(sub) {
 			next.progress = e.progress
 		}

@@ -171,6 +171,9 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
+		if err := checkEpoch(ctx, sub); err != nil {
+			return err
+		}
 		if sub.numberedInTickOf(now) { // a successor of that name would number its sessions alike
 			wait.Sleep(ctx, watchPoll)
 			continue

@@ -48,6 +48,8 @@ type Subscription struct {
 	shape    *shape
 	revision int64
 	outdated chan struct{}
+	// takeovers is empty unless the cache had an earlier revision.
+	takeovers []Takeover
 }
 
 // Part is one consumer's share of a subscription.

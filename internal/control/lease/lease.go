@@ -14,6 +14,8 @@ package lease
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,7 +61,8 @@ type Service struct {
 
 	mu struct {
 		sync.Mutex
-		leases map[string]map[*lease]struct{} // by subscription
+		leases     map[string]map[*lease]struct{} // by subscription
+		departures map[seat]*departure
 		knowledge
 		// Until formerLeasesLapse, those of an earlier process at this address may be in use.
 		formerLeasesLapse time.Time
@@ -82,19 +85,37 @@ func New(config Config) *Service {
 	s := &Service{config: config, registry: newRegistry(config.Etcd, config.Self, config.grace)}
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
+	s.mu.departures = map[seat]*departure{}
 	s.mu.knowledge = newKnowledge()
 	return s
 }
 
-// Hold serves one Go client. A client that dies closes its connection, and so gives up its leases.
+// Hold serves one Go client. Only the client's word ends a lease early. A broken call may
+// be the work of a proxy, and leave the client handing out rows for as long as it was told to.
 func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 	held := map[uint64]*lease{}
-	defer func() {
-		// A client that has only lost its connection needs a moment to notice, and to finish its row.
-		for _, l := range held {
-			s.leave(l, partingTime)
+	err := s.hold(stream, held)
+	givenUp := errors.Is(err, io.EOF)
+	for _, l := range held {
+		after := partingTime // for the row in hand
+		if !givenUp {
+			after = s.timeLeft(l)
 		}
-	}()
+		s.leave(l, after, nil)
+	}
+	if givenUp {
+		return nil
+	}
+	return err
+}
+
+func (s *Service) timeLeft(l *lease) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Until(l.lapses)
+}
+
+func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
@@ -109,7 +130,7 @@ func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 		}
 		for _, id := range request.Release {
 			if l := held[id]; l != nil {
-				s.leave(l, 0)
+				s.leave(l, 0, request.Handed[id])
 				delete(held, id)
 			}
 		}
@@ -134,7 +155,8 @@ func (s *Service) take(reader *pullerv1.Reader, lapses time.Time) *lease {
 }
 
 // leave releases l after a while.
-func (s *Service) leave(l *lease, after time.Duration) {
+func (s *Service) leave(l *lease, after time.Duration, handed *pullerv1.Handed) {
+	s.noteDeparture(l.reader, handed)
 	close(l.left)
 	time.AfterFunc(after, func() { s.release(l) })
 }
@@ -154,7 +176,6 @@ func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.draining || !s.inTouchLocked() {
-		// Ending the call would release leases that the client may still rely on.
 		return &pullerv1.HoldResponse{}
 	}
 	lapses := s.lapsesLocked()
@@ -200,7 +221,9 @@ func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
 	leases, witnessID := s.inTheWay(request)
-	return &pullerv1.VacateResponse{Occupied: !awaitEnd(ctx, leases), WitnessId: int64(witnessID)}, nil
+	occupied := !awaitEnd(ctx, leases)
+	left := s.lastDeparture(request)
+	return &pullerv1.VacateResponse{Occupied: occupied, WitnessId: int64(witnessID), LeftSession: left.session, Handed: left.handed}, nil
 }
 
 // Drain sends the Go clients to other pullers, and waits until they have gone. No
@@ -260,7 +283,11 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, wit
 			if l.lapses.IsZero() {
 				l.lapses = time.Now().Add(s.config.term)
 			}
-			leases = append(leases, *l)
+			if request.Current { // One that has disconnected only delays the turn.
+				leases = append(leases, lease{lapses: l.lapses, released: l.left})
+			} else {
+				leases = append(leases, *l)
+			}
 		case request.Current && sameSubscription && l.reader.GetPart() == request.Part:
 			leases = append(leases, lease{released: l.left})
 		}

@@ -155,7 +155,7 @@ func (w *world) wantWaiting(turn <-chan struct{}) {
 func TestSuccessorWaitsUntilEveryPredecessorHasStopped(t *testing.T) {
 	for name, stop := range map[string]func(*holder){
 		"release": func(h *holder) { h.ask(&pullerv1.HoldRequest{Release: []uint64{1}}) },
-		"crash":   func(h *holder) { h.crash() },
+		"close":   func(h *holder) { _ = h.stream.CloseSend() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, time.Hour, forever)
@@ -390,7 +390,7 @@ func TestDrainWaitsForTheClientsToLeave(t *testing.T) {
 		time.Sleep(5 * time.Millisecond)
 	}
 	w.wantWaiting(drained)
-	h.crash()
+	_ = h.stream.CloseSend()
 	<-drained
 }
 
@@ -459,4 +459,80 @@ func TestDeletingAndCreatingAgainFencesTheOldConsumer(t *testing.T) {
 	old.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
 	<-first
 	<-second
+}
+
+// A proxy may have broken the call, and left the client none the wiser.
+func TestABrokenCallKeepsItsLeasesUntilTheyLapse(t *testing.T) {
+	w := newWorld(t, 2*time.Second, forever)
+	old := w.takeOver(0)
+	w.round(w.a)
+	asked := time.Now()
+	h, answer := w.hold(w.a, old)
+	h.crash()
+	<-w.awaitTurn(w.takeOver(0))
+	if left := time.Until(asked.Add(time.Duration(answer.ValidMs) * time.Millisecond)); left > 0 {
+		t.Errorf("the predecessor's lease has %s left", left)
+	}
+}
+
+func TestACrashedPredecessorIsNotTakenForConnected(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	h, _ := w.hold(w.b, w.takeOver(0))
+	h.crash()
+	h, _ = w.hold(w.b, w.takeOver(0))
+	h.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
+	for w.a.Connected(t.Context(), w.a.catalog.Cached("orders"), 0) {
+		t.Log("the crash has not been noticed yet")
+	}
+}
+
+func TestAConsumerThatHasYetToTakeItsLeaseCountsAsConnected(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	reader := w.takeOver(0)
+	// The lease is taken as the second round of questions begins.
+	rounds := 0
+	w.a.config.Peers = func() []string {
+		if rounds++; rounds == 2 {
+			w.hold(w.b, reader)
+		}
+		return w.a.members
+	}
+	sub := w.a.catalog.Cached("orders")
+	if !w.a.Connected(t.Context(), sub, 0) && time.Since(sub.Learned) < arrivalTime {
+		t.Error("it would have been displaced")
+	}
+}
+
+func TestOtherPartsTakeoversDoNotProlongTheWaitForASilentPuller(t *testing.T) {
+	w := newWorld(t, 400*time.Millisecond, forever)
+	w.separate(w.a, w.b)
+	w.takeOver(0)
+	reader := w.takeOver(0)
+	time.Sleep(w.term)
+	w.takeOver(1)
+	if takeover := w.a.catalog.Cached("orders").TakeoverOf(0); time.Since(takeover.Learned) < w.term {
+		t.Errorf("part 0 waits from %v", takeover.Learned)
+	}
+	if wait := w.a.TurnWait(reader); wait > w.grace-w.term {
+		t.Errorf("part 0 may wait for %s", wait)
+	}
+	<-w.awaitTurn(reader)
+}
+
+func TestASuccessorHearsHowFarItsOwnPredecessorCame(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	turnOf := func(reader *pullerv1.Reader) *pullerv1.Handed {
+		return catalogtest.Must(w.a.AwaitTurn(t.Context(), reader)).Handed
+	}
+	first, _ := w.hold(w.b, w.takeOver(0))
+	reader := w.takeOver(0)
+	second, _ := w.hold(w.a, reader)
+	first.ask(&pullerv1.HoldRequest{Release: []uint64{1}, Handed: map[uint64]*pullerv1.Handed{1: {Ts: 42}}})
+	if handed := turnOf(reader); handed.GetTs() != 42 {
+		t.Errorf("the second consumer heard %v", handed)
+	}
+	second.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
+	if handed := turnOf(w.takeOver(0)); handed != nil {
+		t.Errorf("the third consumer heard %v", handed)
+	}
 }

@@ -40,7 +40,7 @@ func (s *Service) AwaitHeard(ctx context.Context, sub *catalog.Subscription) err
 	for awaited := "etcd"; ; {
 		// A puller that is listed later reads the catalog first.
 		if grantors, err := s.registry.list(ctx); err == nil {
-			pullers := slices.DeleteFunc(unsettled(grantors, sub), hasHeard)
+			pullers := slices.DeleteFunc(unsettled(grantors, sub.Revision()), hasHeard)
 			var group sync.WaitGroup
 			for _, address := range pullers {
 				group.Go(func() {

@@ -33,9 +33,9 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 	})
 	// A displaced consumer that is still connected has rows in its buffers, and will not say when it is done with them.
 	if status.Code(err) == codes.Aborted && wait.Sleep(ctx, partingTime) {
-		s.leave(l, s.config.term)
+		s.leave(l, s.config.term, nil)
 	} else {
-		s.leave(l, 0)
+		s.leave(l, 0, nil)
 	}
 	return err
 }

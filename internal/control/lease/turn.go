@@ -14,8 +14,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
-// partingTime is how long news that a consumer has left may take to arrive.
-const partingTime = 250 * time.Millisecond
+const (
+	// partingTime is how long news that a consumer has left may take to arrive.
+	partingTime = 250 * time.Millisecond
+	// arrivalTime is how long a consumer that has taken over may need to take its lease.
+	arrivalTime = 2 * time.Second
+)
 
 // TurnWait returns the longest for which an earlier consumer may still handle reader's rows.
 func (s *Service) TurnWait(reader *pullerv1.Reader) time.Duration {
@@ -28,10 +32,11 @@ func (s *Service) TurnWait(reader *pullerv1.Reader) time.Duration {
 	case sub.IsFirstSession(reader.Session) && sub.ID == reader.SubscriptionId:
 		return 0
 	}
-	if grantors, known := s.grantorsSince(sub.Learned); known && len(unsettled(grantors, sub)) == 0 {
+	takeover := sub.TakeoverOf(reader.Part)
+	if grantors, known := s.grantorsSince(takeover.Learned); known && len(unsettled(grantors, takeover.Revision)) == 0 {
 		return 0
 	}
-	return max(time.Until(sub.Learned.Add(s.config.grace)), 0)
+	return max(time.Until(takeover.Learned.Add(s.config.grace)), 0)
 }
 
 func (s *Service) grantorsSince(t time.Time) (_ map[string]grantor, known bool) {
@@ -40,10 +45,10 @@ func (s *Service) grantorsSince(t time.Time) (_ map[string]grantor, known bool) 
 	return s.mu.grantors, s.mu.listedAt.After(t)
 }
 
-// unsettled returns the addresses of the grantors that may have leases which sub's takeovers displaced.
-func unsettled(grantors map[string]grantor, sub *catalog.Subscription) (addresses []string) {
+// unsettled returns the addresses of the grantors that may have leases which the takeovers up to revision displaced.
+func unsettled(grantors map[string]grantor, revision int64) (addresses []string) {
 	for address, g := range grantors {
-		if g.Settled < sub.Revision() {
+		if g.Settled < revision {
 			addresses = append(addresses, address)
 		}
 	}
@@ -61,33 +66,38 @@ func (s *Service) AwaitTurn(ctx context.Context, reader *pullerv1.Reader) (*pull
 	}
 	waiting, cancel := context.WithTimeout(ctx, s.TurnWait(reader))
 	defer cancel()
-	for waiting.Err() == nil && !s.vacated(waiting, sub, reader.Part) {
-		wait.Sleep(waiting, partingTime)
+	response := new(pullerv1.AwaitTurnResponse)
+	for ; waiting.Err() == nil; wait.Sleep(waiting, partingTime) {
+		if answers, over := s.vacated(waiting, sub, reader.Part); over {
+			response.Handed = latestDeparture(answers).handed
+			break
+		}
 	}
-	return &pullerv1.AwaitTurnResponse{}, status.FromContextError(ctx.Err()).Err()
+	return response, status.FromContextError(ctx.Err()).Err()
 }
 
 // vacated asks the grantors once, and reports whether the leases that a part's last takeover displaced are over.
-func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
-	grantors, known := s.grantorsSince(sub.Learned)
+func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part uint32) (map[string]*pullerv1.VacateResponse, bool) {
+	takeover := sub.TakeoverOf(part)
+	grantors, known := s.grantorsSince(takeover.Learned)
 	if !known { // A puller that joins them later knows of the takeover.
 		listing, cancel := context.WithTimeout(ctx, s.period())
 		defer cancel()
 		var err error
 		grantors, err = s.registry.list(listing)
 		if err != nil {
-			return false
+			return nil, false
 		}
 	}
-	lapsed := sub.Learned.Add(s.config.term)
+	lapsed := takeover.Learned.Add(s.config.term)
 	answers := s.vacateAll(ctx, slices.Collect(maps.Keys(grantors)), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part}, max(time.Until(lapsed), 0))
-	for _, address := range unsettled(grantors, sub) {
+	for _, address := range unsettled(grantors, takeover.Revision) {
 		answer := answers[address]
 		if answer.GetOccupied() || answer == nil && (time.Now().Before(lapsed) || !witnessed(grantors[address], answers)) {
-			return false
+			return nil, false
 		}
 	}
-	return true
+	return answers, true
 }
 
 // witnessed reports whether one of those that answered would have told g of the takeover, had g gone on granting.
@@ -100,10 +110,19 @@ func witnessed(g grantor, answers map[string]*pullerv1.VacateResponse) bool {
 	return false
 }
 
-// Connected reports whether any member that answers has a consumer of that part.
+// Connected reports whether any member that answers has a consumer of that part. It waits for one that has only just taken over.
 func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
-	answers := s.vacateAll(ctx, append(s.config.Peers(), s.config.Self), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
-	return slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetOccupied)
+	session, arrives := sub.Parts[part].Session, sub.TakeoverOf(part).Learned.Add(arrivalTime)
+	for {
+		answers := s.vacateAll(ctx, append(s.config.Peers(), s.config.Self), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
+		if slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetOccupied) {
+			return true
+		}
+		expected := sub.HasHadConsumer() && latestDeparture(answers).session < session && time.Now().Before(arrives)
+		if !expected || !wait.Sleep(ctx, partingTime/5) {
+			return false
+		}
+	}
 }
 
 // vacateAll asks pullers all at once, and lets each wait for patience. The answer of a silent one is nil.

@@ -25,31 +25,45 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	if err != nil {
 		return nil, err
 	}
-	reader := &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: request.Part, Session: request.Session}
-	reader.Division = sub.Division
+	reader := &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Part: request.Part, Division: sub.Division}
+	if !request.Peek { // All that follows knows a peek by its having no session.
+		reader.Session = sub.SessionOf(request.Part, request.Session)
+	}
 	var from *position.Position
 	if len(request.Position) > 0 {
 		if from, err = s.readPosition(ctx, request, reader); err != nil {
 			return nil, err
 		}
 	}
-	// A position from before the keys were divided anew says nothing of those that came from other parts.
-	if takeOver && reader.Generation == sub.Generation && reader.Division < sub.Division {
-		from, reader.Division = nil, sub.Division
+	resuming := reader.Session != 0 && sub.IsCurrent(reader.Part, reader.Session)
+	if (takeOver || resuming) && reader.Generation == sub.Generation && reader.Division < sub.Division {
+		reader.Division = sub.Division
+		if !sub.OutlastsDivision(reader.Part, reader.Edition) {
+			from = nil
+		}
 	}
 	sub, start, err := s.resume(ctx, reader, from)
 	if err != nil {
 		return nil, err
 	}
-	if takeOver {
-		err := s.takeOver(ctx, reader, request.ReplacesSession)
-		if other, ok := errors.AsType[*catalog.OtherSessionError](err); ok {
-			return &pullerv1.Plan{CurrentSession: &other.Current}, nil
-		} else if err != nil {
+	var fenced *catalog.Subscription
+	switch uri, _ := sub.Sink(); {
+	case takeOver:
+		fenced, err = s.config.Catalog.TakeOver(ctx, reader.Name, reader.Part, request.ReplacesSession)
+	case len(request.Position) == 0 && resuming && reader.Session == request.Session && uri == "": // A sink has just taken over.
+		fenced, err = s.config.Catalog.Renew(ctx, reader)
+	}
+	if other, ok := errors.AsType[*catalog.OtherSessionError](err); ok {
+		return &pullerv1.Plan{CurrentSession: &other.Current}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if fenced != nil {
+		// The earlier session's last acknowledgement may have come meanwhile. A stream that began before it would
+		// put older rows in the consumer's copy, and after a crash the next would start beyond their changes.
+		if err := s.enter(ctx, reader, fenced); err != nil {
 			return nil, err
 		}
-		// The predecessor's last acknowledgement may have come meanwhile. A stream that began before it would
-		// put older rows in the consumer's copy, and after a crash the next would start beyond their changes.
 		if sub, start, err = s.resume(ctx, reader, from); err != nil {
 			return nil, err
 		}
@@ -70,17 +84,13 @@ func (s *Service) resume(ctx context.Context, reader *pullerv1.Reader, from *pos
 	return sub, start, err
 }
 
-// takeOver gives reader a new session, and has the catalog read the last acknowledgement of the old one.
-func (s *Service) takeOver(ctx context.Context, reader *pullerv1.Reader, replaces *uint64) error {
-	sub, err := s.config.Catalog.TakeOver(ctx, reader.Name, reader.Part, replaces)
-	if err != nil {
-		return err
-	}
+// enter gives reader its new session in sub, and has the catalog read the last acknowledgement of the old one.
+func (s *Service) enter(ctx context.Context, reader *pullerv1.Reader, sub *catalog.Subscription) error {
 	if sub.ID != reader.SubscriptionId || sub.Generation != reader.Generation || sub.Division > reader.Division {
 		return status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
 	}
 	reader.Session = sub.Parts[reader.Part].Session
-	_, err = s.config.Catalog.Refresh(ctx, reader.Name)
+	_, err := s.config.Catalog.Refresh(ctx, reader.Name)
 	return err
 }
 

@@ -55,6 +55,7 @@ type Catalog interface {
 	Refresh(ctx context.Context, name string) (*catalog.Subscription, error)
 	Identify(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error)
 	TakeOver(ctx context.Context, name string, part uint32, replaces *uint64) (*catalog.Subscription, error)
+	Renew(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error)
 	Resume(sub *catalog.Subscription, part uint32, from *position.Position, edition uint64) (catalog.Resumption, error)
 	Now(ctx context.Context) (uint64, error)
 	CheckPast(ctx context.Context, ts uint64) error

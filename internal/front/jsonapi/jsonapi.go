@@ -63,7 +63,7 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 			write(w, r, http.StatusRequestEntityTooLarge, tooLarge(limit))
 			return
 		}
-		if r.Method != http.MethodGet && r.URL.RawQuery != "" {
+		if r.Method != http.MethodGet && r.URL.RawQuery != "" && !isConditionalDelete(r) {
 			// Ignoring them would turn ?peek=true into a takeover, and a seek to ?ts=... into one to the present.
 			WriteError(w, r, status.Errorf(codes.InvalidArgument, "a %s takes no query: put its fields in the JSON body", r.Method))
 			return
@@ -83,6 +83,12 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 			WriteError(w, r, err)
 		}
 	}), nil
+}
+
+// isConditionalDelete allows for the one field of a request that has no body.
+func isConditionalDelete(r *http.Request) bool {
+	query := r.URL.Query()
+	return r.Method == http.MethodDelete && len(query) == 1 && query.Has("if_epoch")
 }
 
 func tooLarge(limit int64) *status.Status {

@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+)
+
+// Each request is admitted, and then held up while its repeat succeeds.
+func TestARequestThatWasOvertakenChangesNothing(t *testing.T) {
+	for name, request := range map[string]func(context.Context, *world, *Subscription) error{
+		"seek": func(ctx context.Context, w *world, sub *Subscription) error {
+			_, err := w.Seek(ctx, sub, 0, false, admission.Census{})
+			return err
+		},
+		"change": func(ctx context.Context, w *world, _ *Subscription) error {
+			_, err := w.Change(ctx, Change{Name: "orders", Parts: 2}, noCensus)
+			return err
+		},
+		"delete": func(ctx context.Context, w *world, _ *Subscription) error { return w.Delete(ctx, "orders") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			sub := w.create("orders", 1, span("a", "b"))
+			late := must(w.IfEpoch(w.ctx, "orders", &sub.Epoch))
+			sought := must(w.Seek(late, sub, 0, false, admission.Census{}))
+
+			catalogtest.WantError(t, request(late, w, sub), codes.Aborted, "the current epoch")
+			_, err := w.IfEpoch(w.ctx, "orders", &sub.Epoch)
+			catalogtest.WantError(t, err, codes.Aborted, "the current epoch")
+			if now := must(w.Refresh(w.ctx, "orders")); now.Epoch != sought.Epoch {
+				t.Errorf("the epoch has moved from %d to %d", sought.Epoch, now.Epoch)
+			}
+		})
+	}
+}

@@ -1,0 +1,75 @@
+package leg
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func TestAPeekThatNamesASessionIsStillAPeek(t *testing.T) {
+	f := newFixture(t)
+	session := f.open(new(fairfeedv1.SubscribeRequest)).Reader.Session
+	peek := f.open(&fairfeedv1.SubscribeRequest{Peek: true, Session: session})
+	catalogtest.WantError(t, f.catalog.Ack(t.Context(), "orders", peek.Position), codes.InvalidArgument, "from a peek")
+}
+
+func TestAStreamThatGoesBackToTheAcknowledgementFencesThoseOnTheirWay(t *testing.T) {
+	f := newFixture(t)
+	first := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	second := f.open(&fairfeedv1.SubscribeRequest{Session: first.Session}).Reader
+	catalogtest.WantError(t, f.catalog.Ack(t.Context(), "orders", token(first, f.sub.StartTS)), codes.Aborted, "taken over")
+
+	// Its answer may have been lost, or a try of it may come late.
+	if again := f.open(&fairfeedv1.SubscribeRequest{Session: first.Session}).Reader; again.Session != second.Session {
+		t.Errorf("a repeat has moved the session from %d to %d", second.Session, again.Session)
+	}
+	if err := f.catalog.Ack(t.Context(), "orders", token(second, f.sub.StartTS)); err != nil {
+		t.Error(err)
+	}
+	f.open(new(fairfeedv1.SubscribeRequest))
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: first.Session}, codes.Aborted, "taken over")
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: second.Session}, codes.Aborted, "taken over")
+}
+
+// afterChangeOfParts has one part store a position beyond its acknowledgement, and returns it with that part's next plan.
+func (f *fixture) afterChangeOfParts(changesOnly bool) (storedTS, resumeTS uint64, unscanned, own keys.Set) {
+	ctx := f.t.Context()
+	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	if err := f.catalog.Ack(ctx, "orders", token(old, f.sub.StartTS)); err != nil {
+		f.t.Fatal(err)
+	}
+	storedTS = catalogtest.Must(f.catalog.Now(ctx))
+	manyShards := func(context.Context, keys.Set) (admission.Census, error) {
+		var runs []admission.Run
+		for _, start := range []string{"a", "b", "e", "f", "g", "r"} {
+			runs = append(runs, admission.Run{Range: keys.Range{Start: start}, Shards: 500})
+		}
+		return admission.NewCensus(runs), nil
+	}
+	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: 2, ChangesOnly: changesOnly}, manyShards))
+	plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(old, storedTS)})
+	own = keys.SetFromProto(plan.Ranges)
+	return storedTS, plan.ResumeTs, keys.SetFromProto(plan.Unscanned).Intersect(own), own
+}
+
+func TestKeysThatStayInTheirPartResumeFromItsStoredPosition(t *testing.T) {
+	storedTS, resumeTS, unscanned, own := newFixture(t).afterChangeOfParts(false)
+	if resumeTS != storedTS || len(own.Subtract(unscanned)) == 0 {
+		t.Errorf("a part that stored %d resumes at %d, and scans %v of %v", storedTS, resumeTS, unscanned, own)
+	}
+}
+
+// The part that had them may have come less far.
+func TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement(t *testing.T) {
+	f := newFixture(t)
+	if _, resumeTS, _, _ := f.afterChangeOfParts(true); resumeTS != f.sub.StartTS {
+		t.Errorf("it resumes at %d, and %d is acknowledged", resumeTS, f.sub.StartTS)
+	}
+}
