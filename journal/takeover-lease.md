@@ -53,7 +53,7 @@ The price is time: rows stop after a minute without etcd, and a takeover can wai
 On real processes, one run each, `consume --take-over` took 0.2 s with every puller up, 5.3 s after one of two was killed, 5.0 s after a lone one was killed and restarted, and 60.1 s if that came back at another address.
 It assumes that one address is one process at a time. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` plays five such partitions.
 
-A closed connection is still taken for a crash, or crashes would delay successors. A consumer that freezes as its connection is reset needs the check of timestamps, as it does for its row in hand.
+A closed connection was taken for a crash, so that crashes would not delay successors. [That was wrong](bugs/reset-frees-go-clients-lease.md), and now holds only for plain consumers.
 
 ## Stopping in the midst of an event
 
