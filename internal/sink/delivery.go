@@ -95,12 +95,15 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	p := &pump{interval: target.FlushInterval(), report: d.retrying}
 	writer, err := target.Open(ctx, d.host.Environment, destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
 		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,
 		Confirm: func(ctx context.Context) error { return d.host.Catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
 		Vouch:   func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
-		Refuse:  func(c *change.Change, reason error) error { return d.refuse(ctx, target, turn, c, reason) },
+		Refuse: func(c *change.Change, reason error) error {
+			return d.refuse(ctx, target, passes{turn.Passed, p.epoch.Load()}, c, reason)
+		},
 
 		Followed: func(ctx context.Context) (own, others keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
 		Disk:     d.host.Disk,
@@ -117,7 +120,8 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	err = d.subscribe(ctx, turn, from, &pump{writer: writer, strays: strays, interval: target.FlushInterval(), report: d.retrying})
+	p.writer, p.strays = writer, strays
+	err = d.subscribe(ctx, turn, from, p)
 	switch {
 	case status.Code(err) == codes.OutOfRange && from.Position != nil:
 		d.gone = from.Position

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/client"
@@ -22,9 +23,10 @@ type pump struct {
 	// strays is deleted before anything else is written.
 	strays client.Keys
 
+	// epoch is that of the rows being written. The writer's goroutines may read it.
+	epoch atomic.Uint64
 	// checkpoint is the latest, and so covers only what has been written.
 	checkpoint destination.Checkpoint
-	epoch      uint64
 	unflushed  int
 	// split says that a ledger has been written more than checkpoint covers, and so cannot be flushed.
 	dirty, split bool
@@ -66,13 +68,13 @@ func (p *pump) flush() error {
 
 // enter tells the writer of a new epoch, once the rows of the last are durable.
 func (p *pump) enter(epoch uint64) error {
-	if epoch == p.epoch {
+	if epoch == p.epoch.Load() {
 		return nil
 	}
 	if err := p.flush(); err != nil {
 		return err
 	}
-	p.epoch = epoch
+	p.epoch.Store(epoch)
 	p.writer.Begin(epoch)
 	return p.clearStrays()
 }

@@ -14,7 +14,7 @@ import (
 
 // refuse decides what becomes of a row that the destination can never take. It returns nil once the row
 // is on record, as a dead letter or as passed by the operator. Otherwise the row stops the sink.
-func (d *delivery) refuse(ctx context.Context, target Target, turn Turn, c *change.Change, reason error) error {
+func (d *delivery) refuse(ctx context.Context, target Target, passed passes, c *change.Change, reason error) error {
 	row := fmt.Sprintf(`key "%s" at %d`, spell(change.NamedKey(c.Key)), c.CommitTS)
 	var outcome string
 	switch {
@@ -24,7 +24,7 @@ func (d *delivery) refuse(ctx context.Context, target Target, turn Turn, c *chan
 			return fmt.Errorf("store the dead letter of %s: %w", row, err)
 		}
 		outcome = "it is the dead letter " + name
-	case turn.passes(c):
+	case passed.cover(c):
 		outcome = "it was passed on request"
 	default:
 		return destination.Permanentf("%s is refused: %w; to go on without it, run `fairfeed subscription pass %s 'KEY'`, or give the sink a dead-letter place",
@@ -60,11 +60,18 @@ func spell(key []byte) string {
 	return string(text)
 }
 
-// passes reports whether the operator has passed a refused row. That covers the key's changes up to the time of the request.
+// passes are the keys that the operator has passed, as they bear on the rows of one epoch.
+type passes struct {
+	keys  []*fairfeedv1.PassedKey
+	epoch uint64
+}
+
+// cover reports whether the operator has passed a refused row. That covers the key's changes up to the time of the request.
 // It also covers its row in the snapshot that was then under way, which each try reads at a later time.
-func (t Turn) passes(c *change.Change) bool {
-	return slices.ContainsFunc(t.Passed, func(passed *fairfeedv1.PassedKey) bool {
-		covered := c.CommitTS <= passed.Ts || c.Op == fairfeedv1.Change_SNAPSHOT && t.Epoch <= passed.Ts
-		return covered && bytes.Equal(passed.Key, change.NamedKey(c.Key))
+func (p passes) cover(c *change.Change) bool {
+	name := change.NamedKey(c.Key)
+	return slices.ContainsFunc(p.keys, func(passed *fairfeedv1.PassedKey) bool {
+		covered := c.CommitTS <= passed.Ts || c.Op == fairfeedv1.Change_SNAPSHOT && p.epoch <= passed.Ts
+		return covered && bytes.Equal(passed.Key, name)
 	})
 }

@@ -32,8 +32,8 @@ func TestARowThatIsLeftOutDoesNotHideAFailure(t *testing.T) {
 	host := New(Config{Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 	d := newDelivery(t.Context(), host, task{})
 	d.retrying(errors.New("the destination is down"))
-	turn := Turn{Passed: []*fairfeedv1.PassedKey{{Key: []byte("k"), Ts: 9}}}
-	if err := d.refuse(t.Context(), Target{}, turn, &change.Change{Key: []byte("k")}, errors.New("it is too large")); err != nil {
+	passed := passes{keys: []*fairfeedv1.PassedKey{{Key: []byte("k"), Ts: 9}}}
+	if err := d.refuse(t.Context(), Target{}, passed, &change.Change{Key: []byte("k")}, errors.New("it is too large")); err != nil {
 		t.Fatal(err)
 	}
 	if got := d.status(); got.State != int32(fairfeedv1.SinkStatus_RETRYING) || !strings.Contains(got.Error, "was left out") {

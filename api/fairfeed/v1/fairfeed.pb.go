@@ -987,7 +987,7 @@ func (x *SinkStatus) GetLastErrorTime() *timestamppb.Timestamp {
 // A sink leaves out this key's changes up to ts, and its row in the snapshot of that time, if the destination refuses them.
 type PassedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first 128 bytes.
+	// One of over 128 bytes is shortened, as in errors, to its start and a digest.
 	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Ts            uint64 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	unknownFields protoimpl.UnknownFields

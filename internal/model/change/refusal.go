@@ -1,6 +1,8 @@
 package change
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -11,8 +13,16 @@ import (
 // namedKeyBytes keeps an error that names a key to a few lines.
 const namedKeyBytes = 128
 
-// NamedKey returns as much of a key as an error shows, which is also how an operator names it.
-func NamedKey(key []byte) []byte { return key[:min(len(key), namedKeyBytes)] }
+// NamedKey returns a key as an error shows it, which is also how an operator names it.
+// A long key's name is its start and a digest of it all. A name is its own name.
+func NamedKey(key []byte) []byte {
+	if len(key) <= namedKeyBytes {
+		return key
+	}
+	digest := sha256.Sum256(key)
+	ending := fmt.Appendf(nil, "~%x", digest[:16])
+	return slices.Concat(key[:namedKeyBytes-len(ending)], ending)
+}
 
 const tooLargeReason = "ROW_TOO_LARGE"
 

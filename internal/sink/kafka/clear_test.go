@@ -300,7 +300,7 @@ func TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew(t *testing.T) {
 	var fromStart atomic.Bool
 	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
 		f.KeepControl()
-		if request.(*kmsg.FetchRequest).Topics[0].Partitions[0].FetchOffset == 0 {
+		if topics := request.(*kmsg.FetchRequest).Topics; len(topics) > 0 && topics[0].Partitions[0].FetchOffset == 0 {
 			fromStart.Store(true)
 		}
 		return nil, nil, false
