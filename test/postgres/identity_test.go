@@ -68,6 +68,39 @@ func TestATableThatWasRestoredAloneHasNoWatermarkUntilItIsFilledAgain(t *testing
 	db.expectWatermarks("3")
 }
 
+// pg_dump --table leaves out the guard's function, so the copy has no guard.
+func TestACopyOfBothTablesGoesOnUnlessTheOriginalHadLostItsGuard(t *testing.T) {
+	for _, guarded := range []bool{true, false} {
+		t.Run(fmt.Sprint("guarded: ", guarded), func(t *testing.T) {
+			db := newDatabase(t)
+			sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
+			if !guarded {
+				db.exec("DROP FUNCTION orders_fairfeed CASCADE; UPDATE orders SET value = 'mine'")
+				sinktest.Stops(t, db.openError(sinktest.Part(2)), "cannot vouch for")
+			}
+			dump, err := db.server.Dump(t.Context(), db.name, "--table", "orders", "--table", "orders_fairfeed")
+			sinktest.Must(t, err)
+			moved := newDatabaseOn(t, db.server)
+			sinktest.Must(t, db.server.Restore(t.Context(), moved.name, "\\unset ON_ERROR_STOP\n"+dump))
+			if !guarded {
+				sinktest.Stops(t, moved.openError(sinktest.Part(3)), "cannot vouch for")
+				return
+			}
+			sinktest.Must(t, sinktest.Check(t, moved.sink(asText), moved.env, sinktest.Source))
+			w := moved.open(asText, sinktest.Part(2))
+			if w.Last().ResumeTS != 1 {
+				t.Errorf("the copy's writer found %+v", w.Last())
+			}
+			sinktest.Must(t, commit(w, 2, "b=2"))
+			moved.expectRows("a=1", "b=2")
+			_, err = moved.conn.Exec(t.Context(), "DELETE FROM orders")
+			sinktest.Fails(t, err, "only its fairfeed sink")
+			moved.exec("DROP FUNCTION orders_fairfeed CASCADE")
+			sinktest.Stops(t, moved.openError(sinktest.Part(3)), "cannot vouch for")
+		})
+	}
+}
+
 func TestMaintenanceDoesNotDisturbTheSink(t *testing.T) {
 	db := newDatabase(t)
 	w := db.open(asText, sinktest.Part(1))

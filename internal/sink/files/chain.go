@@ -64,15 +64,17 @@ func (c chain) stem(sequence uint64) string {
 	return fmt.Sprintf("%s/%09d/%012d", c.root(), sequence/markersPerFolder, sequence)
 }
 
+func (c chain) name(sequence uint64) string { return c.stem(sequence) + ".json" }
+
 // last returns the newest marker, or a zero one. It refuses another subscription's.
 func (c chain) last(ctx context.Context, source destination.Source) (marker, error) {
-	name, err := c.lastName(ctx)
+	name, err := c.lastName(ctx, "")
 	if err != nil || name == "" {
 		return marker{}, err
 	}
 	m, err := c.read(ctx, name)
 	if err == nil && m.SubscriptionID != source.ID {
-		err = destination.Permanentf("it holds the files of another subscription, which is or was named %.128q; choose an empty place", m.Subscription)
+		err = anothersPlace(m.Subscription)
 	}
 	return m, err
 }
@@ -108,7 +110,8 @@ func holdings(ctx context.Context, p place, source destination.Source) (destinat
 	return held, err
 }
 
-func (c chain) lastName(ctx context.Context) (string, error) {
+// lastName returns the path of the newest marker but for except, or "".
+func (c chain) lastName(ctx context.Context, except string) (string, error) {
 	folders, err := c.place.List(ctx, c.root(), "")
 	if err != nil {
 		return "", err
@@ -122,8 +125,8 @@ func (c chain) lastName(ctx context.Context) (string, error) {
 			return "", err
 		}
 		for _, name := range slices.Backward(names) {
-			if markerName.MatchString(name) {
-				return path.Join(c.root(), folder, name), nil
+			if found := path.Join(c.root(), folder, name); markerName.MatchString(name) && found != except {
+				return found, nil
 			}
 		}
 	}
@@ -139,7 +142,7 @@ func (c chain) read(ctx context.Context, name string) (m marker, _ error) {
 	switch {
 	case m.Version > markerVersion:
 		return m, destination.Permanentf("marker %s has version %d, and this fairfeed reads versions up to %d", name, m.Version, markerVersion)
-	case err != nil || name != c.stem(m.Sequence)+".json":
+	case err != nil || name != c.name(m.Sequence):
 		return m, destination.Permanentf("marker %s is damaged", name)
 	}
 	return m, nil
@@ -151,17 +154,16 @@ func (c chain) add(ctx context.Context, m marker) error {
 	if err != nil {
 		return err
 	}
-	return c.place.Create(ctx, c.stem(m.Sequence)+".json", append(data, '\n'))
+	return c.place.Create(ctx, c.name(m.Sequence), append(data, '\n'))
 }
 
 // sweep removes the files that were written for a marker, which must exist, by writers that did not add it.
 func (c chain) sweep(ctx context.Context, sequence uint64) error {
-	stem := c.stem(sequence)
-	winner, err := c.read(ctx, stem+".json")
+	winner, err := c.read(ctx, c.name(sequence))
 	if err != nil {
 		return err
 	}
-	keep := map[string]bool{stem + ".json": true}
+	keep := map[string]bool{c.name(sequence): true}
 	for _, file := range winner.Files {
 		keep[file.Path] = true
 	}

@@ -84,14 +84,20 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 		return found, err
 	}
 	defer place.Close()
-	last, err := chain{place: place}.last(ctx, source)
-	if err == nil {
-		err = probe(ctx, place)
-	}
-	if err != nil {
+	var last marker
+	if err := together(func() error {
+		_, err := checkOwner(ctx, place, source)
+		return err
+	}, func() (err error) {
+		last, err = chain{place: place}.last(ctx, source)
+		return err
+	}); err != nil {
 		return found, err
 	}
-	found.Delivered = last.Sequence > 0
+	if err := probe(ctx, place); err != nil {
+		return found, err
+	}
+	found.Delivered, found.Epoch = last.Sequence > 0, last.Epoch
 	found.Identity, err = f.identify(ctx, place, true)
 	return found, err
 }

@@ -60,6 +60,10 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	w.finishing.SetLimit(concurrentFinishes)
 	part.Pace.Start(f.fileBytes, f.fileBytes)
 	w.identity, err = f.identify(ctx, place, part.Identity.Place == "")
+	// The caller refuses any other place, such as an empty folder where a mount is missing.
+	if err == nil && cmp.Or(part.Identity.Place, w.identity.Place) == w.identity.Place {
+		err = claim(ctx, place, part.Source)
+	}
 	if err == nil {
 		w.found, err = w.chain.last(ctx, part.Source)
 	}
@@ -131,18 +135,20 @@ func (w *writer) roll() error {
 	if file == nil {
 		return nil
 	}
+	estimate := int(w.rows.size())
 	if err := w.rows.end(); err != nil {
 		return err
 	}
 	size := w.rows.size()
 	w.current, w.next.Files[len(w.next.Files)-1].Bytes = nil, size
-	w.finishing.Go(func() error { return w.finish(file, size) })
+	w.finishing.Go(func() error { return w.finish(file, size, estimate) })
 	return context.Cause(w.ctx)
 }
 
 // finish outlasts an outage of the bucket. Starting again would lose all of the marker's
 // files, and a transaction or a debt may need longer than the bucket stays up.
-func (w *writer) finish(file upload, size int64) error {
+// Pace is told the file's estimate, since that is what its size is compared with, and compression may make it far smaller.
+func (w *writer) finish(file upload, size int64, estimate int) error {
 	began := time.Now()
 	err := file.Finish(w.ctx)
 	for failures := 1; errors.Is(err, errUnavailable); failures++ {
@@ -155,13 +161,13 @@ func (w *writer) finish(file upload, size int64) error {
 		err = file.Finish(w.ctx)
 	}
 	if err == nil {
-		w.part.Pace.Succeeded(int(size), time.Since(began), timeoutFor(size))
+		w.part.Pace.Succeeded(estimate, time.Since(began), timeoutFor(size))
 		return nil
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		w.part.Pace.TimedOut(int(size))
+		w.part.Pace.TimedOut(estimate)
 	} else if errors.Is(err, errTooLarge) {
-		w.part.Pace.TooLarge(int(size))
+		w.part.Pace.TooLarge(estimate)
 	}
 	w.fail(err)
 	return err
@@ -191,8 +197,8 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.finishing.Wait(); err != nil {
 		return err
 	}
-	if found, err := w.identify(w.ctx, w.chain.place, false); err != nil || found != w.identity {
-		return cmp.Or(err, fmt.Errorf("the place has become %s", found.Place))
+	if err := w.checkEnd(); err != nil {
+		return err
 	}
 	// The chain would be sound without this, but a former owner could keep winning it.
 	if err := w.part.Confirm(w.ctx); err != nil {
@@ -207,11 +213,11 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	case err != nil:
 		return err
 	}
+	if err := together(func() error { return w.withdrawStray(w.ctx) }, w.sweepFirstLink); err != nil {
+		return err
+	}
 	w.last = w.next
 	w.beginMarker(sequence + 1)
-	if sequence == w.found.Sequence+1 {
-		return w.chain.sweep(w.ctx, sequence)
-	}
 	return nil
 }
 
@@ -224,6 +230,9 @@ func (w *writer) Close() {
 	_ = w.finishing.Wait()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), tidyTimeout)
 	defer cancel()
+	if w.offered {
+		_ = w.withdrawStray(ctx)
+	}
 	for _, file := range w.next.Files {
 		if w.offered || w.chain.place.Remove(ctx, file.Path) != nil {
 			break

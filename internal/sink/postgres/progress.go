@@ -84,6 +84,9 @@ func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destinati
 		return nil, err
 	}
 	parts, err := p.table.readProgress(ctx, conn)
+	if err == nil && len(parts) > 0 && !found.Guarded {
+		found.Guarded, err = p.table.guardCopy(ctx, conn)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -152,8 +155,11 @@ func (t table) evict(ctx context.Context, conn *pgx.Conn, part destination.Part)
 	if exists, err := t.hasProgress(ctx, conn); err != nil || !exists {
 		return err
 	}
-	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+` SET watermark = NULL WHERE kept_table IS DISTINCT FROM to_regclass($1)
+	withdrawn, err := conn.Exec(ctx, "UPDATE "+t.progress()+` SET watermark = NULL WHERE kept_table IS DISTINCT FROM to_regclass($1)
 		OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = kept_table AND tgname = $2 AND tgenabled IN ('O', 'A'))`, t.rows(), t.name+progressSuffix)
+	if err == nil && withdrawn.RowsAffected() > 0 {
+		err = t.forgetHome(ctx, conn)
+	}
 	if err != nil {
 		return err
 	}
@@ -184,6 +190,9 @@ func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.P
 	parts, err := p.prepare(ctx, conn, part.Source)
 	if err == nil && (len(parts) == 0 || !parts[0].sharesKeysAs(part)) {
 		err = p.table.divide(ctx, conn, part)
+	}
+	if err == nil {
+		err = p.table.noteHome(ctx, conn)
 	}
 	if err != nil {
 		return nil, err

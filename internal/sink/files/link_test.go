@@ -1,0 +1,157 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+func (f fixture) path(name string) string { return filepath.Join(f.env.FileDir, "orders", name) }
+
+func (f fixture) backUp() (restore func()) {
+	backup := f.TempDir()
+	must(f, os.CopyFS(backup, os.DirFS(f.path(""))))
+	return func() { must(f, os.RemoveAll(f.path("")), os.CopyFS(f.path(""), os.DirFS(backup))) }
+}
+
+// deleteThrough deletes the first markers and their files, as a reader may.
+func (f fixture) deleteThrough(last uint64) {
+	for sequence := uint64(1); sequence <= last; sequence++ {
+		paths, _ := filepath.Glob(f.path(chain{}.stem(sequence)) + "*")
+		for _, path := range paths {
+			must(f, os.Remove(path))
+		}
+	}
+}
+
+func deliver(w destination.Writer, position string) error {
+	return errors.Join(w.Write(sinktest.Changes("k="+position)), w.Flush(at(position)))
+}
+
+// intercepted is a place at which something happens around each Create.
+type intercepted struct {
+	place
+	around func(create func() error) error
+}
+
+func (p intercepted) Create(ctx context.Context, name string, data []byte) error {
+	return p.around(func() error { return p.place.Create(context.WithoutCancel(ctx), name, data) })
+}
+
+func TestAWriterAddsNothingToAPlaceThatWasRestoredUnderIt(t *testing.T) {
+	for name, interrupt := range map[string]func(f fixture, w *writer, restore func()){
+		"between two markers": func(f fixture, w *writer, restore func()) {
+			must(f, deliver(w, "2"))
+			restore()
+		},
+		"after a marker's first file": func(f fixture, w *writer, restore func()) {
+			must(f, w.Write(sinktest.Changes(fillsAFile)), w.finishing.Wait())
+			restore()
+		},
+		"while a marker is on its way": func(f fixture, w *writer, restore func()) {
+			must(f, deliver(w, "2"))
+			w.chain.place = intercepted{w.chain.place, func(create func() error) error {
+				restore()
+				return create()
+			}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "file-size=1KiB")
+			w := f.open(1)
+			must(t, deliver(w, "1"))
+			interrupt(f, w, f.backUp())
+			if deliver(w, "3") == nil {
+				t.Error("the writer went on")
+			}
+			w.Close()
+			f.expectFiles("1-1-00000.ndjson", "1.json")
+		})
+	}
+}
+
+func TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival(t *testing.T) {
+	for _, outcome := range []string{"it is told so", "its reply is lost", "its writer is dead"} {
+		for _, kept := range [][]string{{"4-2-00000.ndjson", "4.json"}, {"3-2-00000.ndjson", "3.json", "4-2-00000.ndjson", "4.json"}} {
+			f := newFixture(t, "")
+			former := f.open(1)
+			must(t, deliver(former, "1"))
+			var successor *writer
+			former.chain.place = intercepted{former.chain.place, func(create func() error) error {
+				successor = f.open(2)
+				must(t, deliver(successor, "2"), deliver(successor, "3"), deliver(successor, "4"))
+				f.deleteThrough(uint64(4 - len(kept)/2))
+				if must(t, create()); outcome == "it is told so" {
+					return nil
+				}
+				return errors.New(outcome)
+			}}
+			if deliver(former, "late") == nil {
+				t.Errorf("%s: the former owner went on", outcome)
+			}
+			if outcome == "its writer is dead" {
+				must(t, deliver(successor, "5"))
+				kept = append(kept, "5-2-00000.ndjson", "5.json")
+			} else {
+				former.Close()
+			}
+			f.expectFiles(kept...)
+		}
+	}
+}
+
+func TestAMarkerStaysWhateverOlderOnesAReaderDeletes(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		f, want := newFixture(t, ""), []string{"2-1-00000.ndjson", "2.json"}
+		w := f.open(1)
+		must(t, deliver(w, "1"))
+		w.chain.place = intercepted{w.chain.place, func(create func() error) error {
+			if must(t, create()); overtaken {
+				must(t, deliver(f.open(2), "3"))
+				want = append(want, "3-2-00000.ndjson", "3.json")
+			}
+			f.deleteThrough(1)
+			return nil
+		}}
+		must(t, deliver(w, "2"))
+		f.expectFiles(want...)
+	}
+}
+
+func TestAPlaceTakesOneSubscriptionFromItsFirstWriterOn(t *testing.T) {
+	f, other := newFixture(t, ""), sinktest.Part(1)
+	other.ID, other.Number, other.Count = other.ID+1, 1, 2
+	expectRefusal := func() {
+		t.Helper()
+		_, err := f.sink.Open(t.Context(), f.env, other)
+		sinktest.Stops(t, err, `another subscription, which is or was named "orders"`)
+		sinktest.Stops(t, sinktest.Check(t, f.sink, f.env, destination.Source{Name: "new"}), "another subscription")
+	}
+	w := f.open(1)
+	expectRefusal()
+	// An earlier release left only markers.
+	must(t, deliver(w, "1"), os.Remove(f.path(ownerFile)))
+	expectRefusal()
+	must(t, deliver(f.open(2), "2"))
+}
+
+func TestCompressedFilesGrowBackAfterATimeout(t *testing.T) {
+	f, part := newFixture(t, "format=parquet&file-size=1MiB"), sinktest.Part(1)
+	w := sinktest.Open(t, f.sink, f.env, part)
+	part.Pace.TimedOut(16 << 10)
+	for range 10 {
+		for range part.Pace.Size()/len(fillsAFile) + 1 {
+			must(t, w.Write(sinktest.Changes("k="+strings.Repeat("x", len(fillsAFile)))))
+		}
+		must(t, w.Flush(at("1")))
+	}
+	if size := part.Pace.Size(); size != 1<<20 {
+		t.Errorf("files now end at %d bytes", size)
+	}
+}
