@@ -1,0 +1,38 @@
+package postgres
+
+import (
+	"os"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+func TestASinkGoesOnWithAReleasedTable(t *testing.T) {
+	const id, session, resumeTS = 471686849367020252, 1799342534511001, 471686870650411689
+	db := newDatabase(t)
+	dump, err := os.ReadFile("testdata/9d9df55/orders.sql")
+	sinktest.Must(t, err, db.server.Restore(t.Context(), db.name, string(dump)))
+	part := sinktest.Part(session + 1)
+	part.ID = id
+	w := db.open(asText, part)
+	if reader, at, err := position.Decode(w.Last().Position); err != nil || reader.SubscriptionId != id || at.TS != resumeTS {
+		t.Errorf("it resumes at %v, %v: %v", reader, at, err)
+	}
+	db.expectWatermarks("471686870650411689")
+	sinktest.Must(t, commit(w, resumeTS+1, "shop/a3=found"))
+	db.expectRows("shop/a2=shipped", "shop/a3=found")
+}
+
+func TestATableKeepsItsPositionsUnlessTheyAreVouchedFor(t *testing.T) {
+	db := newDatabase(t)
+	sinktest.Must(t, commit(db.open(asText, partOf(0, 2, 1)), 10, "a=1"), commit(db.open(asText, partOf(1, 2, 1)), 20, "b=1"))
+	only := partOf(0, 1, 2)
+	only.Vouch = func(held destination.Holdings) ([]byte, error) {
+		return nil, destination.Permanentf("it holds %s and %s", held.Positions[0], held.Positions[1])
+	}
+	for range 2 {
+		sinktest.Stops(t, db.openError(only), "it holds position 10 and position 20")
+	}
+}
