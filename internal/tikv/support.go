@@ -64,7 +64,8 @@ func (s *Store) learnAPIVersion(ctx context.Context) {
 		}
 		asked[route.Node] = true
 		asking.Go(func() {
-			if response, err := s.get(ctx, route, others.SpanIn(route.Range).Start); err == nil && response.RegionError == nil {
+			// A node checks the key's mode before the route, but only once its read pool has taken the request.
+			if response, err := s.get(ctx, route, others.SpanIn(route.Range).Start); err == nil && response.RegionError.GetServerIsBusy() == nil {
 				refused := wrongKeyMode.MatchString(response.GetError().GetAbort())
 				s.hasKeyspaces.CompareAndSwap(nil, &refused)
 				cancel()

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -58,6 +59,8 @@ func (n *answeringNode) KvGet(context.Context, *kvrpcpb.GetRequest) (*kvrpcpb.Ge
 func TestKeyspacesAreRefusedUnderAPIv2Alone(t *testing.T) {
 	v1 := &answeringNode{response: &kvrpcpb.GetResponse{NotFound: true}}
 	v2 := &answeringNode{response: &kvrpcpb.GetResponse{Error: &kvrpcpb.KeyError{Abort: "Error(InvalidKeyMode { cmd: get, storage_api_version: V2 })"}}}
+	busy := &answeringNode{response: &kvrpcpb.GetResponse{RegionError: &errorpb.Error{ServerIsBusy: new(errorpb.ServerIsBusy)}}}
+	split := &answeringNode{response: &kvrpcpb.GetResponse{RegionError: &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)}}}
 	for name, test := range map[string]struct {
 		node tikvpb.TikvServer
 		set  keys.Range
@@ -67,6 +70,8 @@ func TestKeyspacesAreRefusedUnderAPIv2Alone(t *testing.T) {
 		"v2, a keyspace":    {v2, span("x\x00\x00\x01", "x\x00\x00\x02"), codes.InvalidArgument},
 		"v2, everything":    {v2, keys.Everything, codes.InvalidArgument},
 		"v2, a table":       {v2, span("t\x80", "t\x81"), codes.OK},
+		"v1, a stale route": {split, span("x", "y"), codes.OK},
+		"a busy node":       {busy, span("x", "y"), codes.Unavailable},
 		"no node to answer": {new(tikvpb.UnimplementedTikvServer), span("x", "y"), codes.Unavailable},
 	} {
 		node := serve(t, func(server *grpc.Server, _ string) { tikvpb.RegisterTikvServer(server, test.node) })
