@@ -398,3 +398,13 @@ func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
 		t.Errorf("reading %d rows of 2000 took %d bytes", seen, peak-before)
 	}
 }
+
+func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("protocol=debezium&key-format=json", 8), `[1,2]=1`, `[1, 2]=2`))
+	var wrong error
+	if records := f.records(); string(records[0].Key) == string(records[1].Key) {
+		wrong = errors.New("they have one record key, so compaction keeps only one")
+	}
+	testtool.KnownIssue(t, "json-keys-escape-clear", wrong)
+}
