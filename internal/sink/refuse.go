@@ -3,6 +3,7 @@ package sink
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,11 +16,15 @@ import (
 // refuse decides what becomes of a row that the destination can never take. It returns nil once the row
 // is on record, as a dead letter or as passed by the operator. Otherwise the row stops the sink.
 func (d *delivery) refuse(ctx context.Context, target Target, passed passes, c *change.Change, reason error) error {
-	row := fmt.Sprintf(`key "%s" at %d`, spell(change.NamedKey(c.Key)), c.CommitTS)
+	row := destination.NameRow(c)
 	var outcome string
 	switch {
 	case target.deadLetters != nil:
-		name, err := target.deadLetters.Store(ctx, d.host.Environment, d.Name, c, describe(reason))
+		full := reason
+		if quoting, ok := errors.AsType[destination.Quoting](reason); ok {
+			full = errors.New(quoting.Full)
+		}
+		name, err := target.deadLetters.Store(ctx, d.host.Environment, d.Name, c, describe(full))
 		if err != nil {
 			return fmt.Errorf("store the dead letter of %s: %w", row, err)
 		}
@@ -42,22 +47,6 @@ func (d *delivery) recordError(err error) {
 	defer d.mu.Unlock()
 	d.state.Error, d.state.ErrorTime = describe(err), time.Now()
 	d.host.changed.Raise()
-}
-
-// spell writes a key so that the command line reads it back, between single quotes. That
-// takes a leading - for a flag, hex: for a prefix to digits, and a space or a quotation mark at either end for a slip.
-func spell(key []byte) string {
-	var text []byte
-	for i, b := range key {
-		atEnd := (i == 0 || i == len(key)-1) && (b == ' ' || b == '`')
-		opening := i == 0 && (b == '-' || bytes.HasPrefix(key, []byte("hex:")))
-		if b < ' ' || b > '~' || b == '"' || b == '\'' || b == '\\' || atEnd || opening {
-			text = fmt.Appendf(text, `\x%02x`, b)
-		} else {
-			text = append(text, b)
-		}
-	}
-	return string(text)
 }
 
 // passes are the keys that the operator has passed, as they bear on the rows of one epoch.

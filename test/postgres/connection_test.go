@@ -78,6 +78,7 @@ func TestTLSAPasswordAndTheManualsPrivilegesAreEnough(t *testing.T) {
 	sinktest.Must(t, db.server.Start(t.Context()))
 	db.conn = db.connect()
 	sinktest.Fails(t, check(named, "password=secret:right&sslmode=verify-full"), "unknown authority")
+	sinktest.Fails(t, check(named, "password=secret:right&sslmode=verify-full"), "ca=secret:NAME")
 	sinktest.Fails(t, check(db.server.Address, "password=secret:right&ca=secret:ca"), "certificate is valid for")
 	for session, params := range []string{"", "&sslmode=require", "&ca=secret:ca"} {
 		w := sinktest.Open(t, through(named, "password=secret:right"+params), db.env, sinktest.Part(uint64(session+1)))

@@ -143,9 +143,9 @@ func TestWhatPostgreSQLCannotHoldStopsTheSinkAndNamesTheKey(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
 	long := "long" + hex.EncodeToString(incompressible)
 	for name, c := range map[string]struct{ formats, row, key, reason string }{
-		"NUL in a value":     {"value-format=text", "bad=a\x00b", `"bad"`, "0x00"},
-		"NUL in a key":       {"key-format=text", "b\x00d=1", `"b\x00d"`, "0x00"},
-		"not UTF-8":          {"value-format=text", "bad=\xff", `"bad"`, "0xff"},
+		"NUL in a value":     {"value-format=text", "bad=a\x00b", `"bad"`, "not valid text"},
+		"NUL in a key":       {"key-format=text", "b\x00d=1", `"b\x00d"`, "not valid text"},
+		"not UTF-8":          {"value-format=text", "bad=\xff", `"bad"`, "not valid text"},
 		"not JSON":           {"value-format=json", "bad={", `"bad"`, "invalid input syntax"},
 		"NUL within JSON":    {"value-format=json", `bad="\u0000"`, `"bad"`, "Unicode escape"},
 		"an oversized key":   {"", long + "=1", `"` + long[:100], "index row"},

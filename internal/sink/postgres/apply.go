@@ -2,20 +2,10 @@ package postgres
 
 import (
 	"errors"
-	"strings"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
-)
-
-// The codes, and classes of codes, that PostgreSQL gives to an error which lies in a row.
-const (
-	classBadData         = "22"
-	classBrokenIntegrity = "23"
-	classOverLimit       = "54"
-	codeRaisedByTrigger  = "P0001"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // apply writes changes, which are sorted by key and each to a different one.
@@ -34,7 +24,7 @@ func (w *writer) applyByHalves(changes []*change.Change) error {
 	case refusal == nil:
 		return err
 	case len(changes) == 1:
-		return w.refuse(changes[0], refusal)
+		return w.refuse(changes[0])
 	}
 	half := len(changes) / 2
 	if err := w.applyByHalves(changes[:half]); err != nil {
@@ -43,29 +33,51 @@ func (w *writer) applyByHalves(changes []*change.Change) error {
 	return w.applyByHalves(changes[half:])
 }
 
-// refuse stops the sink, unless the operator lets it go on without the row.
-// The key's older value is then deleted, so that the table shows no value that the store has replaced.
-func (w *writer) refuse(c *change.Change, refusal *pgconn.PgError) error {
-	deleting := c.Op == fairfeedv1.Change_DELETE
-	if deleting && strings.HasPrefix(refusal.Code, classBadData) {
-		return nil // A key that the column cannot hold is not in the table.
-	}
-	if err := w.part.Refuse(c, errors.New("PostgreSQL says: "+refusal.Message)); err != nil || deleting {
+// refuse deals with a change that has failed alone. It is blamed only if the server then takes statements with no row, and yet refuses it again.
+func (w *writer) refuse(c *change.Change) error {
+	if err := w.table.rehearse(w.ctx, w.conn); err != nil {
 		return err
 	}
+	refusal, err := w.try([]*change.Change{c}, w.table.upsert)
+	switch {
+	case refusal == nil:
+		return err
+	case c.Op == fairfeedv1.Change_DELETE:
+		return w.refuseDelete(c, refusal)
+	}
+	if err := w.part.Refuse(c, refusal); err != nil {
+		return err
+	}
+	// The table must show no value that the store has replaced.
 	return w.applyByHalves([]*change.Change{{Key: c.Key, CommitTS: c.CommitTS, Op: fairfeedv1.Change_DELETE}})
 }
 
-// try writes changes. If the server refuses a row, try undoes them all, and the transaction can go on.
-func (w *writer) try(changes []*change.Change, forSnapshot statement) (refusal *pgconn.PgError, _ error) {
+// refuseDelete stops the sink even if it may leave rows out, since the table would keep a row that the store lacks.
+// The one delete that is not needed is that of a key which the column cannot hold.
+func (w *writer) refuseDelete(c *change.Change, refusal error) error {
+	misfit, err := w.attempt(func() error { return w.table.castKeys(w.ctx, w.conn, []*change.Change{c}) })
+	if misfit != nil || err != nil {
+		return err
+	}
+	return destination.Permanentf("the row of %s cannot be deleted: %w; remove the trigger or constraint that keeps it, and run `fairfeed subscription resume %s`",
+		destination.NameRow(c), refusal, w.part.Name)
+}
+
+func (w *writer) try(changes []*change.Change, forSnapshot statement) (refusal, _ error) {
 	if len(changes) == 0 {
 		return nil, nil
 	}
+	return w.attempt(func() error { return w.table.write(w.ctx, w.conn, changes, forSnapshot) })
+}
+
+// attempt runs work. If the server refuses a row, attempt undoes it all, and the transaction can go on.
+func (w *writer) attempt(work func() error) (refusal, _ error) {
 	if _, err := w.conn.Exec(w.ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
 	}
-	err := w.table.write(w.ctx, w.conn, changes, forSnapshot)
-	if refusal = asRefusal(err); refusal != nil {
+	err := work()
+	if errors.Is(err, errSkipped) || mayLieInRow(err) {
+		refusal = withholdValues(err)
 		_, err = w.conn.Exec(w.ctx, "ROLLBACK TO attempt")
 	}
 	if err == nil {
@@ -75,17 +87,4 @@ func (w *writer) try(changes []*change.Change, forSnapshot statement) (refusal *
 		return nil, err
 	}
 	return refusal, nil
-}
-
-func asRefusal(err error) *pgconn.PgError {
-	failure, fromServer := errors.AsType[*pgconn.PgError](err)
-	if !fromServer {
-		return nil
-	}
-	for _, code := range []string{classBadData, classBrokenIntegrity, classOverLimit, codeRaisedByTrigger} {
-		if strings.HasPrefix(failure.Code, code) {
-			return failure
-		}
-	}
-	return nil
 }

@@ -52,6 +52,9 @@ type postgres struct {
 	table         table
 	createTable   bool
 	flushInterval time.Duration
+
+	// givenUp counts the connections that writers have given up as stuck. Each doubles their patience, since it may only have been slow.
+	givenUp int
 }
 
 // Parse reads postgres://USER@HOST:PORT/DATABASE?table=NAME.
@@ -66,7 +69,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		tls:           params.TLS(),
 		flushInterval: params.Duration("flush-interval", 200*time.Millisecond, time.Minute),
 	}
-	p.sslMode = parseSSLMode(params, p.tls)
+	p.sslMode = parseSSLMode(params, p.host, p.tls)
 	port, err := strconv.ParseUint(cmp.Or(uri.Port(), defaultPort), 10, 16)
 	p.port = uint16(port)
 	switch {
@@ -84,10 +87,11 @@ func NamesOnlyAUser(uri *url.URL) bool {
 	return strings.HasPrefix(uri.Scheme, "postgres") && !hasPassword
 }
 
-func parseSSLMode(params *destination.Params, files destination.TLS) sslMode {
-	fallback := sslPrefer
-	if files != (destination.TLS{}) {
-		fallback = sslVerifyFull
+// parseSSLMode lets nothing leave the machine for a server that is not verified, unless the URI says so.
+func parseSSLMode(params *destination.Params, host string, files destination.TLS) sslMode {
+	fallback := sslVerifyFull
+	if files == (destination.TLS{}) && (strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()) {
+		fallback = sslPrefer
 	}
 	mode := sslMode(params.Choice("sslmode", string(fallback), string(sslDisable), string(sslPrefer), string(sslRequire), string(sslVerifyFull)))
 	switch {
@@ -135,7 +139,12 @@ func (p *postgres) connect(ctx context.Context, env destination.Environment, app
 		config.Fallbacks = []*pgconn.FallbackConfig{{Host: p.host, Port: p.port}}
 	}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, sessionSettings).Close() }
-	return pgx.ConnectConfig(ctx, config)
+	conn, err := pgx.ConnectConfig(ctx, config)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if untrusted || err != nil && strings.Contains(err.Error(), "server refused TLS") {
+		err = fmt.Errorf("%w; in the URI, ca=secret:NAME names the server's authority, sslmode=require does without the check, and sslmode=disable without TLS", err)
+	}
+	return conn, err
 }
 
 // sessionSettings undoes those of the server's defaults that a sink cannot work with.

@@ -156,7 +156,8 @@ func (t table) evict(ctx context.Context, conn *pgx.Conn, part destination.Part)
 		return err
 	}
 	withdrawn, err := conn.Exec(ctx, "UPDATE "+t.progress()+` SET watermark = NULL WHERE kept_table IS DISTINCT FROM to_regclass($1)
-		OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = kept_table AND tgname = $2 AND tgenabled IN ('O', 'A'))`, t.rows(), t.name+progressSuffix)
+		OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = kept_table AND tgname = $2 AND tgenabled IN ('O', 'A'))
+		OR EXISTS (SELECT FROM pg_inherits WHERE kept_table::oid IN (inhrelid, inhparent))`, t.rows(), t.name+progressSuffix)
 	if err == nil && withdrawn.RowsAffected() > 0 {
 		err = t.forgetHome(ctx, conn)
 	}
@@ -185,6 +186,9 @@ func (t table) evict(ctx context.Context, conn *pgx.Conn, part destination.Part)
 // claim stores part's session in its row, after which no former owner can commit. It returns every part's row.
 func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.Part) ([]progress, error) {
 	if err := p.table.evict(ctx, conn, part); err != nil {
+		return nil, err
+	}
+	if err := p.table.renewGuard(ctx, conn); err != nil {
 		return nil, err
 	}
 	parts, err := p.prepare(ctx, conn, part.Source)

@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 
 // windowKeys is how many neighbouring keys mayBePresent asks about at once.
 const windowKeys = 16
+
+var errSkipped = errors.New("a trigger or rule of the table skips the change")
 
 // statement writes some changes, all of one kind.
 type statement func(context.Context, *pgx.Conn, []*change.Change) error
@@ -42,10 +45,29 @@ func (t table) rehearse(ctx context.Context, conn *pgx.Conn) error {
 	return cmp.Or(t.delete(ctx, conn, nil), t.upsert(ctx, conn, nil), t.load(ctx, conn, nil))
 }
 
-func (t table) delete(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
-	key := t.primaryKey()
-	_, err := conn.Exec(ctx, fmt.Sprintf("DELETE FROM %s WHERE %s = ANY ($1::%s[])", t.rows(), key.name, key.sqlType), keysOf(changes))
+// castKeys fails as any statement would if the primary key's column cannot hold a key. It touches no table.
+func (t table) castKeys(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+	_, err := conn.Exec(ctx, fmt.Sprintf("SELECT cardinality($1::%s[])", t.primaryKey().sqlType), keysOf(changes))
 	return err
+}
+
+func (t table) delete(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+	key, keys := t.primaryKey(), keysOf(changes)
+	chosen := fmt.Sprintf("FROM %s WHERE %s = ANY ($1::%s[])", t.rows(), key.name, key.sqlType)
+	done, err := conn.Exec(ctx, "DELETE "+chosen, keys)
+	if err != nil || done.RowsAffected() == int64(len(changes)) {
+		return err
+	}
+	return expectCount(ctx, conn, 0, chosen, keys)
+}
+
+// expectCount checks on a statement that has affected fewer rows than it was given.
+func expectCount(ctx context.Context, conn *pgx.Conn, want int, from string, args ...any) error {
+	var count int
+	if err := conn.QueryRow(ctx, "SELECT count(*) "+from, args...).Scan(&count); err != nil || count == want {
+		return err
+	}
+	return errSkipped
 }
 
 // upsert sends one array for each column. journal/postgres.md compares it with five other ways.
@@ -59,9 +81,15 @@ func (t table) upsert(ctx context.Context, conn *pgx.Conn, changes []*change.Cha
 	for i, c := range columns {
 		arrays[i] = fmt.Sprintf("unnest($%d::%s[])", i+1, c.sqlType)
 	}
-	_, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) SELECT %s ON CONFLICT (%s) DO UPDATE SET value = excluded.value, commit_ts = excluded.commit_ts",
+	done, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) SELECT %s ON CONFLICT (%s) DO UPDATE SET value = excluded.value, commit_ts = excluded.commit_ts",
 		t.rows(), strings.Join(t.columnNames(), ", "), strings.Join(arrays, ", "), t.primaryKey().name), []any{keys, values, timestamps, keys}[:len(columns)]...)
-	return err
+	if err != nil || done.RowsAffected() == int64(len(changes)) {
+		return err
+	}
+	// A trigger may rightly skip an update that changes nothing.
+	key := t.primaryKey()
+	return expectCount(ctx, conn, len(changes), fmt.Sprintf("FROM %s JOIN unnest($1::%s[], $2::bigint[]) AS given (%[3]s, commit_ts) USING (%[3]s, commit_ts)",
+		t.rows(), key.sqlType, key.name), keys, timestamps)
 }
 
 // load writes a snapshot's rows with COPY, which takes half the time of upsert but can only add rows.
@@ -77,11 +105,14 @@ func (t table) load(ctx context.Context, conn *pgx.Conn, changes []*change.Chang
 	names := t.columnNames()
 	var timestamp int64
 	cells := []any{nil, nil, &timestamp, nil}
-	_, err = conn.CopyFrom(ctx, pgx.Identifier{t.schema, t.name}, names, pgx.CopyFromSlice(len(changes), func(i int) ([]any, error) {
+	copied, err := conn.CopyFrom(ctx, pgx.Identifier{t.schema, t.name}, names, pgx.CopyFromSlice(len(changes), func(i int) ([]any, error) {
 		cells[0], cells[1], timestamp = changes[i].Key, changes[i].Value, int64(changes[i].CommitTS)
 		cells[3] = cells[0]
 		return cells[:len(names)], nil
 	}))
+	if err == nil && copied != int64(len(changes)) {
+		return errSkipped
+	}
 	return err
 }
 

@@ -20,6 +20,7 @@ const (
 	progressSuffix = "_fairfeed"
 	// writerSetting is on in a sink's sessions, and lets them past the guard.
 	writerSetting = "fairfeed.sink"
+	guardMessage  = "only its fairfeed sink may change the rows of"
 )
 
 // columnTypes has the SQL type for each key-format and value-format.
@@ -98,7 +99,11 @@ type shape struct {
 	PrimaryKey []string
 	// MergesKeys says that the primary key's collation takes some different texts for equal.
 	MergesKeys bool
-	Guarded    bool
+	// Related says that it is a partition, or has a parent or a child. Its guard does not see the statements that name those.
+	Related bool
+	// Cascade names a foreign key by which PostgreSQL itself would delete its rows, or change the sink's columns.
+	Cascade string
+	Guarded bool
 }
 
 const shapeQuery = `
@@ -109,12 +114,16 @@ const shapeQuery = `
 			WHERE indrelid = class.oid AND indisprimary),
 		EXISTS (SELECT FROM pg_index JOIN pg_collation ON pg_collation.oid = ANY (indcollation)
 			WHERE indrelid = class.oid AND indisprimary AND NOT collisdeterministic),
+		EXISTS (SELECT FROM pg_inherits WHERE class.oid IN (inhrelid, inhparent)),
+		(SELECT coalesce(min(conname::text), '') FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+			WHERE conrelid = class.oid AND contype = 'f'
+				AND (confdeltype = 'c' OR attname = ANY ($3::text[]) AND ARRAY[confdeltype, confupdtype]::text[] && '{c,n,d}')),
 		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = class.oid AND tgname = $2 AND tgenabled IN ('O', 'A'))
 	FROM pg_class AS class WHERE oid = to_regclass($1)`
 
 // inspect returns nil if there is no such table.
 func (t table) inspect(ctx context.Context, conn *pgx.Conn) (*shape, error) {
-	result, _ := conn.Query(ctx, shapeQuery, t.rows(), t.name+progressSuffix)
+	result, _ := conn.Query(ctx, shapeQuery, t.rows(), t.name+progressSuffix, t.columnNames())
 	found, err := pgx.CollectOneRow(result, pgx.RowToAddrOfStructByPos[shape])
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
@@ -129,6 +138,12 @@ func (t table) checkShape(found *shape) error {
 	}
 	if !found.Ordinary {
 		return destination.Permanentf("it is a view, or a table that is unlogged or partitioned; the sink needs: %s", t.createStatement())
+	}
+	if found.Related {
+		return destination.Permanentf("it is a partition, or has a parent or a child, through which anyone could change its rows; detach it, and if someone may have done so, TRUNCATE it and seek with a snapshot")
+	}
+	if found.Cascade != "" {
+		return destination.Permanentf("its foreign key %s would delete or change rows that the store still has; make that NO ACTION, or drop it", found.Cascade)
 	}
 	for _, c := range t.columns() {
 		if sqlType, exists := found.Types[c.name]; !exists {
@@ -152,7 +167,7 @@ const guardFunction = `
 	DECLARE progress regclass := to_regclass(format('%I.%I', TG_TABLE_SCHEMA, TG_NAME));
 	BEGIN
 		IF TG_OP <> 'TRUNCATE' THEN
-			RAISE 'only its fairfeed sink may change the rows of %', TG_RELID::regclass USING ERRCODE = 'insufficient_privilege',
+			RAISE '` + guardMessage + ` %', TG_RELID::regclass USING ERRCODE = 'insufficient_privilege',
 				HINT = format('To take the table from its sink, run DROP FUNCTION %I.%I CASCADE.', TG_TABLE_SCHEMA, TG_NAME);
 		ELSIF progress IS NOT NULL THEN
 			EXECUTE format('DELETE FROM %s WHERE kept_table = $1', progress) USING TG_RELID::regclass;
@@ -162,11 +177,27 @@ const guardFunction = `
 
 // guard installs the trigger that runs guardFunction. The trigger, its function and the progress table share one name.
 func (t table) guard(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, fmt.Sprintf(`
-		CREATE OR REPLACE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql AS $guard$%[2]s$guard$;
-		CREATE OR REPLACE TRIGGER %[3]s BEFORE INSERT OR UPDATE OF %[4]s OR DELETE OR TRUNCATE ON %[5]s
-			WHEN (current_setting('%[6]s', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %[1]s()`,
-		t.progress(), guardFunction, pgx.Identifier{t.name + progressSuffix}.Sanitize(), strings.Join(t.columnNames(), ", "), t.rows(), writerSetting))
+	_, err := conn.Exec(ctx, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $guard$%s$guard$; %s",
+		t.progress(), guardFunction, t.guardTrigger()))
+	return err
+}
+
+// guardTrigger lets only a sink's own statements pass. What a foreign key or a trigger does runs in the sink's session too, but deeper.
+func (t table) guardTrigger() string {
+	return fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OF %s OR DELETE OR TRUNCATE ON %s
+		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION %s()`,
+		pgx.Identifier{t.name + progressSuffix}.Sanitize(), strings.Join(t.columnNames(), ", "), t.rows(), writerSetting, t.progress())
+}
+
+// renewGuard replaces an earlier release's trigger, which let all of any sink's session pass. It commits by
+// itself, because a table that is then refused for its foreign key needs the guard most.
+func (t table) renewGuard(ctx context.Context, conn *pgx.Conn) error {
+	var outdated bool
+	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass($1) AND tgname = $2 AND tgenabled IN ('O', 'A')
+		AND pg_get_triggerdef(oid) NOT LIKE '%pg_trigger_depth()%')`, t.rows(), t.name+progressSuffix).Scan(&outdated)
+	if err == nil && outdated {
+		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; "+t.guardTrigger())
+	}
 	return err
 }
 

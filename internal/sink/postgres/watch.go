@@ -11,8 +11,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// inquiryInterval is how long the server may be silent before a writer asks why.
-const inquiryInterval = 5 * time.Second
+const (
+	// inquiryInterval is how long the server may be silent before a writer asks why.
+	inquiryInterval = 5 * time.Second
+	// firstPatience is how long a writer and the server may wait for each other before their connection is first given up.
+	firstPatience = 2 * inquiryInterval
+)
 
 // watch runs work, which must end with w.ctx. It sets no deadline, since a slow server is silent
 // until it has finished a statement. It tells a slow server from a dead one by asking on another connection.
@@ -20,13 +24,14 @@ func (w *writer) watch(work func() error) error {
 	ctx, finished := context.WithCancel(w.ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
+		var last sighting
 		for {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(inquiryInterval):
 			}
-			if err := w.inquire(ctx); err != nil && ctx.Err() == nil {
+			if err := w.inquire(ctx, &last); err != nil && ctx.Err() == nil {
 				w.fail(err)
 			}
 		}
@@ -40,26 +45,72 @@ func (w *writer) watch(work func() error) error {
 	return w.explain(err)
 }
 
-// inquire fails if the server is gone, or has lost the writer's connection. A wait for a lock is only reported, since starting again would not shorten it.
-func (w *writer) inquire(ctx context.Context) error {
+// activity is what the server's process for a writer is doing.
+type activity struct {
+	// Step changes when a statement begins or ends.
+	Step string
+	// WaitType and Wait are empty while it computes.
+	WaitType, Wait string
+	Blockers       []int32
+}
+
+const activityQuery = `
+	SELECT coalesce(state_change::text, ''), coalesce(wait_event_type, ''), coalesce(wait_event, ''), pg_blocking_pids(pid)
+	FROM pg_stat_activity WHERE application_name = $1 AND datname = current_database()`
+
+// sighting is an activity, and when it was first seen.
+type sighting struct {
+	activity
+	since time.Time
+}
+
+// inquire fails if the server is gone, or no longer hears the writer. Any other wait is only reported, since starting again would not shorten it.
+func (w *writer) inquire(ctx context.Context, last *sighting) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := w.connect(ctx, w.env, "fairfeed inquiry")
 	if _, answered := errors.AsType[*pgconn.PgError](err); answered {
-		return nil // It is alive, though it may have no connection to spare.
+		// It is alive, though it may have no connection to spare.
+		w.part.Report(w.explain(fmt.Errorf("waiting for PostgreSQL, which cannot be asked why: %w", err)))
+		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("the server has stopped answering: %w", err)
 	}
 	defer disconnect(ctx, conn)
-	var blockers []int32
-	err = conn.QueryRow(ctx, "SELECT pg_blocking_pids(pid) FROM pg_stat_activity WHERE application_name = $1 AND datname = current_database()",
-		writerName(w.part.ID, w.part.Number, w.part.Session)).Scan(&blockers)
+	result, _ := conn.Query(ctx, activityQuery, writerName(w.part.ID, w.part.Number, w.part.Session))
+	now, err := pgx.CollectOneRow(result, pgx.RowToStructByPos[activity])
 	if errors.Is(err, pgx.ErrNoRows) {
 		return errors.New("the server has lost the sink's connection")
 	}
-	if len(blockers) > 0 {
-		w.part.Report(w.explain(fmt.Errorf("waiting for a lock that is held by PostgreSQL's process %d", blockers[0])))
+	if err != nil {
+		return err
 	}
-	return err
+	return w.judge(now, last)
+}
+
+func (w *writer) judge(now activity, last *sighting) error {
+	const forClient = "Client"
+	moved := last.since.IsZero() || now.Step != last.Step || (now.WaitType == forClient) != (last.WaitType == forClient)
+	if moved {
+		*last = sighting{now, time.Now()}
+	}
+	report := func(format string, args ...any) { w.part.Report(w.explain(fmt.Errorf(format, args...))) }
+	switch lasted := time.Since(last.since).Round(time.Second); {
+	case len(now.Blockers) > 0:
+		report("waiting for a lock that is held by PostgreSQL's process %d", now.Blockers[0])
+	case moved:
+	case now.WaitType == forClient && lasted >= firstPatience<<w.givenUp:
+		w.givenUp++
+		return fmt.Errorf("the sink and PostgreSQL have waited %s for each other, so their connection is stuck or very slow", lasted)
+	case now.WaitType == forClient:
+		report("waiting for the connection to PostgreSQL, which has carried no whole statement for %s", lasted)
+	case now.Wait == "SyncRep":
+		report("waiting for PostgreSQL's synchronous standby to confirm a commit, for %s so far", lasted)
+	case now.Wait != "":
+		report("waiting for PostgreSQL, which has spent %s on one statement, and waits for %s/%s", lasted, now.WaitType, now.Wait)
+	default:
+		report("waiting for PostgreSQL, which has spent %s on one statement", lasted)
+	}
+	return nil
 }

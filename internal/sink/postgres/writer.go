@@ -99,7 +99,7 @@ func (w *writer) start(work func() error) error {
 				}
 				w.inTransaction = true
 			}
-			return work()
+			return withholdValues(work())
 		})
 	})
 	return nil
