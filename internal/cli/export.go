@@ -65,12 +65,12 @@ func newImportCommand() *cobra.Command {
 		Short: "Restore subscriptions and their positions from an export",
 		Long: `Restore subscriptions and their positions from an export. FILE may be - for standard input.
 
-Each sink then gets its rows again, in case its subscription was changed or sought after the export.
+Each one that has had a snapshot then sends its rows again, in case it was changed or sought after the export.
 That is left out with --current, or if a delete within the last day shows that there is no need.`,
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}
-	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought or given another sink after the export, so sinks need no new snapshot")
+	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought or given another sink after the export, so none needs a new snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
 		text, err := readText(cmd, args[0])
 		if err != nil {

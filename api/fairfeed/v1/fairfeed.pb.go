@@ -2119,7 +2119,8 @@ type ExportedSubscription struct {
 	// The edition before the first of edits.
 	BaseEdition uint64  `protobuf:"varint,14,opt,name=base_edition,json=baseEdition,proto3" json:"base_edition,omitempty"`
 	Edits       []*Edit `protobuf:"bytes,15,rep,name=edits,proto3" json:"edits,omitempty"`
-	// Stands for the keys and parts that it was created with, if it has been changed.
+	// Stands for the keys and parts that it was created with, if it has been changed. It may be followed
+	// by a copy of the fields with higher numbers, for a caller that would not save those.
 	CreatedDigest []byte `protobuf:"bytes,16,opt,name=created_digest,json=createdDigest,proto3" json:"created_digest,omitempty"`
 	// The edition that last divided the keys anew, if that is no longer among edits.
 	ForgottenDivision uint64 `protobuf:"varint,17,opt,name=forgotten_division,json=forgottenDivision,proto3" json:"forgotten_division,omitempty"`
@@ -2128,6 +2129,8 @@ type ExportedSubscription struct {
 	// Whether its sink has yet to delete the keys that an earlier state of it left at the destination.
 	HasStrays  bool         `protobuf:"varint,41,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
 	PassedKeys []*PassedKey `protobuf:"bytes,42,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
+	// The topics that its sink has left.
+	LeftTopics []*SinkIdentity `protobuf:"bytes,43,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
 	// As in Opened. Every export of format 3 has it.
 	Epoch uint64 `protobuf:"varint,18,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
@@ -2294,6 +2297,13 @@ func (x *ExportedSubscription) GetHasStrays() bool {
 func (x *ExportedSubscription) GetPassedKeys() []*PassedKey {
 	if x != nil {
 		return x.PassedKeys
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetLeftTopics() []*SinkIdentity {
+	if x != nil {
+		return x.LeftTopics
 	}
 	return nil
 }
@@ -4520,7 +4530,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
 	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xcd\a\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\x89\b\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4544,7 +4554,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"has_strays\x18) \x01(\bR\thasStrays\x127\n" +
 	"\vpassed_keys\x18* \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
-	"passedKeys\x12\x14\n" +
+	"passedKeys\x12:\n" +
+	"\vleft_topics\x18+ \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
+	"leftTopics\x12\x14\n" +
 	"\x05epoch\x18\x12 \x01(\x04R\x05epoch\x12!\n" +
 	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x126\n" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
@@ -4849,68 +4861,69 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	32, // 31: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
 	31, // 32: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	12, // 33: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	5,  // 34: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	29, // 35: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	30, // 36: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	5,  // 37: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	5,  // 38: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	5,  // 39: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	5,  // 40: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	5,  // 41: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	5,  // 42: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 43: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	36, // 44: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	37, // 45: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	39, // 46: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	40, // 47: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	41, // 48: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	42, // 49: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	7,  // 50: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	7,  // 51: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	38, // 52: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	3,  // 53: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	5,  // 54: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	49, // 55: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	51, // 56: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	52, // 57: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	53, // 58: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	48, // 59: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	4,  // 60: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	15, // 61: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	50, // 62: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	54, // 63: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	5,  // 64: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	17, // 65: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	18, // 66: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	20, // 67: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	21, // 68: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	22, // 69: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	23, // 70: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	24, // 71: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	26, // 72: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	27, // 73: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	34, // 74: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	43, // 75: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	45, // 76: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	46, // 77: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	9,  // 78: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	19, // 79: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	9,  // 80: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 81: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 82: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 83: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	25, // 84: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	27, // 85: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	19, // 86: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	35, // 87: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	44, // 88: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	47, // 89: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	47, // 90: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	78, // [78:91] is the sub-list for method output_type
-	65, // [65:78] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	31, // 34: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	5,  // 35: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	29, // 36: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	30, // 37: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	5,  // 38: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	5,  // 39: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	5,  // 40: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	5,  // 41: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	5,  // 42: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	5,  // 43: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 44: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	36, // 45: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	37, // 46: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	39, // 47: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	40, // 48: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	41, // 49: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	42, // 50: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	7,  // 51: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	7,  // 52: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	38, // 53: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	3,  // 54: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	5,  // 55: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	49, // 56: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	51, // 57: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	52, // 58: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	53, // 59: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	48, // 60: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	4,  // 61: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	15, // 62: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	50, // 63: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	54, // 64: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	5,  // 65: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	17, // 66: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	18, // 67: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	20, // 68: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	21, // 69: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	22, // 70: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	23, // 71: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	24, // 72: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	26, // 73: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	27, // 74: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	34, // 75: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	43, // 76: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	45, // 77: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	46, // 78: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	9,  // 79: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	19, // 80: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	9,  // 81: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 82: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 83: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	9,  // 84: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	25, // 85: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	27, // 86: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	19, // 87: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	35, // 88: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	44, // 89: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	47, // 90: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	47, // 91: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	79, // [79:92] is the sub-list for method output_type
+	66, // [66:79] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

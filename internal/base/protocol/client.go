@@ -58,7 +58,7 @@ func (c *client) named(ctx context.Context) context.Context {
 func (c *client) unary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	changing := slices.Contains(changingCalls, method)
 	if !changing && !carriesLegs(method) {
-		return invoke(ctx, method, request, reply, conn, options...)
+		return invoke(c.named(ctx), method, request, reply, conn, options...)
 	}
 	var answer metadata.MD
 	if changing {
@@ -97,7 +97,7 @@ func (c *client) ask(ctx context.Context, conn *grpc.ClientConn, options []grpc.
 // stream asks for no leg from a puller that would not check its protocol. That one would misread the request, and blame the stream.
 func (c *client) stream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !carriesLegs(method) {
-		return open(ctx, desc, conn, method, options...)
+		return open(c.named(ctx), desc, conn, method, options...)
 	}
 	if _, known := c.checking.Load(conn.Target()); !known {
 		greeting, err := c.ask(ctx, conn, nil)

@@ -10,6 +10,7 @@
 package protocol
 
 import (
+	"context"
 	"strconv"
 	"strings"
 
@@ -33,7 +34,13 @@ func numberIn(values []string) int {
 	return number
 }
 
-func headerFor(number int) metadata.MD { return metadata.Pairs(header, strconv.Itoa(number)) }
+// CallerSpeaks reports whether a call comes from a program of that protocol, or of a later one.
+func CallerSpeaks(ctx context.Context, number int) bool {
+	return numberIn(metadata.ValueFromIncomingContext(ctx, header)) >= number
+}
+
+// Header names a protocol.
+func Header(number int) metadata.MD { return metadata.Pairs(header, strconv.Itoa(number)) }
 
 var (
 	legMethods    = "/" + pullerv1.Puller_ServiceDesc.ServiceName + "/"

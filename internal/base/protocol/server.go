@@ -55,7 +55,7 @@ func (s server) stream(service any, stream grpc.ServerStream, info *grpc.StreamS
 func (s server) greet(ctx context.Context, method string) error {
 	named := metadata.ValueFromIncomingContext(ctx, header)
 	if len(named) > 0 {
-		if err := grpc.SetHeader(ctx, headerFor(s.own)); err != nil {
+		if err := grpc.SetHeader(ctx, Header(s.own)); err != nil {
 			return err
 		}
 	}

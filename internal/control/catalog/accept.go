@@ -27,12 +27,14 @@ type acceptance struct {
 	name  string
 	head  *catalogv1.Head
 	shape *shape
-	// positions is set by an import or a change, for every part. replaces is what a change made them from.
+	// positions is set for every part, unless it is a create. replaces is what a change or a seek made them from.
 	positions, replaces Progress
 	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.
 	prepare func(now uint64) error
 	// upload is the revision of the marker by which the hold and the chunks are swept, unless a is published.
 	upload int64
+	// also is written with it.
+	also []clientv3.Op
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
 	tombstone int64
 }
@@ -115,7 +117,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		return nil, err
 	}
 	acceptTS := a.head.AcceptTs
-	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
+	ops := append(slices.Concat(putHeadOps(a.name, a.head), a.also), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
 	if previous == nil {
 		when = append(when, revisionIs(headKey(a.name), 0), revisionIs(tombstoneKey(a.name), a.tombstone))

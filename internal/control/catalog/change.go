@@ -15,7 +15,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // Change is a valid request to change a subscription in place.
@@ -71,8 +70,8 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		if edit.divided {
 			e.notePassedRescans(shape.editions.edits)
 		}
-		a.positions = e.carryPositions(shape, edit)
-		return shape.checkEdits()
+		a.positions = e.carryPositions(shape, edit.divided)
+		return shape.checkEdits(a.positions)
 	}
 	err = c.stage(ctx, a)
 	// The cluster's hold follows acknowledgements, so it may have left the positions that were read above.
@@ -84,6 +83,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	for {
 		a.head = change.head(e, staged, shape, edit)
+		shape.noteScansIn(a.head, a.positions)
 		if changed, err := c.publish(ctx, a, e.sub); changed != nil || err != nil {
 			return changed, err
 		}
@@ -93,8 +93,8 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		case err != nil:
 		case !current.sub.sameAcceptance(e.sub) || current.sub.Failure != "":
 			err = status.Errorf(codes.Aborted, "subscription %q was changed, sought or failed meanwhile; look at it and try again", change.Name)
-		case !shape.editions.knows(current.progress.oldestEdition()):
-			// A restored consumer has gone back to an edit that this change would forget.
+		case current.wentBackFrom(e):
+			// This change may forget or merge an edit that is needed again.
 			c.abandon(ctx, a)
 			return c.Change(ctx, change, count)
 		case current.sub.revision == e.sub.revision && slices.EqualFunc(current.progress, e.progress, sameRevision):
@@ -105,7 +105,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 			return nil, err
 		}
 		e = current
-		a.positions, a.replaces = e.carryPositions(shape, edit), e.progress
+		a.positions, a.replaces = e.carryPositions(shape, edit.divided), e.progress
 	}
 }
 
@@ -117,7 +117,7 @@ func (c *Catalog) acknowledgedSince(ctx context.Context, e entry) bool {
 
 func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
 
-// reshape returns the next shape, less its editions, and what consumers must do about it. The shape is nil if nothing changes.
+// reshape returns the next shape, whose editions are provisional, and what consumers must do about it. The shape is nil if nothing changes.
 func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*shape, edit, error) {
 	sub, old := e.sub, e.sub.shape
 	added, removed := change.Add.Subtract(old.ranges), change.Remove.Intersect(old.ranges)
@@ -149,10 +149,23 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 		edit.unscannedAdds = added
 	} else {
 		moved := old.division.Moved(division, ranges.Subtract(added))
-		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved)
+		// A copy that was restored, or whose part was away, may have missed the removal of keys that now come back.
+		returning := added.Intersect(old.editions.everCleared())
+		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved).Union(returning)
+		if edit.divided {
+			edit.passed = edit.clear.Intersect(added) // or fromStore would take them for keys that only changed parts
+		}
 	}
+	if edit.divided {
+		// A part may resume from a position that has heard of clears which the keys' former part had not.
+		edit.clear = edit.clear.Union(e.owedClears().clear)
+		again := e.clearedUnscanned().Intersect(ranges)
+		edit.scan, edit.rescan = edit.scan.Union(again), edit.rescan.Union(again)
+	}
+	edit.edition = math.MaxUint64 // It is later than every position, and has no timestamp yet.
+	next.editions = old.editions.with(edit)
 	var owed keys.Set
-	for _, progress := range e.carryPositions(next, edit) {
+	for _, progress := range e.carryPositions(next, edit.divided) {
 		owed = owed.Union(progress.Owed)
 	}
 	if len(owed) > 0 {
@@ -183,15 +196,13 @@ func (change Change) divide(ctx context.Context, e entry, ranges, added keys.Set
 	return old.division.Overlay(division, old.ranges.Union(cleared).Union(fresh).Outline(fresh)), err
 }
 
-// carryPositions returns the positions of next's parts after edit. Under a new
+// carryPositions returns the positions of next's parts. Under a new
 // division, each part starts from the lowest of those that had its keys, and owes all that they did.
-func (e entry) carryPositions(next *shape, edit edit) Progress {
-	edit.edition = math.MaxUint64 // It is later than every position, and may not have its timestamp yet.
-	editions := e.sub.shape.editions.with(edit)
+func (e entry) carryPositions(next *shape, divided bool) Progress {
 	carried := make(Progress, len(next.parts))
 	for part, share := range next.parts {
 		p, sources := PartProgress{TS: math.MaxUint64, edition: e.progress.oldestEdition()}, e.sub.partsMeeting(share.Ranges)
-		if !edit.divided {
+		if !divided {
 			own := e.progress[part]
 			p, sources = PartProgress{TS: own.TS, Rows: own.Rows, Bytes: own.Bytes, edition: own.edition, session: own.session, receipt: own.receipt}, []int{part}
 		}
@@ -200,9 +211,8 @@ func (e entry) carryPositions(next *shape, edit edit) Progress {
 			at := e.progress[source].position(e.sub.Parts[source].Ranges)
 			p.TS, unscanned = min(p.TS, at.TS), unscanned.Union(at.Unscanned)
 		}
-		at := editions.advance(position.Position{TS: p.TS, Unscanned: unscanned, Rows: p.Rows, Bytes: p.Bytes}, p.edition)
-		p.TS, p.Rows, p.Bytes = at.TS, at.Rows, at.Bytes
-		p.Owed = share.owedSpans(at.Unscanned, keys.Set{keys.Everything}, next.census)
+		owing := next.positionOwing(part, position.Position{TS: p.TS, Unscanned: unscanned, Rows: p.Rows, Bytes: p.Bytes}, p.edition)
+		p.Rows, p.Bytes, p.Owed = owing.Rows, owing.Bytes, owing.Owed
 		carried[part] = p
 	}
 	return carried
@@ -248,9 +258,8 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))
 	}
 	if len(edit.scan) > 0 {
-		// An exact snapshot that is under way can take more keys. A rescan must roll, to see what was imported after the snapshot's timestamp.
-		scanning := slices.ContainsFunc(e.progress, func(p PartProgress) bool { return len(p.Owed) > 0 })
-		head.Snapshot, head.Rolling = true, head.Rolling || !scanning || len(change.Rescan) > 0
+		// An exact snapshot that is under way can take more keys.
+		head.Snapshot, head.Rolling = true, head.Rolling || !e.progress.owesRows()
 	}
 	return head
 }
@@ -263,40 +272,16 @@ func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1
 	return head
 }
 
-// forgetOldEdits returns e's editions, less those that every part has acknowledged and that no usable position needs.
-func (c *Catalog) forgetOldEdits(e entry, now uint64) editions {
-	kept := e.sub.shape.editions
-	for len(kept.edits) > 0 && e.progress.isPast(kept.edits[0]) {
-		if len(kept.edits) < MaxEdits && kept.keyBytes() < MaxRangeBytes/2 && tso.Sub(now, kept.edits[0].edition) < c.holds.MaxAge() {
-			break
-		}
-		kept.base, kept.edits = kept.edits[0].edition, kept.edits[1:]
+func (s *shape) checkEdits(positions Progress) error {
+	count := len(s.editions.edits)
+	if count > 0 && s.editions.edits[0].edition <= positions.oldestEdition() {
+		count-- // It may stand for all that are acknowledged.
 	}
-	return kept
-}
-
-// isPast reports whether no stream has any more use for edit, for any part that may be made of these.
-func (p Progress) isPast(edit edit) bool {
-	return !slices.ContainsFunc(p, func(part PartProgress) bool {
-		return part.edition < edit.edition || part.TS < edit.edition && len(edit.rescan)+len(edit.fromStore()) > 0
-	})
-}
-
-func (s *shape) checkEdits() error {
-	if len(s.editions.edits) > MaxEdits {
-		return overLimit("changes that are not acknowledged", len(s.editions.edits), MaxEdits)
+	if count > MaxEdits {
+		return overLimit("changes that are not acknowledged", count, MaxEdits)
 	}
 	if size := s.keyBytes + s.editions.keyBytes(); size > MaxRangeBytes {
 		return overLimit("bytes of range keys, with those of recent changes,", size, MaxRangeBytes)
 	}
 	return nil
-}
-
-// afterSeek returns what a new generation must still tell its consumers: the removals and divisions that some have missed.
-func (e entry) afterSeek() (next editions) {
-	cleared, divided := e.sub.shape.editions.since(e.progress.oldestEdition())
-	if removed := cleared.Subtract(e.sub.Ranges); len(removed) > 0 || divided {
-		return next.with(edit{edition: e.sub.Edition, clear: removed, divided: divided})
-	}
-	return next
 }

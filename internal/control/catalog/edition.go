@@ -24,6 +24,10 @@ type edit struct {
 	passed keys.Set
 	// divided says that the keys were divided anew among the parts.
 	divided bool
+	// reassigns says that the parts are told which keys they have, although the division stays.
+	reassigns bool
+	// merged says that it stands for all the changes since the edit before it.
+	merged bool
 }
 
 // fromStore returns the keys whose changes from before e must not come from a puller's log. That may have rows which a
@@ -49,13 +53,15 @@ func (s *Subscription) FromStore(ts uint64) (set keys.Set, upTo uint64) {
 	return set, upTo
 }
 
-// editions is a generation's recent changes in place.
+// editions is a subscription's recent changes in place.
 type editions struct {
 	// base is the edition before edits[0]: 0, unless older edits have been forgotten.
 	base  uint64
 	edits []edit
 	// division is the edition that last divided the keys anew, or 0. It outlasts that edit.
 	division uint64
+	// former covers the keys that have left a part by edits that are forgotten, or under an earlier subscription.
+	former keys.Set
 }
 
 // with returns e with one more edit.
@@ -75,17 +81,34 @@ func (e editions) current() uint64 {
 }
 
 func (e editions) knows(edition uint64) bool {
-	return edition == e.base || slices.ContainsFunc(e.edits, func(edit edit) bool { return edit.edition == edition })
+	next := slices.IndexFunc(e.edits, func(edit edit) bool { return edit.edition >= edition })
+	return edition == e.base || edition > e.base && next >= 0 && (e.edits[next].edition == edition || e.edits[next].merged)
 }
 
-// since returns the keys that the edits after edition cleared, and whether one of them divided the keys anew.
-func (e editions) since(edition uint64) (cleared keys.Set, divided bool) {
+// since returns the keys that the edits after edition cleared, and whether one of them tells the parts which keys they have.
+func (e editions) since(edition uint64) (cleared keys.Set, reassigned bool) {
 	for _, edit := range e.edits {
 		if edit.edition > edition {
-			cleared, divided = cleared.Union(edit.clear), divided || edit.divided
+			cleared, reassigned = cleared.Union(edit.clear), reassigned || edit.divided || edit.reassigns
 		}
 	}
-	return cleared, divided
+	return cleared, reassigned
+}
+
+// everCleared covers the keys that have ever left a part.
+func (e editions) everCleared() keys.Set {
+	cleared, _ := e.since(0)
+	return cleared.Union(e.former)
+}
+
+// rescannedAfter returns the keys whose rescan a position at ts owes.
+func (e editions) rescannedAfter(ts uint64) (set keys.Set) {
+	for _, edit := range e.edits {
+		if edit.edition > ts {
+			set = set.Union(edit.rescan)
+		}
+	}
+	return set
 }
 
 // advance returns a position of some edition as it stands under the current one.
@@ -132,6 +155,7 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 		edits = append(edits, &fairfeedv1.Edit{
 			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Divided: edit.divided,
 			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(), Passed: edit.passed.Proto(),
+			Reassigns: edit.reassigns, Merged: edit.merged,
 		})
 	}
 	return edits
@@ -139,19 +163,27 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 
 // forgottenDivision returns the division if no remembered edit tells it, and otherwise 0. Only then is it stored.
 func (e editions) forgottenDivision() uint64 {
-	if e.division > e.base {
+	if slices.ContainsFunc(e.edits, func(edit edit) bool { return edit.divided && edit.edition == e.division }) {
 		return 0
 	}
 	return e.division
 }
 
-func editionsFromProto(base, forgottenDivision uint64, edits []*fairfeedv1.Edit) editions {
-	e := editions{base: base, division: forgottenDivision}
-	for _, wire := range edits {
+// storedEditions is a Shape or an ExportedSubscription.
+type storedEditions interface {
+	GetBaseEdition() uint64
+	GetForgottenDivision() uint64
+	GetFormerKeys() []*fairfeedv1.KeyRange
+	GetEdits() []*fairfeedv1.Edit
+}
+
+func editionsFromProto(stored storedEditions) editions {
+	e := editions{base: stored.GetBaseEdition(), division: stored.GetForgottenDivision(), former: keys.SetFromProto(stored.GetFormerKeys())}
+	for _, wire := range stored.GetEdits() {
 		e = e.with(edit{
 			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
-			passed: keys.SetFromProto(wire.GetPassed()),
+			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(),
 		})
 	}
 	return e

@@ -30,6 +30,7 @@ import (
 //	uploads/ACCEPT_TS                   this GC hold and these chunks have no Head yet
 //	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //	tombstones/NAME                     Tombstone
+//	left/HASH                           empty; a subscription has left a copy under such a name, or at such a place
 //
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.
 const (
@@ -49,6 +50,7 @@ const (
 	uploadsPrefix       = rootPrefix + "uploads/"
 	retiredPrefix       = rootPrefix + "retired/"
 	tombstonesPrefix    = rootPrefix + "tombstones/"
+	leftPrefix          = rootPrefix + "left/"
 
 	// inlineShapeBytes keeps a head small, since each takeover rewrites it.
 	inlineShapeBytes = 2 << 10
@@ -95,7 +97,7 @@ func putHeadOps(name string, head *catalogv1.Head) []clientv3.Op {
 
 func (s *shape) encode() []byte {
 	stored := &catalogv1.Shape{
-		Ranges: s.ranges.Proto(),
+		Ranges: s.ranges.Proto(), FormerKeys: s.editions.former.Proto(),
 		Census: &catalogv1.Census{Shards: s.census.Shards, ShardsByNode: s.census.ByNode},
 	}
 	stored.BaseEdition, stored.ForgottenDivision, stored.Edits = s.editions.base, s.editions.forgottenDivision(), s.editions.proto()
@@ -145,7 +147,7 @@ func decodeShape(compressed []byte) (*shape, error) {
 		census.Sections = append(census.Sections, admission.Section{Shards: section.Shards, Rows: section.Rows, Bytes: section.Bytes})
 	}
 	shape := newShape(keys.SetFromProto(stored.Ranges), division, census)
-	shape.editions = editionsFromProto(stored.BaseEdition, stored.ForgottenDivision, stored.Edits)
+	shape.editions = editionsFromProto(&stored)
 	return shape, nil
 }
 

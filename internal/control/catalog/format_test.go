@@ -34,7 +34,9 @@ func TestStoredFormat(t *testing.T) {
 	paused, rate := true, uint64(50)
 	must(w.Update(w.ctx, "orders", &paused, &rate))
 	w.fake.Advance(time.Second)
-	wide := must(w.Seek(w.ctx, w.create("wide", 1, scattered(150)...), 0, false, admission.Census{}))
+	wide := w.create("wide", 1, scattered(150)...)
+	must(w.groupCommit(w.ctx, progressWrite(wide, 0, PartProgress{TS: wide.StartTS}))) // or the seek would carry its snapshot on
+	wide = must(w.Seek(w.ctx, wide, 0, false, admission.Census{}))
 	check(t, w.Fail(w.ctx, wide, "history is gone"))
 	check(t, w.SetScanCap(w.ctx, 4))
 
@@ -44,8 +46,8 @@ func TestStoredFormat(t *testing.T) {
 	for _, kv := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
 		written = append(written, string(kv.Key))
 	}
-	addedByFormat2 := []string{latestHeadKey}
-	if want := slices.Sorted(slices.Values(slices.AppendSeq(addedByFormat2, maps.Keys(golden)))); !slices.Equal(written, want) {
+	addedSince := []string{latestHeadKey, partKey("wide", 0)}
+	if want := slices.Sorted(slices.Values(slices.AppendSeq(addedSince, maps.Keys(golden)))); !slices.Equal(written, want) {
 		t.Errorf("the keys are %q, want %q", written, want)
 	}
 

@@ -54,12 +54,17 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
-	a.shape.summarizeIn(a.head)
 	if err := c.checkRoom(1, a.shape.keyBytes); err != nil {
 		return nil, err
 	}
-	if _, err := c.readTombstone(ctx, a); err != nil {
+	predecessor, err := c.readPredecessor(ctx, a, spec.SinkPlace)
+	if err != nil {
 		return nil, err
+	}
+	a.prepare = func(now uint64) error {
+		a.inherit(predecessor, now)
+		a.shape.summarizeIn(a.head)
+		return nil
 	}
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err
@@ -81,92 +86,14 @@ func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*S
 	return sub, err
 }
 
-// Seek starts a new generation of sub at ts, or now if ts is 0. The census is
-// for the snapshot, if one is wanted.
-func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, sub, ts, snapshot, false, census, nil)
-}
-
-// SeekRolling is Seek with a rolling snapshot.
-func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, sub, ts, true, true, census, nil)
-}
-
-// seek lets amend, unless that is nil, change the head in the same write.
-func (c *Catalog) seek(ctx context.Context, sub *Subscription, ts uint64, snapshot, rolling bool, census admission.Census, amend func(*catalogv1.Head) error) (*Subscription, error) {
-	e := c.entry(sub.Name)
-	if e.sub == nil || !e.sub.sameAcceptance(sub) {
-		e = entry{sub: sub, progress: startOf(sub)}
-	}
-	division, outgrown := sub.shape.division, census.Outgrown(sub.shape.division)
-	if outgrown {
-		division = census.Divide(sub.Ranges, len(division))
-	}
-	shape := newShape(sub.Ranges, division, census)
-	shape.editions = e.afterSeek()
-	staged := &catalogv1.Head{Id: sub.ID, StartTs: ts, Rolling: rolling}
-	a := &acceptance{name: sub.Name, shape: shape, head: staged, prepare: func(now uint64) error {
-		if outgrown {
-			shape.editions = shape.editions.with(edit{edition: now, divided: true})
-		}
-		return nil
-	}}
-	if err := c.stage(ctx, a); err != nil {
-		return nil, err
-	}
-	for {
-		head := sub.reaccept(staged, shape)
-		head.Generation = max(head.Generation+1, head.ImportTs)
-		// A consumer that reconnects without a position has only its session to be known by.
-		for part, session := range head.Sessions {
-			if session != 0 {
-				head.Sessions[part]++
-			}
-		}
-		head.StartTs, head.Snapshot, head.Failure = staged.StartTs, snapshot, ""
-		head.Rolling, head.Lost = rolling, false
-		head.SinkReceipts = e.receiptsAfterSeek(head.AcceptTs, head.StartTs, snapshot)
-		if amend != nil {
-			if err := amend(head); err != nil {
-				c.abandon(ctx, a)
-				return nil, err
-			}
-		}
-		head.HasStrays = e.hasStrays() || snapshot && head.Spec.Sink != ""
-		a.head = head
-		if sought, err := c.publish(ctx, a, sub); sought != nil || err != nil {
-			return sought, err
-		}
-		current, err := c.Refresh(ctx, sub.Name)
-		switch {
-		case err != nil:
-		case current.ID != sub.ID:
-			err = status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", sub.Name)
-		case !current.sameAcceptance(sub) && (current.head.Edited || !slices.Equal(current.Ranges, sub.Ranges) ||
-			!slices.EqualFunc(current.shape.division, sub.shape.division, slices.Equal)):
-			err = status.Errorf(codes.Aborted, "subscription %q was changed during the seek; try again", sub.Name)
-		case !current.sameAcceptance(sub):
-			// Another seek came first, perhaps with a later timestamp. This one needs a new one, or the epoch would fall.
-			c.abandon(ctx, a)
-			return c.seek(ctx, current, ts, snapshot, rolling, census, amend)
-		case current.revision == sub.revision:
-			err = errTooSlow
-		}
-		if err != nil {
-			c.abandon(ctx, a)
-			return nil, err
-		}
-		sub = current
-	}
-}
-
 // Delete removes a subscription. It works however full etcd is.
 func (c *Catalog) Delete(ctx context.Context, name string) error {
 	for {
-		sub, err := c.Refresh(ctx, name)
+		e, err := c.refreshEntry(ctx, name)
 		if err != nil {
 			return err
 		}
+		sub := e.sub
 		now, err := c.Now(ctx)
 		if err != nil {
 			return err
@@ -178,11 +105,11 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		tombstone, err := c.tombstoneOp(ctx, sub)
+		tombstone, err := c.tombstoneOp(ctx, e)
 		if err != nil {
 			return err
 		}
-		ops := append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)), tombstone)
+		ops := slices.Concat(retireOps(sub, 0, now), sub.leftCopyOps(), []clientv3.Op{clientv3.OpDelete(headKey(name)), tombstone})
 		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), ops...)
 		if err != nil {
 			return err

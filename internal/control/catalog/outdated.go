@@ -4,48 +4,64 @@ import (
 	"slices"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-// An export is outdated if its subscription was changed or sought afterwards. Its positions then vouch for rows that
-// a destination may since have been told to clear. Nobody watches a sink's stream, so an import refills
-// every sink, unless the tombstone shows that the export is current or, lacking one, the operator says so.
+// An export is outdated if its subscription was changed or sought afterwards. Its positions then vouch for rows that a copy
+// may since have been told to clear. So an import refills every copy, unless the tombstone
+// shows that the export is current or, lacking one, the operator says so.
 
 // fillsASink reports whether a sink keeps a whole copy of the subscription's rows.
 func fillsASink(head *catalogv1.Head) bool { return head.Spec.Sink != "" && wantsRows(head) }
 
-func wantsRows(head *catalogv1.Head) bool {
-	return head.Snapshot || head.Spec.Start == fairfeedv1.SubscriptionSpec_SNAPSHOT || head.Spec.Start == fairfeedv1.SubscriptionSpec_ROLLING
+// isOutdated reports whether the copy may have been told things that the export does not know of.
+func (in *imported) isOutdated() bool {
+	last := in.deleted
+	if last.Id == 0 {
+		return wantsRows(in.head) && !in.saidCurrent
+	}
+	return in.replaces != nil || last.Id != in.head.Id || last.Generation != in.head.Generation ||
+		last.Edition != in.shape.editions.current() || last.Lost && !in.head.Lost
 }
 
-// WantsRows reports whether s was created with a snapshot, or its generation has one.
-func (s *Subscription) WantsRows() bool { return wantsRows(s.head) }
-
-// needsRefill reports whether a sink may have been told things that the export does not know of.
+// needsRefill reports whether every key is to be scanned again.
 func (in *imported) needsRefill() bool {
-	if in.deleted.Id != in.head.Id {
-		return fillsASink(in.head) && !in.saidCurrent
-	}
-	return fillsASink(in.head) && (in.deleted.Generation != in.head.Generation || in.deleted.Edition != in.shape.editions.current())
+	return in.isOutdated() && (wantsRows(in.head) || in.deleted.HadSnapshot)
 }
 
-// refill adds an edit that scans every key again, and clears those that only the deleted subscription followed.
-func (in *imported) refill(now uint64) {
-	shape := in.shape
-	all := keys.Set{shape.ranges.Span()}
-	refill := edit{edition: now, scan: all, rescan: all}
-	if in.deleted.Id == in.head.Id {
-		refill.clear = keys.SetFromProto(in.deleted.Delivered).Subtract(shape.ranges)
+// mend adds an edit that clears the keys that only the deleted subscription followed, and scans every key again if the copy wants rows.
+func (in *imported) mend(now uint64) {
+	shape, head, refills := in.shape, in.head, in.needsRefill()
+	owed := edit{edition: now}
+	if in.deleted.Id == head.Id {
+		owed.clear = keys.SetFromProto(in.deleted.Delivered).Subtract(shape.ranges)
 	}
-	shape.editions = shape.editions.with(refill)
-	shape.summarizeIn(in.head)
-	in.head.Snapshot, in.head.Rolling, in.head.HasStrays = true, true, true
-	for i, part := range shape.parts {
-		p := &in.positions[i]
-		p.Owed, p.Rows, p.Bytes = part.owedSpans(all, all, shape.census), 0, 0
+	if in.deleted.Id != 0 || head.Spec.Sink == "" { // A sink finds its strays by itself.
+		shape.editions = shape.editions.remembering(everFollowed(in.deleted))
 	}
+	if refills {
+		all := keys.Set{shape.ranges.Span()}
+		owed.scan, owed.rescan, owed.reassigns = all, all, shape.mayHoldOtherKeys(head)
+		head.Snapshot, head.Rolling, head.HasStrays = true, true, hasDestination(head)
+	} else if len(owed.clear) == 0 {
+		return
+	}
+	shape.editions = shape.editions.atMost(MaxEdits - 1).with(owed)
+	shape.summarizeIn(head)
+	for part, acked := range in.positions {
+		owing := shape.positionOwing(part, acked.position(shape.parts[part].Ranges), acked.edition)
+		p := &in.positions[part]
+		p.Owed, p.Rows, p.Bytes = owing.Owed, owing.Rows, owing.Bytes
+	}
+	shape.noteScansIn(head, in.positions)
+}
+
+// supersedes reports whether the export is of a later state than the catalog has, as after etcd was restored from a backup.
+func (in *imported) supersedes(sub *Subscription) bool {
+	// An export of format 1 or 2 has no epoch, but none is earlier than these.
+	epoch := max(in.epoch, in.shape.editions.current(), in.head.StartTs)
+	return epoch > sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.

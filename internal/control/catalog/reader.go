@@ -28,7 +28,7 @@ func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subsc
 func (s *Subscription) Resumes(token []byte) bool {
 	reader, _, err := position.Decode(token)
 	return err == nil && reader.SubscriptionId == s.ID && reader.Generation == s.Generation &&
-		reader.Division >= s.Division && s.shape.editions.knows(reader.Edition)
+		reader.Division == s.Division && s.shape.editions.knows(reader.Edition)
 }
 
 // ImportedAfter reports whether s was imported after a stream's epoch began. That ends the stream, though its positions stay valid.
@@ -36,7 +36,7 @@ func (s *Subscription) ImportedAfter(epoch uint64) bool { return epoch < s.head.
 
 // mayPrecede reports whether reader could be of a later revision than s. An import may bring back an earlier generation.
 func (s *Subscription) mayPrecede(reader *pullerv1.Reader) bool {
-	return s.ID != reader.SubscriptionId || s.Generation != reader.Generation || s.Edition < reader.Edition ||
+	return s.ID != reader.SubscriptionId || s.Generation != reader.Generation || s.Edition < max(reader.Edition, reader.Division) ||
 		int(reader.Part) < len(s.Parts) && s.Parts[reader.Part].Session < reader.Session
 }
 
@@ -46,9 +46,10 @@ func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 	case s.ID != reader.SubscriptionId:
 		return status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", s.Name)
 	case s.Generation != reader.Generation:
-		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position",
+		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position, "+
+			"but if your copy was restored from a backup, first seek with a snapshot",
 			s.Name, reader.Generation, s.Generation)
-	case reader.Division < s.Division:
+	case reader.Division != s.Division: // A later one is from after the export that s was imported from.
 		return position.Displaced(reader)
 	}
 	if err := s.checkPart(reader.Part); err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -24,13 +25,13 @@ import (
 // released is what a cluster of two pullers of an earlier release wrote: all its records in etcd, its export,
 // and the positions that some consumers had acknowledged.
 //
-// In both releases "orders" is running, and "wide" has a chunked shape and was sought. In 1092ed5, "index" has
-// three parts and is paused in mid-scan. In c298870:
+// In every release "orders" is running, and "wide" has a chunked shape and was sought. In 1092ed5, "index" has
+// three parts and is paused in mid-scan. In the later ones:
 //
 //   - "rolling" has two parts, one of them in mid-scan, and "sought" is in mid-scan after a seek.
 //   - "changed" has had keys added, removed and rescanned since its position.
 //   - "divided" went from two parts to three, of which only part 0 has been read since.
-//   - "delivered" has a sink.
+//   - "delivered" has a sink. In 9d9df55 it has passed a key, and "deleted" has left a tombstone.
 type released struct {
 	name               string
 	records, positions map[string][]byte
@@ -39,7 +40,7 @@ type released struct {
 
 // forEachRelease runs test on what each release stored.
 func forEachRelease(t *testing.T, test func(*testing.T, released)) {
-	for _, name := range []string{"1092ed5", "c298870"} {
+	for _, name := range []string{"1092ed5", "c298870", "9d9df55"} {
 		t.Run(name, func(t *testing.T) { test(t, readReleased(t, name)) })
 	}
 }
@@ -56,6 +57,9 @@ func readReleased(t *testing.T, name string) released {
 // wantSameExport compares an export of today with the release's own.
 func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported bool) {
 	got.FormatVersion = r.export.FormatVersion
+	for _, sub := range got.Subscriptions { // Format 3 adds these.
+		sub.Epoch, sub.CreatedScanRowsPerSecond, sub.PassedKeys = 0, nil, nil
+	}
 	if imported {
 		wantSameButForSessions(t, got, r.export)
 	} else if !proto.Equal(got, r.export) {
@@ -124,6 +128,21 @@ func TestReleasedCatalogOpensWhole(t *testing.T) {
 	})
 }
 
+func TestWhatAReleasedCatalogOwesOutlastsASeek(t *testing.T) {
+	r := readReleased(t, "9d9df55")
+	w := r.open(t, r.etcd(t))
+	must(w.Seek(w.ctx, w.Cached("changed"), 0, false, admission.Census{}))
+	scanned := keys.Set{span("c/", "c0"), span("order/", "order0")}
+	w.wantDuties("changed", scanned, scanned.Union(keys.Set{span("b/", "b0")}))
+
+	followed := keys.Set{span("a/", "a0")}
+	w.create("deleted", 1, followed...)
+	w.wantDuties("deleted", followed, followed)
+	if sink := w.Cached("delivered"); len(sink.PassedKeys()) != 1 || sink.SinkIdentity().GetPlace() == "" {
+		t.Errorf("the sink has passed %v, and writes to %v", sink.PassedKeys(), sink.SinkIdentity())
+	}
+}
+
 func TestPartsOfFormat1KeepTheirKeys(t *testing.T) {
 	r := readReleased(t, "1092ed5")
 	for _, part := range r.open(t, r.etcd(t)).Cached("index").Parts {
@@ -165,7 +184,7 @@ func TestReleasedClusterRecordsOpenWhole(t *testing.T) {
 		view := must(cluster.Join(t.Context(), cluster.Config{Etcd: r.etcd(t), Self: self, Logger: slog.New(slog.DiscardHandler)})).View()
 		var covered keys.Set
 		for _, member := range view.Members {
-			if member.Address != self && member.Protocol != map[string]int{"1092ed5": 0, "c298870": 2}[r.name] {
+			if member.Address != self && member.Protocol != map[string]int{"1092ed5": 0, "c298870": 2, "9d9df55": 3}[r.name] {
 				t.Errorf("a member is read as %+v", member)
 			}
 			covered = covered.Union(view.Owned(member.Address))

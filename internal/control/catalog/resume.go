@@ -31,7 +31,7 @@ type Resumption struct {
 	Clear keys.Share
 	// ClearTS is the timestamp in Clear's version: rows of this epoch from before it are void too.
 	ClearTS uint64
-	// Reassigned says that the keys have been divided anew since From.
+	// Reassigned says that the part's own copy may have keys that are not the part's.
 	Reassigned bool
 	// Rolling says that pages are read as the stream goes along, from MinPageTS on, and not as of At.
 	Rolling   bool
@@ -46,7 +46,7 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	editions, share := sub.shape.editions, sub.Parts[part]
 	if from != nil && !editions.knows(edition) {
 		return Resumption{}, status.Errorf(codes.Aborted,
-			"subscription %q no longer knows the keys that the position stands for; seek with a snapshot, or subscribe without a position", sub.Name)
+			"subscription %q no longer knows the keys that the position stands for; seek with a snapshot", sub.Name)
 	}
 	if from == nil {
 		e := c.entry(sub.Name)
@@ -59,7 +59,7 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	// A position that is past the start can owe rows only after a change in place.
 	start.Rolling = sub.Rolling || from.TS > sub.StartTS
 
-	cleared, divided := editions.since(edition)
+	cleared, reassigned := editions.since(edition)
 	stale, staleUntil := sub.staleKeys(start.At.Unscanned.Intersect(share.Ranges))
 	if start.At.TS < staleUntil {
 		// A change from before staleUntil would bring a stale row back, so the stream replays those first.
@@ -67,7 +67,7 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	} else {
 		cleared, start.ClearTS = cleared.Union(stale), staleUntil
 	}
-	start.Clear, start.Reassigned = share.Territory.Intersect(cleared), divided
+	start.Clear, start.Reassigned = share.Territory.Intersect(cleared), reassigned
 	return start, nil
 }
 
@@ -84,10 +84,11 @@ func (s *Subscription) staleKeys(owed keys.Set) (stale keys.Set, until uint64) {
 	// What no edit asked for is owed since the generation began, or since an edit that is forgotten.
 	switch {
 	case len(unexplained) == 0:
+		return stale, until
 	case editions.base != 0 && s.Rolling: // That edit may have been a rescan.
 		return stale.Union(unexplained), max(until, editions.base)
 	case editions.base != 0 || s.Generation > 1:
 		return stale.Union(unexplained), until
 	}
-	return stale, until
+	return stale.Union(unexplained.Intersect(editions.former)), until // An earlier subscription may have filled the copy.
 }

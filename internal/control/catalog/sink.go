@@ -35,13 +35,13 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 }
 
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the
-// acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one.
+// acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, checked, c.Progress(checked).Slowest().TS, snapshot, rolling, census, func(head *catalogv1.Head) error {
+	return c.seek(ctx, checked, seek{snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
 		leaveTopic(head)
 		head.SinkIdentity, head.SinkReceipts = nil, receiptsAfterMove(head.AcceptTs)
 		return checked.setSink(head, uri)
-	})
+	}})
 }
 
 // setSink makes the sink of a later head start again with uri, unless that is no longer the sink of s.

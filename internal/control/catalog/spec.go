@@ -25,7 +25,7 @@ const (
 	MaxRangeBytes = 54 << 20
 	// MaxCatalogBytes bounds those of all subscriptions: every puller holds them in memory.
 	MaxCatalogBytes = 256 << 20
-	// MaxEdits bounds the changes in place that a subscription remembers.
+	// MaxEdits bounds the changes in place that a subscription remembers one by one.
 	MaxEdits   = 100
 	MaxScanCap = 1024
 )
@@ -38,6 +38,8 @@ type Spec struct {
 	Ranges keys.Set
 	// Options is the request without its name and keys. Parts is at least 1.
 	Options *fairfeedv1.SubscriptionSpec
+	// SinkPlace is where its sink's URI leads, if that has been tried.
+	SinkPlace string
 }
 
 // ParseSpec checks everything that can be checked without the store.
@@ -73,9 +75,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 }
 
 // Snapshot reports whether the subscription starts with one, exact or rolling.
-func (s Spec) Snapshot() bool {
-	return s.Options.Start == fairfeedv1.SubscriptionSpec_SNAPSHOT || s.Rolling()
-}
+func (s Spec) Snapshot() bool { return startsWithRows(s.Options) }
 
 // Rolling reports whether the subscription starts with a rolling snapshot.
 func (s Spec) Rolling() bool { return s.Options.Start == fairfeedv1.SubscriptionSpec_ROLLING }
@@ -132,10 +132,12 @@ func keyBytes(set keys.Set) int {
 	return size
 }
 
+const digestBytes = 16
+
 // digest stands for a subscription's keys and number of parts.
 func digest(ranges keys.Set, parts int) []byte {
 	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Parts: uint32(parts)}))
-	return sum[:16]
+	return sum[:digestBytes]
 }
 
 // conflict returns an error unless sub is what s asks for.

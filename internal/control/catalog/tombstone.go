@@ -2,19 +2,26 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // A delete leaves a tombstone under the subscription's name, for whatever is created or imported there next:
 //
 //   - Its first consumers must wait for those of the deleted one, which may still have rows in hand.
 //   - Its epoch must be later than the deleted one's, however long the create takes.
-//   - If it comes from an export that is older than the deleted one, its sink needs its rows again (outdated.go).
+//   - It may write to the deleted one's copy, and so owes what that was owed.
+//   - If it comes from an export that is older than the deleted one, its copy needs its rows again (outdated.go).
+//
+// A copy outlasts the tombstone, and a sink's may pass to another name. So names and places are also marked
+// for good. The marks are few, since they are hashes: two that collide cost a needless clear.
 
 const (
 	// tombstoneTTL is far longer than a create takes, or a consumer needs for the rows in its buffer.
@@ -23,21 +30,90 @@ const (
 	maxTombstoneBytes = 64 << 10
 )
 
-func (c *Catalog) tombstoneOp(ctx context.Context, sub *Subscription) (clientv3.Op, error) {
+func (e entry) tombstone() *catalogv1.Tombstone {
+	sub, uncleared := e.sub, e.owedClears().clear
+	tombstone := &catalogv1.Tombstone{
+		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
+		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
+	}
+	if keyBytes(uncleared) <= maxTombstoneBytes {
+		tombstone.Uncleared = uncleared.Proto()
+	}
+	if keyBytes(sub.Ranges)+2*keyBytes(uncleared) <= maxTombstoneBytes {
+		tombstone.Delivered = sub.Ranges.Union(uncleared).Proto()
+	}
+	return tombstone
+}
+
+func (c *Catalog) tombstoneOp(ctx context.Context, e entry) (clientv3.Op, error) {
 	lease, err := call(ctx, "etcd", func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
 		return c.etcd.Grant(ctx, int64(tombstoneTTL.Seconds()))
 	})
 	if err != nil {
 		return clientv3.Op{}, err
 	}
-	tombstone := &catalogv1.Tombstone{Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition}
-	if sub.head.Spec.Sink != "" {
-		removed, _ := sub.shape.editions.since(0)
-		if delivered := sub.Ranges.Union(removed); keyBytes(delivered) <= maxTombstoneBytes {
-			tombstone.Delivered = delivered.Proto()
-		}
+	return clientv3.OpPut(tombstoneKey(e.sub.Name), string(marshal(e.tombstone())), clientv3.WithLease(lease.ID)), nil
+}
+
+func leftKey(kind, name string) string {
+	return fmt.Sprintf("%s%s-%04x", leftPrefix, kind, uint16(crc32.ChecksumIEEE([]byte(name))))
+}
+
+// leftCopyOps marks s's name, and its sink's place.
+func (s *Subscription) leftCopyOps() []clientv3.Op {
+	return append(s.leftPlaceOps(), clientv3.OpPut(leftKey("name", s.Name), ""))
+}
+
+func (s *Subscription) leftPlaceOps() []clientv3.Op {
+	if place := s.SinkIdentity().GetPlace(); place != "" {
+		return []clientv3.Op{clientv3.OpPut(leftKey("place", place), "")}
 	}
-	return clientv3.OpPut(tombstoneKey(sub.Name), string(marshal(tombstone)), clientv3.WithLease(lease.ID)), nil
+	return nil
+}
+
+// everFollowed covers the keys of which a deleted subscription's copy may have rows.
+func everFollowed(deleted *catalogv1.Tombstone) keys.Set {
+	if len(deleted.EverFollowed) == 0 {
+		return keys.Set{keys.Everything}
+	}
+	return keys.SetFromProto(deleted.EverFollowed)
+}
+
+// readPredecessor is readTombstone for a create whose sink, if any, is at place. It returns nil if no other subscription has filled the copy.
+func (c *Catalog) readPredecessor(ctx context.Context, a *acceptance, place string) (*catalogv1.Tombstone, error) {
+	deleted, err := c.readTombstone(ctx, a)
+	if err != nil || deleted.Id != 0 && deleted.SinkPlace == place {
+		return deleted, err
+	}
+	marks := []string{leftKey("name", a.name)}
+	if place != "" {
+		marks = append(marks, leftKey("place", place))
+	}
+	marked := deleted.Id != 0
+	for _, mark := range marks {
+		resp, err := c.get(ctx, mark)
+		if err != nil {
+			return nil, err
+		}
+		marked = marked || len(resp.Kvs) > 0
+	}
+	if !marked {
+		return nil, nil
+	}
+	return new(catalogv1.Tombstone), nil
+}
+
+// inherit makes a new subscription owe its copy what predecessor, unless that is nil, has left undone. Its snapshot then begins with a clear.
+func (a *acceptance) inherit(predecessor *catalogv1.Tombstone, now uint64) {
+	if predecessor == nil {
+		return
+	}
+	shape := a.shape
+	shape.editions = shape.editions.remembering(everFollowed(predecessor))
+	owed := edit{edition: now, clear: keys.SetFromProto(predecessor.Uncleared), reassigns: a.head.Snapshot && shape.mayHoldOtherKeys(a.head)}
+	if len(owed.clear) > 0 || owed.reassigns {
+		shape.editions = shape.editions.with(owed)
+	}
 }
 
 // readTombstone returns that of a new name, which is empty if there is none. It must be called before

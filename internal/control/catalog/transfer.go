@@ -17,8 +17,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// Format 2 of an export only adds to format 1.
-const exportVersion = 2
+// Each format of an export only adds to the last.
+const exportVersion = 3
 
 // SortByName sorts subs and returns them.
 func SortByName(subs []*Subscription) []*Subscription {
@@ -53,6 +53,11 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
 	out.SinkReceipts = e.exportedReceipts()
+	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
+	out.LeftTopics = sub.head.LeftTopics
+	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
+		out.CreatedScanRowsPerSecond = &created
+	}
 	if sub.Lost {
 		out.Loss = sub.Failure
 	}
@@ -75,8 +80,12 @@ type CountShards func(context.Context, keys.Set) (admission.Census, error)
 // imported is one subscription of an import.
 type imported struct {
 	acceptance
-	// deleted is the tombstone of its name.
+	// epoch is that of the export, or 0.
+	epoch uint64
+	// deleted is the tombstone of its name, or stands for what it replaces.
 	deleted *catalogv1.Tombstone
+	// replaces is an earlier state of it that the catalog has, or nil.
+	replaces *Subscription
 	// saidCurrent is the operator's word that the export is.
 	saidCurrent bool
 	// result is set once the subscription is known to be in the catalog.
@@ -86,7 +95,7 @@ type imported struct {
 }
 
 // Import restores exported subscriptions with their ids, so that the positions of the exported
-// generation stay valid, but no session does. One that is already present is left as it is.
+// generation stay valid, but no session does. One that is already present is left as it is, unless the export is later.
 // Bad input or lost history changes nothing; after an outage, import again.
 func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
 	all, err := c.parseExport(export)
@@ -121,18 +130,23 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 
 // restore publishes nothing until every hold is in place.
 func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
-	size := 0
+	added, size := len(missing), 0
 	for _, in := range missing {
 		size += in.shape.keyBytes
+		if in.replaces != nil {
+			added, size = added-1, size-in.replaces.KeyBytes()
+		}
 	}
-	if err := c.checkRoom(len(missing), size); err != nil {
+	if err := c.checkRoom(added, size); err != nil {
 		return err
 	}
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
-		if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
-			return err
+		if in.replaces == nil {
+			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
+				return err
+			}
 		}
-		if in.needsRefill() || slices.ContainsFunc(in.positions, func(p PartProgress) bool { return len(p.Owed) > 0 }) {
+		if in.needsRefill() || in.positions.owesRows() {
 			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {
 				return err
 			}
@@ -145,21 +159,50 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	}
 	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		in.staged = false
-		in.result, err = c.publishNew(ctx, &in.acceptance, func() (*Subscription, error) { return c.findImported(ctx, in) })
+		in.result, err = c.publishImported(ctx, in)
 		return err
 	})
 }
 
+func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscription, error) {
+	find := func() (*Subscription, error) { return c.findImported(ctx, in) }
+	if in.replaces == nil {
+		return c.publishNew(ctx, &in.acceptance, find)
+	}
+	for {
+		previous := in.replaces
+		in.head.SinkVersion = previous.head.SinkVersion + 1 // which starts a stopped sink again
+		if sub, err := c.publish(ctx, &in.acceptance, previous); sub != nil || err != nil {
+			return sub, err
+		}
+		// Takeovers go on meanwhile.
+		sub, err := find()
+		if sub == nil && err == nil && (in.replaces.revision == previous.revision || !in.replaces.sameAcceptance(previous)) {
+			err = status.Errorf(codes.Unavailable, "subscription %q was changed meanwhile; try again", in.name)
+		}
+		if sub != nil || err != nil {
+			c.abandon(ctx, &in.acceptance)
+			return sub, err
+		}
+	}
+}
+
+// findImported returns the subscription if the catalog has it, unless that is an earlier state, which in then replaces.
 func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription, error) {
-	sub, err := c.Refresh(ctx, in.name)
+	e, err := c.refreshEntry(ctx, in.name)
 	switch {
 	case status.Code(err) == codes.NotFound:
 		return nil, nil
-	case err == nil && sub.ID != in.head.Id:
+	case err != nil:
+		return nil, err
+	case e.sub.ID != in.head.Id:
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
+	case in.supersedes(e.sub):
+		in.replaces, in.deleted = e.sub, e.tombstone()
+		return nil, nil
 	}
-	return sub, err
+	return e.sub, nil
 }
 
 func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
@@ -179,6 +222,10 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 		if err == nil && (names[in.name] || ids[in.head.Id]) {
 			err = invalid("its name or id appears twice")
 		}
+		if err == nil && export.FormatVersion >= 3 && in.epoch == 0 {
+			err = invalid("it has no epoch, so the program that saved it has dropped fields; " +
+				"to import what is left, set format_version to 2, and then seek each subscription with a snapshot")
+		}
 		if err != nil {
 			return nil, about(exported.GetSpec().GetName(), err)
 		}
@@ -190,6 +237,10 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 }
 
 func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error) {
+	exported, err := unpackNewerFields(exported)
+	if err != nil {
+		return nil, err
+	}
 	spec, err := ParseSpec(exported.GetSpec())
 	switch {
 	case err != nil:
@@ -201,6 +252,9 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	case len(exported.Parts) != int(spec.Options.Parts):
 		return nil, invalid("it lists %d parts, but its spec has %d", len(exported.Parts), spec.Options.Parts)
 	}
+	if len(exported.PassedKeys) > maxPassedKeys {
+		return nil, overLimit("passed keys", len(exported.PassedKeys), maxPassedKeys)
+	}
 	created := tso.Time(exported.Id)
 	if exported.CreateTime.IsValid() {
 		created = exported.CreateTime.AsTime()
@@ -211,6 +265,11 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Lost: exported.Loss != "", Failure: exported.Loss,
 	}}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
+	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
+	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
+	if exported.CreatedScanRowsPerSecond != nil {
+		in.head.Spec.ScanRowsPerSecond = *exported.CreatedScanRowsPerSecond
+	}
 	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
 		return nil, err
 	}
@@ -228,14 +287,14 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		for part, session := range in.head.Sessions {
 			in.head.Sessions[part] = nextSession(session, now)
 		}
-		if edition := in.shape.editions.current(); edition > now {
-			return inFuture(edition, now)
+		if latest := max(in.epoch, in.shape.editions.current()); latest > now {
+			return inFuture(latest, now)
 		}
 		in.head.SinkReceipts = importedReceipts(exported.SinkReceipts, now, in.needsRefill())
-		if in.needsRefill() {
-			in.refill(now)
+		if in.isOutdated() {
+			in.mend(now)
 		}
-		return in.shape.checkEdits()
+		return in.shape.checkEdits(in.positions)
 	}
 	return in, nil
 }
@@ -270,10 +329,10 @@ func parseShape(exported *fairfeedv1.ExportedSubscription, ranges keys.Set) (*sh
 			return nil, invalid("its parts do not divide its ranges in key order")
 		}
 	}
-	if exported.ForgottenDivision > exported.BaseEdition {
-		return nil, invalid("its forgotten_division is after its base_edition")
+	shape.editions = editionsFromProto(exported)
+	if exported.ForgottenDivision > shape.editions.current() {
+		return nil, invalid("its forgotten_division is after its last edition")
 	}
-	shape.editions = editionsFromProto(exported.BaseEdition, exported.ForgottenDivision, exported.Edits)
 	last := exported.BaseEdition
 	for _, edit := range shape.editions.edits {
 		if edit.edition <= last {
@@ -298,9 +357,8 @@ func parsePosition(wire *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscri
 	case !shape.editions.knows(wire.Edition):
 		err = invalid("its edition is not among the edits")
 	}
-	unscanned = shape.editions.advance(position.Position{TS: wire.CheckpointTs, Unscanned: unscanned}, wire.Edition).Unscanned
-	return PartProgress{
-		TS: wire.CheckpointTs, Rows: wire.SnapshotRows, Bytes: wire.SnapshotBytes, edition: wire.Edition,
-		Owed: part.owedSpans(unscanned, keys.Set{keys.Everything}, admission.Census{}),
-	}, err
+	at := position.Position{TS: wire.CheckpointTs, Unscanned: unscanned}
+	acked := shape.positionOwing(number, at, wire.Edition)
+	acked.Rows, acked.Bytes = wire.SnapshotRows, wire.SnapshotBytes
+	return acked, err
 }

@@ -32,6 +32,7 @@ func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
 func wantSameButForSessions(t *testing.T, got, want *fairfeedv1.Export) {
 	t.Helper()
 	for i, sub := range got.Subscriptions {
+		sub.Epoch = want.Subscriptions[i].Epoch // An import begins another.
 		for j, part := range sub.Parts {
 			part.Session = want.Subscriptions[i].Parts[j].Session
 		}
@@ -100,7 +101,9 @@ func TestBadImportChangesNothing(t *testing.T) {
 		cause string
 		spoil func(*fairfeedv1.Export, *exported)
 	}{
-		{codes.InvalidArgument, "format 3", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 3 }},
+		{codes.InvalidArgument, "format 4", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 4 }},
+		{codes.InvalidArgument, "dropped fields", func(_ *fairfeedv1.Export, s *exported) { s.Epoch = 0 }},
+		{codes.InvalidArgument, "future", func(_ *fairfeedv1.Export, s *exported) { s.Epoch *= 2 }},
 		{codes.FailedPrecondition, "cluster id 9", func(e *fairfeedv1.Export, _ *exported) { e.ClusterId = 9 }},
 		{codes.InvalidArgument, "twice", func(e *fairfeedv1.Export, s *exported) { e.Subscriptions = append(e.Subscriptions, s) }},
 		{codes.InvalidArgument, "name", func(_ *fairfeedv1.Export, s *exported) { s.Spec = nil }},

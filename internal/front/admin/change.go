@@ -64,5 +64,6 @@ func (s *Service) checkChange(ctx context.Context, change catalog.Change) error 
 	}
 	spec := sub.Options()
 	spec.Parts = uint32(change.Parts)
-	return s.checkSink(ctx, spec, sub.ID, nil)
+	_, err = s.checkSink(ctx, spec, sub.ID, nil)
+	return err
 }

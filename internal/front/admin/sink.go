@@ -28,16 +28,16 @@ type Sinks interface {
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }
 
-// checkSink tries spec's sink, which is about to gain the keys added.
-func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64, added keys.Set) error {
+// checkSink tries spec's sink, which is about to gain the keys added, and returns its place.
+func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64, added keys.Set) (place string, _ error) {
 	if spec.Sink == "" {
-		return nil
+		return "", nil
 	}
 	found, err := s.cfg.Sinks.Check(ctx, spec, id)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return s.checkTopicHasRoom(ctx, newKeys{spec.Name, spec.Sink, found.GetPlace(), added})
+	return found.GetPlace(), s.checkTopicHasRoom(ctx, newKeys{spec.Name, spec.Sink, found.GetPlace(), added})
 }
 
 // validateSinks keeps secrets out of the catalog. It tries no destination, since a restore must work while one is down.
@@ -132,6 +132,8 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri s
 	var census admission.Census
 	if snapshot {
 		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, rolling, sub.ScanRowsPerSecond})
+	} else {
+		census, err = s.countOwed(ctx, sub, s.cfg.Catalog.Progress(sub).Slowest().TS)
 	}
 	if err == nil {
 		sub, err = s.cfg.Catalog.MoveSink(ctx, sub, uri, snapshot, rolling, census)

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/security"
@@ -28,7 +30,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
-	if err := s.checkSink(ctx, req.Spec, 0, spec.Ranges); err != nil {
+	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
 	var census admission.Census
@@ -61,6 +63,8 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	var census admission.Census
 	if err == nil && (req.Snapshot || req.Rolling) {
 		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, req.Rolling, sub.ScanRowsPerSecond})
+	} else if err == nil {
+		census, err = s.countOwed(ctx, sub, req.Ts)
 	}
 	if err == nil && req.Rolling {
 		sub, err = s.cfg.Catalog.SeekRolling(ctx, sub, req.Ts, census)
@@ -72,6 +76,15 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	}
 	s.cfg.Logger.Info("started a new generation", "subscription", sub.Name, "generation", sub.Generation, "start_ts", sub.StartTS)
 	return s.describeAccepted(ctx, sub), nil
+}
+
+// countOwed takes the census of the rows that sub still owes if it begins again at ts. They were admitted once already.
+func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, ts uint64) (admission.Census, error) {
+	owed := s.cfg.Catalog.OwedAt(sub, ts)
+	if len(owed) == 0 {
+		return admission.Census{}, nil
+	}
+	return s.takeCensus(ctx, owed)
 }
 
 // UpdateSubscription pauses, resumes, or changes the sink or the scan's rate limit.
@@ -106,7 +119,11 @@ func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfee
 
 // ExportSubscriptions includes every position acknowledged before the call.
 func (s *Service) ExportSubscriptions(ctx context.Context, _ *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	return s.cfg.Catalog.Export(ctx)
+	export, err := s.cfg.Catalog.Export(ctx)
+	if err == nil && !protocol.CallerSpeaks(ctx, version.Protocol) {
+		catalog.PackNewerFields(export)
+	}
+	return export, err
 }
 
 // ImportSubscriptions lists the export's subscriptions. They were admitted once

@@ -12,11 +12,14 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/textfile"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	routes "github.com/fairfeed/fairfeed/internal/front/jsonapi/routes"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
@@ -51,6 +54,7 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithMetadata(memory.Annotate),
+		runtime.WithMetadata(func(context.Context, *http.Request) metadata.MD { return protocol.Header(version.Protocol) }),
 		runtime.WithRoutingErrorHandler(noRoute),
 		runtime.WithErrorHandler(callFailed),
 	)

@@ -53,10 +53,15 @@ func (p *part) overlaps(other *part) bool {
 }
 
 func (g *generation) makeEditions() {
-	if g.Divides == nil {
-		g.addEdition(record.Edit{Keys: g.Keys, Edition: g.Edition, Parts: g.Parts}, nil)
-	} else {
+	switch first := (record.Edit{Keys: g.Keys, Edition: g.Edition, Parts: g.Parts}); {
+	case g.Divides != nil:
 		g.addEdition(*g.Divides, g.previous().lastEdition())
+	case g.refills():
+		first.Rescan = g.Keys
+		g.addEdition(first, g.exported().lastEdition())
+	default:
+		g.addEdition(first, nil)
+		g.carryOver(g.lastEdition())
 	}
 	for _, edit := range g.Edits {
 		g.addEdition(edit, g.lastEdition())
@@ -154,7 +159,8 @@ func (s *stream) enterEdition(e *record.Event) {
 			if candidate.edit.Ended < s.Began && !metOutage(s.g.history, record.Period{Began: s.Began, Ended: e.At}) {
 				s.fail(Edits, "it opened in edition %d after %d was confirmed", e.Edition, candidate.ts)
 			}
-		case e.Edition == candidate.ts, e.Edition < candidate.ts && candidate.edit.Retried:
+		case e.Edition == candidate.ts, e.Edition < candidate.ts && candidate.edit.Retried,
+			s.g.repeated && len(s.g.Edits) == 0: // A seek that carries something over is an edition of its own.
 			s.edition = candidate
 		}
 	}

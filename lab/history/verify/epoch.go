@@ -82,7 +82,7 @@ func (s *sink) fail(p Promise, format string, args ...any) {
 func (s *sink) lastEpoch() *epoch { return s.epochs[len(s.epochs)-1] }
 
 func (s *sink) addEpoch(e *epoch) {
-	e.keys, e.exact, e.division, e.series = map[string]owedKey{}, !e.Rolling && !e.Retried, e, e
+	e.keys, e.exact, e.division, e.series = map[string]owedKey{}, !e.Rolling && !e.Retried && !s.repeatsRescan(e), e, e
 	var before map[string]owedKey
 	rescansAll := false
 	switch e.Cause {

@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// Edits are bounded in number and in size. This file says how they shrink, without a copy losing what it is owed.
+
+// maxFormerBytes bounds a list of keys that may be too wide, at the price of a needless clear.
+const maxFormerBytes = 8 << 10
+
+// covering returns set, or if that is long one range around it.
+func covering(set keys.Set) keys.Set {
+	if keyBytes(set) > maxFormerBytes {
+		return keys.Set{set.Span()}
+	}
+	return set
+}
+
+// remembering returns e with more keys that have left a part.
+func (e editions) remembering(former keys.Set) editions {
+	e.former = covering(e.former.Union(former))
+	return e
+}
+
+// forgetOldEdits returns e's editions with room for one more. It forgets those that every part has acknowledged and no usable position needs.
+func (c *Catalog) forgetOldEdits(e entry, now uint64) editions {
+	kept := e.sub.shape.editions
+	for len(kept.edits) > 0 && e.progress.isPast(kept.edits[0]) {
+		oldest := kept.edits[0]
+		if kept.keyBytes() < MaxRangeBytes/2 && tso.Sub(now, oldest.edition) < c.holds.MaxAge() {
+			break
+		}
+		kept = kept.remembering(oldest.clear)
+		kept.base, kept.edits = oldest.edition, kept.edits[1:]
+	}
+	for len(kept.edits) >= MaxEdits && kept.edits[1].edition <= e.progress.oldestEdition() {
+		kept = kept.atMost(len(kept.edits) - 1)
+	}
+	return kept
+}
+
+// isPast reports whether no stream has any more use for edit, for any part that may be made of these.
+func (p Progress) isPast(edit edit) bool {
+	return !slices.ContainsFunc(p, func(part PartProgress) bool {
+		return part.edition < edit.edition || part.TS < edit.edition && len(edit.rescan)+len(edit.fromStore()) > 0
+	})
+}
+
+// atMost merges the oldest edits until there are no more than count. Their positions stay usable.
+func (e editions) atMost(count int) editions {
+	for len(e.edits) > count {
+		e.edits = slices.Concat([]edit{e.edits[0].mergedWith(e.edits[1])}, e.edits[2:])
+	}
+	return e
+}
+
+// mergedWith returns one edit for e and the next. A position from between them is told of both.
+func (e edit) mergedWith(next edit) edit {
+	merged := edit{
+		edition: next.edition, merged: true, clear: e.clear.Union(next.clear), rescan: e.rescan.Union(next.rescan),
+		reassigns: e.reassigns || next.reassigns || e.divided || next.divided, // editions.division keeps the time of a division
+	}
+	// Clearing keys for a second time would lose the changes that came in between, so their rows come too.
+	added := e.unscannedAdds.Union(next.unscannedAdds)
+	merged.scan = e.scan.Union(next.scan).Union(added.Intersect(merged.clear))
+	merged.unscannedAdds = added.Subtract(merged.scan)
+	merged.passed = e.fromStore().Union(next.fromStore()).Subtract(merged.fromStore())
+	return merged
+}
+
+// forReplay returns what a new generation that begins at ts keeps of e: the keys whose older changes
+// would undo a scan, or bring back rows that a range delete has taken. A later seek may go further back, though not before oldest.
+func (e editions) forReplay(ts, oldest uint64) editions {
+	kept := editions{former: covering(e.everCleared())}
+	if ts < e.base {
+		kept.base = e.base
+	}
+	for _, old := range e.edits {
+		replayed := edit{edition: old.edition, scan: old.rescan, rescan: old.rescan, passed: old.fromStore()}
+		if old.edition > min(ts, oldest) && len(replayed.rescan)+len(replayed.passed) > 0 {
+			kept = kept.with(replayed)
+		}
+	}
+	return kept.atMost(MaxEdits / 2)
+}

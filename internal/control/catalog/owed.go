@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"math"
+	"slices"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+// What a copy is owed belongs to the copy, which outlives generations, divisions and even its subscription.
+// Only an acknowledgement pays it off. A change, a seek, a move, an import and a create all carry it over in one form:
+//
+//   - Rows that are owed are in the parts' positions, which shape.positionOwing makes.
+//   - Clears that are owed are in an edit that the positions have yet to hear of.
+//   - A rescan is owed by every position from before its time, so it stays among the edits.
+//   - Keys that have left a part are in editions.everCleared, since a restored copy, or that of a
+//     part that comes back, may still have them. They are cleared when they are followed again.
+//   - A copy that has had a snapshot is owed another whenever it must be rebuilt (wantsRows).
+
+// positionOwing returns a part's position at some edition of s, owing at's rows and whatever the edits add to them.
+func (s *shape) positionOwing(part int, at position.Position, edition uint64) PartProgress {
+	at = s.editions.advance(at, edition)
+	return PartProgress{
+		TS: at.TS, Rows: at.Rows, Bytes: at.Bytes, edition: edition,
+		Owed: s.parts[part].owedSpans(at.Unscanned, keys.Set{keys.Everything}, s.census),
+	}
+}
+
+// owedRows returns the keys whose rows a part would still be owed if its stream began again somewhere else.
+func (e entry) owedRows(part int) keys.Set {
+	ranges, acked, editions := e.sub.Parts[part].Ranges, e.progress[part], e.sub.shape.editions
+	if e.sub.Lost && e.sub.WantsRows() {
+		return ranges
+	}
+	// A clear of followed keys may or may not have been applied. Either way a scan makes them right.
+	cleared, _ := editions.since(acked.edition)
+	return editions.advance(acked.position(ranges), acked.edition).Unscanned.Union(cleared).Intersect(ranges)
+}
+
+// owedClears returns an edit, less its edition, with the removals and divisions that some part has yet to acknowledge.
+func (e entry) owedClears() (owed edit) {
+	oldest := e.progress.oldestEdition()
+	for _, edit := range e.sub.shape.editions.edits {
+		if edit.edition > oldest {
+			owed.clear, owed.divided, owed.reassigns = owed.clear.Union(edit.clear), owed.divided || edit.divided, owed.reassigns || edit.reassigns
+		}
+	}
+	owed.clear = owed.clear.Subtract(e.sub.Ranges)
+	return owed
+}
+
+// clearedUnscanned returns the keys that some part has yet to clear, and whose rows no edit asks for. New parts
+// start from the oldest edition, so one of them may clear such keys although changes have been delivered since.
+func (e entry) clearedUnscanned() keys.Set {
+	editions, oldest := e.sub.shape.editions, e.progress.oldestEdition()
+	cleared, _ := editions.since(oldest)
+	return cleared.Subtract(editions.advance(position.Position{TS: math.MaxUint64}, oldest).Unscanned)
+}
+
+// noteScansIn makes head say that positions owe rows, if they do. A rescan must roll, to see what was imported after the generation began.
+func (s *shape) noteScansIn(head *catalogv1.Head, positions Progress) {
+	if positions.owesRows() {
+		head.Rolling = head.Rolling || !head.Snapshot || len(s.editions.rescannedAfter(head.StartTs).Intersect(s.ranges)) > 0
+		head.Snapshot = true
+	}
+}
+
+// mayHoldOtherKeys reports whether a part's own copy may have keys that its snapshot would not replace. A sink's parts have no such copies.
+func (s *shape) mayHoldOtherKeys(head *catalogv1.Head) bool {
+	former := s.editions.everCleared()
+	if len(s.parts) == 1 {
+		former = former.Subtract(s.ranges)
+	}
+	return head.Spec.Sink == "" && len(former) > 0
+}
+
+// owesRows reports whether some part has rows to come.
+func (p Progress) owesRows() bool {
+	return slices.ContainsFunc(p, func(part PartProgress) bool { return len(part.Owed) > 0 })
+}
+
+// hasDestination reports whether a subscription has a sink, or has had one that may come back.
+func hasDestination(head *catalogv1.Head) bool {
+	return head.Spec.Sink != "" || head.SinkIdentity != nil
+}
+
+func wantsRows(head *catalogv1.Head) bool {
+	return head.Snapshot || head.HadSnapshot || startsWithRows(head.Spec)
+}
+
+func startsWithRows(spec *fairfeedv1.SubscriptionSpec) bool {
+	return spec.Start == fairfeedv1.SubscriptionSpec_SNAPSHOT || spec.Start == fairfeedv1.SubscriptionSpec_ROLLING
+}
+
+// WantsRows reports whether s has ever had a snapshot.
+func (s *Subscription) WantsRows() bool { return wantsRows(s.head) }

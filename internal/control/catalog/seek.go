@@ -1,0 +1,187 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// seek is a request for a new generation.
+type seek struct {
+	// ts is 0 for now.
+	ts                uint64
+	snapshot, rolling bool
+	census            admission.Census
+	// move, if set, gives the head another sink. The generation then begins at the acknowledged position.
+	move func(*catalogv1.Head) error
+}
+
+// Seek starts a new generation of sub at ts, or now if ts is 0. The census is
+// for the snapshot, or if none is wanted for the keys of OwedAt.
+func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
+	return c.seek(ctx, sub, seek{ts: ts, snapshot: snapshot, census: census})
+}
+
+// SeekRolling is Seek with a rolling snapshot.
+func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64, census admission.Census) (*Subscription, error) {
+	return c.seek(ctx, sub, seek{ts: ts, snapshot: true, rolling: true, census: census})
+}
+
+// OwedAt returns the keys that a generation of sub which begins at ts, or now if ts is 0, scans although it asks for no snapshot.
+func (c *Catalog) OwedAt(sub *Subscription, ts uint64) (owed keys.Set) {
+	e := entry{sub: sub, progress: c.Progress(sub)}
+	for part := range sub.Parts {
+		owed = owed.Union(e.owedRows(part))
+	}
+	if ts != 0 {
+		owed = owed.Union(sub.shape.editions.rescannedAfter(ts).Intersect(sub.Ranges))
+	}
+	return owed
+}
+
+func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (*Subscription, error) {
+	request := asked
+	e, err := c.entryToSeek(ctx, checked, request)
+	if err != nil {
+		return nil, err
+	}
+	if request.move != nil {
+		request.ts = e.progress.Slowest().TS
+	}
+	sub := e.sub
+	division, outgrown := sub.shape.division, request.snapshot && request.census.Outgrown(sub.shape.division)
+	if outgrown {
+		division = request.census.Divide(sub.Ranges, len(division))
+	}
+	shape := newShape(sub.Ranges, division, request.census)
+	staged := &catalogv1.Head{Id: sub.ID, StartTs: request.ts}
+	a := &acceptance{name: sub.Name, shape: shape, head: staged}
+	if request.move != nil {
+		a.also = sub.leftPlaceOps()
+	}
+	var heard uint64
+	a.prepare = func(now uint64) error {
+		request.ts = staged.StartTs
+		shape.editions = sub.shape.editions.forReplay(request.ts, tso.Add(now, -c.holds.MaxAge()))
+		heard = shape.editions.current()
+		request.rolling = request.mustRoll(sub, shape.editions)
+		owed := e.owedClears()
+		owed.edition, owed.divided = now, owed.divided || outgrown
+		if outgrown {
+			shape.editions = shape.editions.remembering(sub.Ranges)
+		}
+		owed.reassigns = owed.reassigns || request.snapshot && shape.mayHoldOtherKeys(sub.head)
+		// Rolling pages are read after the last edition. Those that are carried over must be no older than they would have been.
+		carriesRows := !request.snapshot && request.rolling && request.positions(e, shape, heard).owesRows()
+		if len(owed.clear) > 0 || owed.divided || owed.reassigns || carriesRows {
+			shape.editions = shape.editions.with(owed)
+		}
+		return nil
+	}
+	if err = c.stage(ctx, a); status.Code(err) == codes.OutOfRange && request.move != nil && c.acknowledgedSince(ctx, e) {
+		return c.seek(ctx, checked, asked)
+	} else if err != nil {
+		return nil, err
+	}
+	for {
+		a.positions, a.replaces = request.positions(e, shape, heard), e.progress
+		if a.head, err = request.head(e, staged, shape, a.positions); err != nil {
+			c.abandon(ctx, a)
+			return nil, err
+		}
+		if sought, err := c.publish(ctx, a, e.sub); sought != nil || err != nil {
+			return sought, err
+		}
+		current, err := c.entryToSeek(ctx, checked, request)
+		switch {
+		case err != nil:
+		case !current.sub.sameAcceptance(sub) || current.wentBackFrom(e) || current.sub.Lost != sub.Lost:
+			// Another seek came first, perhaps with a later timestamp, so that the epoch would fall. Or more is owed than was staged.
+			c.abandon(ctx, a)
+			return c.seek(ctx, checked, asked)
+		case current.sub.revision == e.sub.revision && slices.EqualFunc(current.progress, e.progress, sameRevision):
+			err = errTooSlow
+		}
+		if err != nil {
+			c.abandon(ctx, a)
+			return nil, err
+		}
+		e = current
+	}
+}
+
+// entryToSeek reads a subscription afresh, and fails if the request does not fit what it has become since it was checked.
+func (c *Catalog) entryToSeek(ctx context.Context, checked *Subscription, request seek) (entry, error) {
+	e, err := c.refreshEntry(ctx, checked.Name)
+	switch current := e.sub; {
+	case err != nil:
+	case current.ID != checked.ID:
+		err = status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", checked.Name)
+	case !current.sameAcceptance(checked) && (request.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
+		err = status.Errorf(codes.Aborted, "subscription %q was changed during the seek; try again", checked.Name)
+	case current.Lost && request.move != nil && !request.snapshot:
+		err = status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", checked.Name, current.Failure)
+	}
+	return e, err
+}
+
+// wentBackFrom reports whether a restored consumer has acknowledged something older than any part of earlier had.
+func (e entry) wentBackFrom(earlier entry) bool {
+	return e.progress.oldestEdition() < earlier.progress.oldestEdition() || e.progress.Slowest().TS < earlier.progress.Slowest().TS
+}
+
+// mustRoll reports whether the generation's rows are read as it goes along. Rows as of its start would
+// lack what a bulk import has brought since, which only a scan finds.
+func (s seek) mustRoll(sub *Subscription, kept editions) bool {
+	switch {
+	case s.rolling || len(kept.rescannedAfter(s.ts).Intersect(sub.Ranges)) > 0:
+		return true
+	case s.snapshot: // Whoever names a time gets the rows as of then.
+		return s.move != nil && kept.current() > s.ts
+	}
+	return sub.Rolling || s.ts != sub.StartTS || sub.Edition > s.ts
+}
+
+// positions returns where the parts of next begin, having heard of its editions up to heard.
+func (s seek) positions(e entry, next *shape, heard uint64) Progress {
+	positions := make(Progress, len(next.parts))
+	for part := range positions {
+		owed := next.parts[part].Ranges
+		if !s.snapshot {
+			owed = e.owedRows(part)
+		}
+		positions[part] = next.positionOwing(part, position.Position{TS: s.ts, Unscanned: owed}, heard)
+	}
+	return positions
+}
+
+// head returns e's head after the seek.
+func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progress) (*catalogv1.Head, error) {
+	head := e.sub.reaccept(staged, next)
+	head.Generation = max(head.Generation+1, head.ImportTs)
+	// A consumer that reconnects without a position has only its session to be known by.
+	for part, session := range head.Sessions {
+		if session != 0 {
+			head.Sessions[part]++
+		}
+	}
+	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
+	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()
+	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false
+	head.SinkReceipts = e.receiptsAfterSeek(head.AcceptTs, s.ts, s.snapshot)
+	if s.move != nil {
+		if err := s.move(head); err != nil {
+			return nil, err
+		}
+	}
+	head.HasStrays = e.hasStrays() || s.snapshot && hasDestination(head)
+	return head, nil
+}
