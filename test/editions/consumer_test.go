@@ -20,6 +20,8 @@ type consumer struct {
 	own  rows
 	// saved is what survives a crash. Its position is used only if the consumer resumes by itself.
 	saved, backup savepoint
+	// backupResumes says that nothing has happened since the backup for which the manual lets its position be refused.
+	backupResumes bool
 	// A transactional consumer loses what its saved position does not cover. Any other keeps all that it wrote.
 	resumesItself, transactional bool
 	// A slow consumer reads less than the store writes.
@@ -48,6 +50,9 @@ type stream struct {
 	// cutOff says that every puller knows of a later edition.
 	cutOff bool
 }
+
+// hasNoCheckpoint reports whether the checkpoint is still the position that the stream was opened with, which may be long forgotten.
+func (s *stream) hasNoCheckpoint() bool { return bytes.Equal(s.checkpoint, s.plan.Position) }
 
 // start takes the part over, as a process that has just started.
 func (w *world) start(c *consumer) {
@@ -177,7 +182,7 @@ func (w *world) read(c *consumer, ts uint64, page keys.Set) {
 
 // save makes the consumer's work durable, and perhaps acknowledges it.
 func (w *world) save(c *consumer, acknowledge bool) {
-	if w.isSink && bytes.Equal(c.stream.checkpoint, c.stream.plan.Position) {
+	if w.isSink && c.stream.hasNoCheckpoint() {
 		return // A sink stores only the positions of checkpoints.
 	}
 	c.saved = savepoint{c.own, c.stream.checkpoint, c.stream.watermark}
@@ -194,15 +199,24 @@ func (w *world) save(c *consumer, acknowledge bool) {
 // restore puts an old copy back with its position. From its first acknowledgement on, a successor needs no position.
 func (w *world) restore(c *consumer) {
 	reader, _, err := position.Decode(c.backup.position)
-	if err != nil || w.isSink || reader.Division != w.subscription().Division {
+	if err != nil || w.isSink {
 		return
 	}
-	plan, err := w.open(c, &fairfeedv1.SubscribeRequest{Position: c.backup.position})
-	if err != nil {
-		return // The backup is from before a seek, or too old.
+	var plan *pullerv1.Plan
+	if reader.Division == w.subscription().Division {
+		plan, err = w.open(c, &fairfeedv1.SubscribeRequest{Position: c.backup.position})
+	}
+	if plan == nil && c.backupResumes {
+		w.fail("part %d cannot resume from its backup: %v", c.part, err)
 	}
 	w.logf("part %d is restored from a backup", c.part)
-	c.own, w.exportIsStale = c.backup.own, true
+	c.own, w.restoredSinceExport = c.backup.own, true
+	if plan == nil { // The manual says to seek with a snapshot.
+		c.saved, c.backup = c.backup, savepoint{}
+		w.crash(c)
+		w.seekWithSnapshot(w.tick())
+		return
+	}
 	w.begin(c, plan, 0)
 	if w.read(c, w.reach(c), nil); c.stream != nil {
 		w.save(c, true)
@@ -224,7 +238,7 @@ func (w *world) consumerStep(c *consumer) {
 		w.save(c, choice < 17)
 	case choice < 19:
 		w.save(c, true)
-		c.backup = c.saved
+		c.backup, c.backupResumes = c.saved, w.isCurrent(c.stream) && !c.stream.hasNoCheckpoint()
 	default:
 		w.restore(c)
 	}

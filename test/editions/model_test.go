@@ -59,6 +59,8 @@ type promises [keyCount]uint64
 const (
 	wholeRow = 0
 	absent   = math.MaxUint64
+	// anything is for a key that only a subscription that is forgotten followed.
+	anything = absent - 1
 )
 
 func (p *promises) set(set keys.Set, promise uint64) {
@@ -71,6 +73,16 @@ func (p *promises) set(set keys.Set, promise uint64) {
 func (p *promises) weaken(set keys.Set, ts uint64) {
 	for k := range keysIn(set) {
 		p[k] = max(p[k], ts)
+	}
+}
+
+// replay is a new generation at ts, of a copy that is known to have come as far as acked. It skips the
+// changes in between and nothing else, so whatever was promised of another key still holds.
+func (p *promises) replay(s store, set keys.Set, acked, ts uint64) {
+	for k := range keysIn(set) {
+		if last := s.latest(k, ts); last.ts > acked && !last.bulk || p[k] > ts {
+			p[k] = ts
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 var operations = []func(*world){
 	(*world).add, (*world).add, (*world).remove, (*world).remove, (*world).rescan, (*world).rescan,
 	(*world).divide, (*world).divide, (*world).divide, (*world).seek, (*world).export, (*world).export, (*world).importLastExport,
-	(*world).deleteAndCreate, (*world).repeatCreate, (*world).waitForDays,
+	(*world).deleteAndCreate, (*world).repeatCreate, (*world).waitForDays, (*world).seek, (*world).changeOften, (*world).backUpEtcd, (*world).restoreEtcd,
 }
 
 // census sometimes finds few shards, so that keys go to parts by hash, and sometimes so many that a seek divides them anew.
@@ -33,32 +33,69 @@ func (w *world) census(_ context.Context, set keys.Set) (admission.Census, error
 	return census, nil
 }
 
-func (w *world) create() {
+// create asks for a snapshot if the copies have rows.
+func (w *world) create(usedCopies bool) {
 	ranges := w.someKeys().Union(w.someKeys())
 	start := []fairfeedv1.SubscriptionSpec_Start{fairfeedv1.SubscriptionSpec_SNAPSHOT, fairfeedv1.SubscriptionSpec_ROLLING, fairfeedv1.SubscriptionSpec_NOW}[w.random.IntN(3)]
+	if usedCopies && start == fairfeedv1.SubscriptionSpec_NOW {
+		start = fairfeedv1.SubscriptionSpec_ROLLING
+	}
 	spec := &fairfeedv1.SubscriptionSpec{Name: name, Ranges: ranges.Proto(), Parts: 1 + w.random.Uint32N(maxParts), Start: start}
 	if w.isSink {
-		spec.Sink, spec.Start = sinkURI, fairfeedv1.SubscriptionSpec_ROLLING
+		spec.Sink = sinkURI
 	}
 	w.created = must(catalog.ParseSpec(spec))
 	w.logf("create %v with %v", ranges, w.created.Options)
 	sub := must(w.catalog.Create(w.ctx, w.created, must(w.census(w.ctx, ranges))))
-	w.promise(everything, absent)
 	w.promise(ranges, sub.StartTS)
 	if w.created.Snapshot() {
 		w.promise(ranges, wholeRow)
 	}
-	w.followed, w.exported = ranges, nil
+	w.followed, w.exported, w.etcdBackup, w.hadSnapshot, w.remembered = ranges, nil, nil, w.created.Snapshot(), sub.StartTS
+	w.voidBackups()
+	if w.isSink && !w.hadSnapshot { // as one that took over from another system, and was filled later
+		w.seekWithSnapshot(w.tick())
+	}
 }
 
-// deleteAndCreate makes another subscription, which starts with empty copies.
+// deleteAndCreate makes another subscription, which starts with empty copies or goes on with those of the last.
 func (w *world) deleteAndCreate() {
 	w.delete()
-	w.shared, w.destination, w.elsewhere = rows{}, destination{}, place{}
+	usedCopies := w.oneIn(2)
+	w.promised.own.set(everything, absent)
+	switch {
+	case !usedCopies:
+		w.emptyCopies()
+		w.elsewhere = place{}
+	case w.oneIn(2):
+		w.loseTombstone()
+		w.promised.shared.set(everything, anything)
+	case w.isSink: // Only a sink's own subscription can tell its strays from other rows.
+		w.promised.shared.set(everything, anything)
+	default:
+		w.promised.shared.set(w.followed, anything)
+	}
+	w.create(usedCopies)
+}
+
+func (w *world) emptyCopies() {
+	w.shared, w.destination = rows{}, destination{}
 	for _, c := range w.consumers {
 		c.own, c.saved.own = rows{}, rows{}
 	}
-	w.create()
+	w.promise(everything, absent)
+}
+
+func (w *world) loseTombstone() {
+	w.logf("the tombstone is lost")
+	must(w.etcd.Delete(w.ctx, "/fairfeed/catalog/tombstones/"+name))
+}
+
+// voidBackups follows what the manual names as ending a backup's position.
+func (w *world) voidBackups() {
+	for _, c := range w.consumers {
+		c.backupResumes = false
+	}
 }
 
 func (w *world) delete() {
@@ -81,12 +118,17 @@ func (w *world) repeatCreate() {
 func (w *world) change(change catalog.Change) bool {
 	change.Name = name
 	w.logf("change %+v at %s", change, w.time(w.tick()))
+	epoch := w.subscription().Epoch
 	_, err := w.catalog.Change(w.ctx, change, w.census)
 	if status.Code(err) == codes.InvalidArgument && len(w.followed.Subtract(change.Remove)) == 0 {
 		return false
 	}
 	w.check(err)
-	w.followed, w.exportIsStale = w.followed.Subtract(change.Remove).Union(change.Add), true
+	w.followed = w.followed.Subtract(change.Remove).Union(change.Add)
+	w.exportIsStale = w.exportIsStale || w.subscription().Epoch != epoch
+	if change.Parts > 0 {
+		w.voidBackups()
+	}
 	return true
 }
 
@@ -102,8 +144,34 @@ func (w *world) add() {
 		w.promise(added, w.tick())
 		return
 	}
+	if w.oneIn(4) {
+		change.Parts = 1 + w.random.IntN(maxParts)
+	}
 	w.change(change)
 	w.promise(added, wholeRow)
+}
+
+// changeOften now and then makes more changes than a subscription remembers one by one.
+func (w *world) changeOften() {
+	if !w.oneIn(16) {
+		return
+	}
+	w.settle()
+	for _, c := range w.consumers[:len(w.subscription().Parts)] {
+		c.backup, c.backupResumes = c.saved, true
+	}
+	for count := 1; count <= catalog.MaxEdits+10; count++ {
+		one := key(w.random.IntN(keyCount))
+		if set := (keys.Set{{Start: one.String(), End: (one + 1).String()}}); !w.followed.Contains(one.String()) {
+			w.change(catalog.Change{Add: set})
+			w.promise(set, wholeRow)
+		} else if w.change(catalog.Change{Remove: set}) {
+			w.promise(set, absent)
+		}
+		if w.write(key(w.random.IntN(keyCount)), false); count%20 == 0 {
+			w.settle()
+		}
+	}
 }
 
 // awaitPullers lets streams read on for a while in ignorance of a change. Once every puller has heard of it, they get no further.
@@ -122,7 +190,8 @@ func (w *world) awaitPullers() {
 }
 
 func (w *world) remove() {
-	if removed := w.someKeys(); w.change(catalog.Change{Remove: removed}) {
+	set := w.someKeys()
+	if removed := set.Intersect(w.followed); w.change(catalog.Change{Remove: set}) {
 		w.promise(removed, absent)
 	}
 }
@@ -164,14 +233,24 @@ func (w *world) seek() {
 	if w.oneIn(2) {
 		ts = w.store[len(w.store)-1-w.random.IntN(keyCount/2)].ts
 	}
-	if !w.oneIn(4) {
+	if w.oneIn(2) {
 		w.seekWithSnapshot(ts)
 		return
 	}
 	w.logf("seek to %s", w.time(ts))
+	acked := w.slowestAcknowledged()
 	must(w.catalog.Seek(w.ctx, w.subscription(), ts, false, admission.Census{}))
-	w.promise(w.followed, ts)
-	w.exportIsStale = true
+	w.promiseReplay(acked, ts)
+}
+
+func (w *world) slowestAcknowledged() uint64 {
+	return w.catalog.Progress(w.subscription()).Slowest().TS
+}
+
+func (w *world) promiseReplay(acked, ts uint64) {
+	w.promised.own.replay(w.store, w.followed, acked, ts)
+	w.promised.shared.replay(w.store, w.followed, acked, ts)
+	w.beginGeneration(ts)
 }
 
 func (w *world) seekWithSnapshot(ts uint64) {
@@ -187,53 +266,27 @@ func (w *world) seekWithSnapshot(ts uint64) {
 
 func (w *world) promiseSnapshot(ts uint64) {
 	w.promise(w.followed, wholeRow)
+	w.promised.own.set(everything.Subtract(w.followed), absent)
+	w.hadSnapshot = true
+	w.beginGeneration(ts)
+}
+
+// beginGeneration gives up the bulk writes after ts of which the subscription has not been told.
+func (w *world) beginGeneration(ts uint64) {
 	for _, one := range w.store {
-		if one.bulk && one.ts > ts && w.followed.Contains(one.key.String()) { // The snapshot may be from before it.
-			w.promised.own[one.key], w.promised.shared[one.key] = one.ts, one.ts
+		if one.bulk && one.ts > ts && one.ts < w.remembered && w.followed.Contains(one.key.String()) {
+			w.promised.own[one.key], w.promised.shared[one.key] = max(w.promised.own[one.key], one.ts), max(w.promised.shared[one.key], one.ts)
 		}
 	}
 	w.exportIsStale = true
-}
-
-func (w *world) export() {
-	w.logf("export")
-	w.exported, w.exportIsStale, w.movedSinceExport = must(w.catalog.Export(w.ctx)), false, false
-	if w.oneIn(2) {
-		w.importLastExport()
-	}
-}
-
-// importLastExport is the recovery from a lost etcd.
-func (w *world) importLastExport() {
-	if w.exported == nil {
-		return
-	}
-	w.delete()
-	if w.isSink {
-		w.importSink()
-		return
-	}
-	w.logf("import")
-	sub := must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
-	for _, c := range w.consumers {
-		c.backup = savepoint{} // It may now be ahead of the shared copy, which no backup covers.
-	}
-	if !w.exportIsStale {
-		return
-	}
-	// Nothing remembers what happened after the export. The manual says to empty the copies, and seek with a snapshot.
-	w.followed, w.shared, w.destination = sub.Ranges, rows{}, destination{}
-	for _, c := range w.consumers {
-		c.own, c.saved.own = rows{}, rows{}
-	}
-	w.promise(everything, absent)
-	w.seekWithSnapshot(w.tick())
+	w.voidBackups()
 }
 
 // waitForDays lets the catalog forget the changes that every part has acknowledged.
 func (w *world) waitForDays() {
 	w.logf("three days pass")
-	w.clock.Advance(3 * 24 * time.Hour)
+	w.remembered = w.clock.Advance(3 * 24 * time.Hour)
+	w.voidBackups()
 }
 
 func (w *world) promise(set keys.Set, promise uint64) {

@@ -59,13 +59,21 @@ type world struct {
 	followed keys.Set
 	promised struct{ own, shared promises }
 	epoch    uint64
+	// hadSnapshot says that the operator has asked for all the rows. No rescan from before remembered need be repeated.
+	hadSnapshot bool
+	remembered  uint64
 
 	// What the operator has in hand.
 	created       catalog.Spec
 	exported      *fairfeedv1.Export
 	exportIsStale bool
+	// exportHadSnapshot is hadSnapshot as of the export.
+	exportHadSnapshot bool
 	// movedSinceExport says that the export names the sink's other destination.
 	movedSinceExport bool
+	// restoredSinceExport says that the export's positions may be ahead of a copy.
+	restoredSinceExport bool
+	etcdBackup          *etcdBackup
 
 	consumers   []*consumer
 	shared      rows
@@ -95,9 +103,10 @@ func newWorld(t *testing.T, seed uint64) *world {
 func (w *world) run() {
 	repertoire := slices.DeleteFunc(slices.Clone(operations), func(func(*world)) bool { return w.oneIn(2) })
 	if w.isSink {
-		repertoire = append(repertoire, (*world).export, (*world).importLastExport, (*world).moveSink)
+		repertoire = append(repertoire, (*world).export, (*world).importLastExport, (*world).moveSink, (*world).changeAddress)
 	}
-	w.create()
+	w.promise(everything, absent)
+	w.create(false)
 	for step := 1; step <= steps; step++ {
 		if w.oneIn(2) {
 			w.write(key(w.random.IntN(keyCount)), false)

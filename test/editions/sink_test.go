@@ -2,6 +2,7 @@ package editions
 
 import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
@@ -39,21 +40,26 @@ func (w *world) swapPlaces() {
 	w.movedSinceExport = !w.movedSinceExport
 }
 
-// moveSink goes to the other destination, which may have had rows before.
+// moveSink goes to the other destination, which may have had rows before. The catalog says whether that gets a snapshot.
 func (w *world) moveSink() {
 	w.logf("move the sink")
-	ts := w.catalog.Progress(w.subscription()).Slowest().TS
-	must(w.catalog.MoveSink(w.ctx, w.subscription(), sinkURI, true, w.oneIn(2), must(w.census(w.ctx, w.followed))))
+	sub, ts := w.subscription(), w.slowestAcknowledged()
+	must(w.catalog.MoveSink(w.ctx, sub, sinkURI, sub.WantsRows(), sub.WantsRows() && w.oneIn(2), must(w.census(w.ctx, w.followed))))
 	w.swapPlaces()
+	w.promise(everything, absent)
 	w.promiseSnapshot(ts)
+}
+
+// changeAddress is a move with no snapshot, to a destination that has the same copy.
+func (w *world) changeAddress() {
+	w.logf("change the sink's address")
+	ts := w.slowestAcknowledged()
+	must(w.catalog.MoveSink(w.ctx, w.subscription(), sinkURI, false, false, admission.Census{}))
+	w.promiseReplay(ts, ts)
 }
 
 // importSink follows a delete. The operator does nothing else, and says that the export is current only if it is.
 func (w *world) importSink() {
-	if w.oneIn(2) {
-		w.logf("etcd is lost")
-		must(w.etcd.Delete(w.ctx, "/fairfeed/catalog/tombstones/"+name))
-	}
 	w.exported.Current = !w.exportIsStale && w.oneIn(2)
 	w.logf("import; said to be current: %t", w.exported.Current)
 	sub := must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
@@ -61,9 +67,8 @@ func (w *world) importSink() {
 		w.swapPlaces()
 	}
 	if w.exportIsStale {
-		w.followed = sub.Ranges
 		w.promise(everything, absent)
-		w.promise(w.followed, wholeRow)
+		w.promiseRefill()
 	}
 	// A refill is a change that the export does not know of.
 	w.exportIsStale = w.exportIsStale || sub.Edition == sub.Epoch
