@@ -2,7 +2,7 @@
 
 A file or PostgreSQL sink resumes from the position in its destination, which is right after any restore. But a seek, a change of parts and some imports void that position, and the store may have lost its history. The stream then begins at the acknowledged position, which is right only if the destination has had all that came before.
 
-That used to be guessed: from "has this part acknowledged", which the same operations reset, from the generation, and from whether a gap was shorter than `idle-interval`. Nine bugs came of it.
+That used to be guessed: from "has this part acknowledged", which the same operations reset, from the generation, and from whether a gap was shorter than `idle-interval`. A restore before any of those operations therefore left a hole under a watermark.
 
 ## The rule
 

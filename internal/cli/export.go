@@ -70,7 +70,7 @@ That is left out with --current, or if a delete within the last day shows that t
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}
-	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought or given another sink after the export, so none needs a new snapshot")
+	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought or given another sink after the export, so only Kafka and webhook sinks need a new snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
 		text, err := readText(cmd, args[0])
 		if err != nil {

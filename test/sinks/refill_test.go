@@ -91,6 +91,14 @@ func TestAnOutdatedExportLeavesTheRightCopyAfterALostEtcd(t *testing.T) {
 	})
 }
 
+func TestAnExportThatIsWronglySaidToBeCurrentLeavesTheRightCopyWhereNobodyCouldTell(t *testing.T) {
+	forSharedDestinations(t, func(t *testing.T, r *rig, to keeper) {
+		r.run("subscription", "import", "--current", outdateAnExport(r, to.uri("shop", quickFiles)))
+		r.awaitDelivery("shop")
+		expectCopy(t, to, "shop", exportedRows)
+	})
+}
+
 func TestAnExportThatIsWronglySaidToBeCurrentStopsAFileSink(t *testing.T) {
 	t.Parallel()
 	r := startQuietRig(t)

@@ -230,7 +230,7 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 			return nil, about(exported.GetSpec().GetName(), err)
 		}
 		names[in.name], ids[in.head.Id] = true, true
-		in.saidCurrent = export.Current
+		in.saidCurrent = export.Current && mayTakeTheWord(in.head.Spec.Sink)
 		all = append(all, in)
 	}
 	return all, nil
