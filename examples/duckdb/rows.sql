@@ -10,20 +10,25 @@ CREATE OR REPLACE TEMP MACRO crc32(bytes) AS xor(4294967295, list_reduce(
     [get_bit(bytes::BIT, xor(i, 7)::INTEGER)::BIGINT FOR i IN range(octet_length(bytes) * 8)],
     lambda crc, bit: xor(crc >> 1, (xor(crc, bit) & 1) * 3988292384), 4294967295));
 
+-- A marker that clears very many ranges is larger than read_json takes by default.
+SET VARIABLE marker_paths = getvariable('place') || '/part-*/*/*.json';
+SET VARIABLE marker_bytes = (SELECT greatest(max(size), 16777216)::UINTEGER FROM read_blob(getvariable('marker_paths')));
+
 -- Markers of version 1 have no epoch. Their rank serves as one, and is below every real epoch.
 CREATE OR REPLACE TEMP TABLE markers AS
 SELECT * REPLACE (coalesce(epoch, rank() OVER (ORDER BY epoch NULLS FIRST, generation, session, sequence)::UBIGINT) AS epoch)
-FROM read_json(getvariable('place') || '/part-*/*/*.json', columns = {
+FROM read_json(getvariable('marker_paths'), maximum_object_size = getvariable('marker_bytes'), columns = {
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'UBIGINT', epoch: 'UBIGINT',
     files: 'STRUCT(path VARCHAR)[]', clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]'});
 
+-- Lists are unnested in the SELECT. In a FROM, DuckDB would copy the whole list for each of its elements.
 CREATE OR REPLACE TEMP VIEW files AS
-SELECT getvariable('place') || '/' || file.path AS filename, epoch FROM markers, unnest(files) AS listed(file);
+SELECT getvariable('place') || '/' || file.path AS filename, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
 
 CREATE OR REPLACE TEMP VIEW clears AS
 SELECT from_base64(r.start) AS start_key, from_base64(r."end") AS end_key, coalesce(r.hashed, false) AS hashed, part, parts,
     {epoch: epoch, ts: coalesce(r.before_ts, 0)} AS version
-FROM markers, unnest(clear) AS listed(r);
+FROM (SELECT part, parts, epoch, unnest(clear) AS r FROM markers);
 
 -- read_parquet refuses an empty list, which a subscription with no rows has.
 SET VARIABLE paths = (SELECT list(filename) FROM files);

@@ -57,7 +57,9 @@ type Encoder struct {
 	previousValues bool
 	// omitPrevious leaves out even a previous value that fits the format.
 	omitPrevious bool
-	envelope     envelope
+	// wholeCharacters keeps half a surrogate pair from fitting the format json.
+	wholeCharacters bool
+	envelope        envelope
 }
 
 // New returns an encoder for source.
@@ -77,9 +79,34 @@ func (e *Encoder) WithoutPrevious() *Encoder {
 	return &without
 }
 
+// WithWholeCharacters returns an encoder whose Fields suit a column of JSON that readers validate.
+// The grammar allows half a surrogate pair, but for one of those DuckDB refuses the whole file.
+func (e *Encoder) WithWholeCharacters() *Encoder {
+	with := *e
+	with.wholeCharacters = true
+	return &with
+}
+
+// check says why data does not fit f.
+func (e *Encoder) check(f Format, data []byte) error {
+	err := f.check(data)
+	if err == nil && f == JSON && e.wholeCharacters && hasHalfCharacter(data) {
+		return errHalfCharacter
+	}
+	return err
+}
+
+// plain returns data as a field of its own, such as a Kafka value or a Parquet cell.
+func (e *Encoder) plain(f Format, data []byte) ([]byte, error) {
+	if err := e.check(f, data); err != nil {
+		return nil, err
+	}
+	return f.encodePlain(data), nil
+}
+
 // omitsPrevious reports whether c has a previous value that is not written.
 func (e *Encoder) omitsPrevious(c *change.Change) bool {
-	return len(c.PreviousValue) > 0 && (e.omitPrevious || e.Values.check(c.PreviousValue) != nil)
+	return len(c.PreviousValue) > 0 && (e.omitPrevious || e.check(e.Values, c.PreviousValue) != nil)
 }
 
 // OpName returns the name of an operation in the raw encoding.
@@ -103,11 +130,11 @@ type Fields struct {
 
 // Fields returns c in the raw encoding. The result may point into c.
 func (e *Encoder) Fields(c *change.Change) (f Fields, err error) {
-	if f.Key, err = e.Keys.plain(c.Key); err != nil {
+	if f.Key, err = e.plain(e.Keys, c.Key); err != nil {
 		return f, misfit(theKey, err)
 	}
 	if c.Op != fairfeedv1.Change_DELETE {
-		if f.Value, err = e.Values.plain(c.Value); err != nil {
+		if f.Value, err = e.plain(e.Values, c.Value); err != nil {
 			return f, misfit(theValue, err)
 		}
 		if f.Value == nil {

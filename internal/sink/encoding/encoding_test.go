@@ -3,6 +3,7 @@ package encoding
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -218,4 +220,15 @@ func BenchmarkEnvelope(b *testing.B) {
 			_ = encoder.Encode(&envelope)
 		}
 	})
+}
+
+func TestAPutOverAnEmptyValueIsAnUpdate(t *testing.T) {
+	e := New(Options{Debezium: true}, destination.Source{PreviousValues: true})
+	// The store reports the second put exactly as it does the first.
+	e.debeziumOp(&change.Change{Key: []byte("k"), Op: fairfeedv1.Change_PUT, CommitTS: 1})
+	var wrong error
+	if op := e.debeziumOp(&change.Change{Key: []byte("k"), Value: []byte("v"), Op: fairfeedv1.Change_PUT, CommitTS: 2}); op != 'u' {
+		wrong = fmt.Errorf("its op is %c", op)
+	}
+	testtool.KnownIssue(t, "empty-previous-value", wrong)
 }

@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -26,6 +28,8 @@ const (
 var (
 	errNotText = errors.New("is not UTF-8 text")
 	errNotJSON = errors.New("is not JSON")
+
+	errHalfCharacter = errors.New("has half a surrogate pair, and so is not JSON that readers of Parquet take")
 )
 
 // check says why data does not fit f.
@@ -39,15 +43,30 @@ func (f Format) check(data []byte) error {
 	return nil
 }
 
-// plain returns data as a field of its own, such as a Kafka value or a Parquet cell.
-func (f Format) plain(data []byte) ([]byte, error) {
-	if err := f.check(data); err != nil {
-		return nil, err
+// hasHalfCharacter reports whether valid JSON escapes a surrogate that is not one of a pair.
+func hasHalfCharacter(text []byte) bool {
+	const escapeBytes = len(`\u0000`)
+	// unit returns the code unit whose escape text begins with, or 0.
+	unit := func() rune {
+		if !bytes.HasPrefix(text, []byte(`\u`)) {
+			return 0
+		}
+		code, _ := strconv.ParseUint(string(text[2:escapeBytes]), 16, 16)
+		return rune(code)
 	}
-	return f.encodePlain(data), nil
+	for at := bytes.IndexByte(text, '\\'); at >= 0; at = bytes.IndexByte(text, '\\') {
+		text = text[at:]
+		if first := unit(); utf16.IsSurrogate(first) {
+			if text = text[escapeBytes:]; utf16.DecodeRune(first, unit()) == utf8.RuneError {
+				return true
+			}
+		}
+		text = text[2:]
+	}
+	return false
 }
 
-// encodePlain is plain for data that fits.
+// encodePlain returns data, which fits, as a field of its own.
 func (f Format) encodePlain(data []byte) []byte {
 	if f == Base64 {
 		return base64.StdEncoding.AppendEncode(nil, data)
@@ -72,7 +91,7 @@ func (f Format) appendJSON(dst, data []byte) ([]byte, error) {
 	return buffer.Bytes(), nil
 }
 
-// readPlain undoes plain.
+// readPlain undoes encodePlain.
 func (f Format) readPlain(field []byte) (data []byte, ok bool) {
 	if f != Base64 {
 		return field, true

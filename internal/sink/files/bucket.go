@@ -25,7 +25,7 @@ import (
 const (
 	requestTries = 3
 	// A request gets callTimeout, and a second more for each slowestBytesPerSecond that it sends.
-	// A bucket that is slower still gets smaller files.
+	// A bucket that is slower still gets smaller files. What cannot be made smaller, such as a marker, has that long after each sign of progress.
 	callTimeout           = 10 * time.Second
 	slowestBytesPerSecond = 1 << 20
 )
@@ -98,13 +98,26 @@ func timeoutFor(size int64) time.Duration {
 	return callTimeout + time.Duration(size/slowestBytesPerSecond)*time.Second
 }
 
-// call bounds a request about name that sends size bytes.
-func (b *bucket) call(ctx context.Context, verb, name string, size int64, request func(ctx context.Context, key string) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeoutFor(size))
-	defer cancel()
-	key := path.Join(b.prefix, name)
-	return b.explain(ctx, verb, key, request(ctx, key))
+// progress gives a request its whole timeout again. It is also a reader and a writer, for the bytes that show progress.
+type progress func()
+
+func (p progress) Read(data []byte) (int, error) { return p.Write(data) }
+
+func (p progress) Write(data []byte) (int, error) {
+	p()
+	return len(data), nil
 }
+
+// call bounds a request about key that sends size bytes.
+func (b *bucket) call(ctx context.Context, verb, key string, size int64, request func(context.Context, progress) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(timeoutFor(size), func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
+	return b.explain(ctx, verb, key, request(ctx, func() { stalled.Reset(timeoutFor(size)) }))
+}
+
+func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
 // explain says in a request's error what was tried.
 func (b *bucket) explain(ctx context.Context, verb, key string, err error) error {
@@ -130,26 +143,28 @@ func (b *bucket) explain(ctx context.Context, verb, key string, err error) error
 // AWS demands the checksum in a bucket with Object Lock.
 func (b *bucket) put(ctx context.Context, name string, data io.ReaderAt, size int64, options minio.PutObjectOptions) error {
 	options.DisableMultipart, options.SendContentMd5 = true, true
-	return b.call(ctx, "write", name, size, func(ctx context.Context, key string) error {
-		_, err := b.client.PutObject(ctx, b.name, key, io.NewSectionReader(data, 0, size), size, options)
-		return err
-	})
+	_, err := b.client.PutObject(ctx, b.name, b.key(name), io.NewSectionReader(data, 0, size), size, options)
+	return err
 }
 
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
-	options := minio.PutObjectOptions{ContentType: "application/json"}
-	options.SetMatchETagExcept("*")
-	return b.put(ctx, name, bytes.NewReader(data), int64(len(data)), options)
+	size := int64(len(data))
+	return b.call(ctx, "write", b.key(name), size, func(ctx context.Context, progressed progress) error {
+		options := minio.PutObjectOptions{ContentType: "application/json", Progress: progressed}
+		options.SetMatchETagExcept("*")
+		return b.put(ctx, name, bytes.NewReader(data), size, options)
+	})
 }
 
 func (b *bucket) Read(ctx context.Context, name string) (data []byte, _ error) {
-	err := b.call(ctx, "read", name, 0, func(ctx context.Context, key string) error {
-		object, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+	err := b.call(ctx, "read", b.key(name), 0, func(ctx context.Context, progressed progress) error {
+		// The client's own GetObject would not return until it had filled the whole of a buffer.
+		object, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
 		if err != nil {
 			return err
 		}
 		defer object.Close()
-		data, err = io.ReadAll(object)
+		data, err = io.ReadAll(io.TeeReader(object, progressed))
 		return err
 	})
 	return data, err
@@ -157,25 +172,27 @@ func (b *bucket) Read(ctx context.Context, name string) (data []byte, _ error) {
 
 // List gives each page a timeout of its own, since a folder may have any number of files.
 func (b *bucket) List(ctx context.Context, folder, prefix string) (names []string, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stalled := time.AfterFunc(callTimeout, func() { cancel(context.DeadlineExceeded) })
-	defer stalled.Stop()
-	key := strings.TrimPrefix(path.Join(b.prefix, folder)+"/", "/") + prefix
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key}) {
-		if object.Err != nil {
-			return nil, b.explain(ctx, "list", key, object.Err)
+	key := strings.TrimPrefix(b.key(folder)+"/", "/") + prefix
+	err := b.call(ctx, "list", key, 0, func(ctx context.Context, progressed progress) error {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			progressed()
+			names = append(names, path.Base(object.Key))
 		}
-		stalled.Reset(callTimeout)
-		names = append(names, path.Base(object.Key))
+		return ctx.Err() // A listing that is cut short just ends.
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.Sort(names)
-	return names, b.explain(ctx, "list", key, ctx.Err()) // A listing that is cut short just ends.
+	return names, nil
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {
-	return b.call(ctx, "remove", name, 0, func(ctx context.Context, key string) error {
-		return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
+	return b.call(ctx, "remove", b.key(name), 0, func(ctx context.Context, _ progress) error {
+		return b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
 	})
 }
 
@@ -203,7 +220,9 @@ type stagedFile struct {
 func (f *stagedFile) Finish(ctx context.Context) error {
 	size, err := f.Seek(0, io.SeekCurrent)
 	if err == nil {
-		err = f.bucket.put(ctx, f.name, f.File, size, minio.PutObjectOptions{})
+		err = f.bucket.call(ctx, "write", f.bucket.key(f.name), size, func(ctx context.Context, _ progress) error {
+			return f.bucket.put(ctx, f.name, f.File, size, minio.PutObjectOptions{})
+		})
 	}
 	if !errors.Is(err, errUnavailable) {
 		f.Abandon()

@@ -57,7 +57,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 }
 
 func newParquetWriter(encoder *encoding.Encoder) *parquetWriter {
-	w := &parquetWriter{encoder: encoder, ops: map[fairfeedv1.Change_Op]parquet.Value{}}
+	w := &parquetWriter{encoder: encoder.WithWholeCharacters(), ops: map[fairfeedv1.Change_Op]parquet.Value{}}
 	for op := range fairfeedv1.Change_Op_name {
 		w.ops[fairfeedv1.Change_Op(op)] = parquet.ValueOf(encoding.OpName(fairfeedv1.Change_Op(op))).Level(0, 0, opColumn)
 	}

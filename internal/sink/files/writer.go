@@ -23,6 +23,9 @@ const (
 	// concurrentFinishes lets full files become durable while the next is written.
 	concurrentFinishes = 2
 	tidyTimeout        = 2 * time.Second
+	// mostFailuresWhileUp is how often a file may fail just after the bucket has answered, before its size is blamed.
+	// A proxy with a limit of its own may reset the connection or answer 502, just as in an outage.
+	mostFailuresWhileUp = 4
 )
 
 // writer is a destination.Ledger.
@@ -151,11 +154,20 @@ func (w *writer) roll() error {
 func (w *writer) finish(file upload, size int64, estimate int) error {
 	began := time.Now()
 	err := file.Finish(w.ctx)
-	for failures := 1; errors.Is(err, errUnavailable); failures++ {
+	for failures, whileUp := 1, 0; errors.Is(err, errUnavailable); failures++ {
+		if whileUp == mostFailuresWhileUp {
+			file.Abandon()
+			w.part.Pace.TimedOut(estimate)
+			err = fmt.Errorf("%w: %w", errTooLarge, err)
+			break
+		}
 		w.part.Report(err)
 		if !destination.Backoff.Sleep(w.ctx, failures) {
 			file.Abandon()
 			return context.Cause(w.ctx)
+		}
+		if _, down := w.identify(w.ctx, w.chain.place, false); down == nil {
+			whileUp++
 		}
 		began = time.Now()
 		err = file.Finish(w.ctx)

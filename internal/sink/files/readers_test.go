@@ -1,0 +1,78 @@
+package files
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+func parquetFixture(t *testing.T, params string) fixture {
+	return fixture{t, sinktest.Environment(t, nil), sinktest.Parse(t, Parse, "file:orders?format=parquet&"+params).(*files)}
+}
+
+// expectFromDuckDB runs a query after the manual's rows.sql.
+func (f fixture) expectFromDuckDB(query, want string) {
+	f.Helper()
+	settings := fmt.Sprintf("SET threads = 2; SET memory_limit = '2GB'; SET temp_directory = ''; SET VARIABLE place = '%s/orders'", f.env.FileDir)
+	out, err := exec.Command(testtool.Find(f.T, "duckdb"), "-bail", "-list", "-noheader", "-c", settings, "-c", ".read ../../../examples/duckdb/rows.sql", "-c", query).CombinedOutput()
+	if got := strings.Join(strings.Fields(string(out)), " "); err != nil || got != want {
+		f.Errorf("DuckDB gives %q and %v, want %q", got, err, want)
+	}
+}
+
+// Spark skips a page whose bounds say that it cannot have the value.
+func TestAPagesBoundsHoldForBytesThatCannotBeRoundedUp(t *testing.T) {
+	f, ones := parquetFixture(t, ""), append(bytes.Repeat([]byte{0xff}, 40), 1)
+	w := f.open(1)
+	must(t, w.Write(slices.Values([]change.Change{{Key: ones, Value: ones, PreviousValue: ones}})), w.Flush(at("1")))
+	data, err := os.ReadFile(filepath.Join(f.env.FileDir, "orders", w.last.Files[0].Path))
+	must(t, err)
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	must(t, err)
+	for _, column := range []int{keyColumn, valueColumn, previousColumn} {
+		if index := file.ColumnIndexes()[column]; bytes.Compare(index.MinValues[0], ones) > 0 || bytes.Compare(index.MaxValues[0], ones) < 0 {
+			t.Errorf("column %d is said to lie between %x and %x", column, index.MinValues[0], index.MaxValues[0])
+		}
+	}
+}
+
+func TestNoJSONMakesAPlaceUnreadable(t *testing.T) {
+	f, part := parquetFixture(t, "key-format=json&value-format=json"), sinktest.Part(1)
+	refused := sinktest.PassRefused(&part)
+	w := sinktest.Open(t, f.sink, f.env, part)
+	must(t, w.Write(sinktest.Changes(
+		`1="\ud83d\ude00"`, `2="\\ud83d"`, `3=[1e999,"\u0000","\"\uffff"]`, "4="+strings.Repeat("[", 9000)+strings.Repeat("]", 9000),
+		`5="\ud83d"`, `6="\ude00\ud83d"`, `7="\ud83d\u0041"`, `8={"\uD83D\\ude00":1}`, `"\ud83d"=9`)))
+	mend := change.Change{Key: []byte("5"), Value: []byte("5"), PreviousValue: []byte(`"\ud83d"`), CommitTS: 20}
+	must(t, w.Write(slices.Values([]change.Change{mend})), w.Flush(at("1")))
+	if got := strings.Join(refused(), " "); got != `"\ud83d" 5 6 7 8` {
+		t.Errorf("%s were refused", got)
+	}
+	f.expectFromDuckDB("SELECT key FROM rows WHERE length(value) > 0 ORDER BY key; SELECT max(previous_value) IS NULL FROM changes", "1 2 3 4 5 true")
+}
+
+func TestDuckDBReadsPastAClearOfVeryManyRanges(t *testing.T) {
+	f := parquetFixture(t, "key-format=text")
+	var ranges []keys.Range
+	for i := range 200_000 {
+		ranges = append(ranges, keys.Prefix(fmt.Appendf(nil, "%s/%06d/", strings.Repeat("t", 50), i)))
+	}
+	w := f.open(1)
+	w.Begin(1)
+	must(t, w.Write(sinktest.Changes("kept=1", ranges[7].Start+"=1")), w.Flush(at("1")))
+	w.Begin(2)
+	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(ranges...)}, 0), w.Flush(at("2")))
+	f.expectFromDuckDB("SELECT key FROM rows", "kept")
+}
