@@ -23,6 +23,7 @@ What is shared is either never held across one of those waits, or is taken back 
 | The log's memory and disk | Cursors and pins are | The log drops its oldest blocks regardless, and the leg reads the store |
 | Refills' disk, and their 256 places | Yes | The largest gives way. A leg with no refill gets key order |
 | The disk for a very hot key's history | Yes | A read with less disk keeps the oldest part, and reads again |
+| The disk itself, if it hangs | No | [Every call is given up after 10 s](bugs/hung-data-disk-stops-consumers.md) |
 | The feed's memory and its registrations | No | The feed never waits for a leg |
 | What merged streams remember having delivered | Yes | A stream that is refused sends `Rewind` at its next change of leg |
 | The budget for messages in transit | Yes | Connections that stall are closed, and so are [those whose streams do](bugs/stalled-readers-block-other-pullers-sends.md). A stream that is reset [gives back all that it has](bugs/closed-streams-leak-send-budget.md) |

@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 )
 
 const (
@@ -36,23 +37,28 @@ type Disk struct {
 	limit int64
 	space *budget.Bytes
 	// whole is the disk that this is a part of, or nil.
-	whole *Disk
+	whole  *Disk
+	device *device
 }
 
 // Open removes the files of an earlier run. A directory that cannot be used shows up in Create.
 func Open(dir string, limitBytes int64) *Disk {
-	entries, _ := os.ReadDir(dir)
+	d := &Disk{dir: dir, limit: limitBytes, space: budget.New(limitBytes), device: new(device)}
+	var entries []os.DirEntry
+	if d.device.call(func() (err error) { entries, err = os.ReadDir(dir); return err }) != nil {
+		return d
+	}
 	for _, entry := range entries {
 		if ours, _ := filepath.Match(pattern, entry.Name()); ours {
-			_ = os.Remove(filepath.Join(dir, entry.Name()))
+			d.device.remove(func() { _ = os.Remove(filepath.Join(dir, entry.Name())) })
 		}
 	}
-	return &Disk{dir: dir, limit: limitBytes, space: budget.New(limitBytes)}
+	return d
 }
 
 // Part returns a disk whose files count against a limit of its own, and against d's too.
 func (d *Disk) Part(limitBytes int64) *Disk {
-	return &Disk{dir: d.dir, limit: limitBytes, space: budget.New(limitBytes), whole: d}
+	return &Disk{dir: d.dir, limit: limitBytes, space: budget.New(limitBytes), whole: d, device: d.device}
 }
 
 // Free returns how many bytes of a new file its own limit leaves room for.
@@ -78,9 +84,16 @@ func (d *Disk) Limit() int64 { return d.limit }
 // File has one writer and any number of readers.
 type File struct {
 	disk *Disk
-	file *os.File
+	file osFile
 	// length is what has been written.
 	length int64
+}
+
+type osFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Name() string
 }
 
 // Extent locates one write, and holds its checksum.
@@ -92,12 +105,15 @@ type Extent struct {
 
 // Create makes an empty file.
 func (d *Disk) Create() (*File, error) {
-	if err := os.MkdirAll(d.dir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(d.dir, pattern)
+	var file *os.File
+	err := d.device.call(func() (err error) {
+		if err = os.MkdirAll(d.dir, 0o700); err == nil {
+			file, err = os.CreateTemp(d.dir, pattern)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return nil, err // A file that comes too late stays empty, until the next run removes it.
 	}
 	f := &File{disk: d, file: file}
 	if _, err := f.Append([]byte(header)); err != nil {
@@ -132,27 +148,39 @@ func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
 		start = end
 	}
 	f.length += int64(len(data))
-	_, err := f.file.WriteAt(data, offset)
-	return extents, err
+	return extents, f.disk.device.call(func() error {
+		_, err := f.file.WriteAt(data, offset)
+		return err
+	})
 }
 
 // Read appends what was written to dst.
 func (f *File) Read(dst []byte, extent Extent) ([]byte, error) {
-	whole := slices.Grow(dst, int(extent.size))[:len(dst)+int(extent.size)]
-	data := whole[len(dst):]
-	if _, err := f.file.ReadAt(data, extent.offset); err != nil {
+	// A read that is left behind must not write to the caller's memory later.
+	data := bufpool.Get(int(extent.size))[:extent.size]
+	err := f.disk.device.call(func() error {
+		_, err := f.file.ReadAt(data, extent.offset)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	if crc32.Checksum(data, castagnoli) != extent.checksum {
 		return nil, fmt.Errorf("%w: %s at %d", ErrCorrupt, f.file.Name(), extent.offset)
 	}
-	return whole, nil
+	if dst == nil {
+		return data, nil
+	}
+	defer bufpool.Put(data)
+	return append(dst, data...), nil
 }
 
 // Remove deletes the file. Reads still under way fail.
 func (f *File) Remove() {
-	_ = f.file.Close()
-	_ = os.Remove(f.file.Name())
+	f.disk.device.remove(func() {
+		_ = f.file.Close()
+		_ = os.Remove(f.file.Name())
+	})
 	for d := f.disk; d != nil; d = d.whole {
 		d.space.Add(-f.Size())
 	}

@@ -69,7 +69,7 @@ func TestDamageIsNoticed(t *testing.T) {
 		os.ErrClosed: (*os.File).Close,
 	} {
 		file, extent := write(t, Open(t.TempDir(), 1<<20))
-		if err := damage(file.file); err != nil {
+		if err := damage(file.file.(*os.File)); err != nil {
 			t.Fatal(err)
 		}
 		if data, err := file.Read(nil, extent); !errors.Is(err, want) || data != nil {

@@ -1,0 +1,56 @@
+package scratch
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// patience is how long a call to the file system may take. None moves more than a block of the log, or a row.
+const patience = 10 * time.Second
+
+// ErrHung means that the file system has left a call unanswered. Callers treat it as any other failure of the disk.
+var ErrHung = errors.New("the disk does not answer")
+
+// device makes the calls of a disk and its parts. Nothing can interrupt one that hangs, as on a network volume, so it is left behind.
+type device struct {
+	// hung counts the calls that were left behind and have yet to return.
+	hung atomic.Int32
+	// removing is held for a removal, since each call that hangs keeps a thread.
+	removing sync.Mutex
+}
+
+// call fails at once while an earlier call hangs. After ErrHung, do may still be running.
+func (d *device) call(do func() error) error {
+	if d.hung.Load() > 0 {
+		return ErrHung
+	}
+	outcome := make(chan error, 1)
+	go func() { outcome <- do() }()
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
+	select {
+	case err := <-outcome:
+		return err
+	case <-timeout.C:
+	}
+	d.hung.Add(1)
+	go func() {
+		<-outcome
+		d.hung.Add(-1)
+	}()
+	return ErrHung
+}
+
+// remove calls do sooner or later, and waits for it unless the disk hangs.
+func (d *device) remove(do func()) {
+	once := sync.OnceFunc(func() {
+		d.removing.Lock()
+		defer d.removing.Unlock()
+		do()
+	})
+	if d.call(func() error { once(); return nil }) != nil {
+		go once()
+	}
+}
