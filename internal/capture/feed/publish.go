@@ -33,7 +33,7 @@ type output struct {
 	highTS         uint64
 	// blocks counts those handed to the log, including one that it may still be sorting.
 	blocks uint64
-	// A stamp has a timestamp for each of slices. stampLimit caps it, if keys were followed from lower down while it was being made.
+	// A stamp has a timestamp for each of slices, or a few. stampLimit caps it, if keys were followed from lower down while it was being made.
 	slices     []keys.Range
 	stampLimit uint64
 	// advanced says that some shard was resolved since the last marks.
@@ -151,7 +151,7 @@ func (f *Feed) cutLocked(e *release) {
 	if o.ticks%ticksPerStamp == 0 {
 		o.stampLimit = never
 		for _, r := range o.slices {
-			e.stamp = append(e.stamp, keys.Step{Range: r, TS: f.table.LowestResolved(keys.Set{r})})
+			e.stamp = append(e.stamp, f.sliceStampLocked(r, e.frontier)...)
 		}
 	}
 
