@@ -60,7 +60,7 @@ type rarities struct {
 	// floors says where changes above the checkpoint are to be dropped all the same.
 	floors keys.Timeline
 	// A shard that is shedding drops every change until shedLockTS, the latest transaction
-	// whose prewrites it dropped, is resolved. shedCommitTS is the latest commit that it dropped.
+	// whose prewrites it dropped, is resolved. shedCommitTS is the latest commit that it dropped since the last Resolve.
 	shedding                 bool
 	shedLockTS, shedCommitTS uint64
 }
@@ -149,11 +149,11 @@ func (s *Shard) Inherit(from *Shard, span keys.Range) {
 }
 
 // Forget frees what was needed only to judge changes at or below ts, and reports whether a Recount is due.
-// The shard must have caught up, and not be shedding.
+// The shard must have caught up.
 func (s *Shard) Forget(ts uint64) bool {
 	if s.rare != nil {
 		s.rare.floors.Forget(ts)
-		if len(s.rare.floors) == 0 {
+		if len(s.rare.floors) == 0 && !s.rare.shedding {
 			s.rare = nil
 		}
 	}

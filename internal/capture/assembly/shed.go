@@ -5,7 +5,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// Shed frees all of the shard's memory. It then passes nothing on until Resume succeeds.
+// Shed frees all of the shard's memory. It then passes nothing on until Resolve ends that.
 // locks is its node's, and may be nil if it is not registered.
 func (s *Shard) Shed(locks *Locks) {
 	r := s.needRare()
@@ -24,20 +24,20 @@ func (s *Shard) Shed(locks *Locks) {
 	s.seen = seen.Set{}
 }
 
-// Shedding reports whether it is between Shed and Resume.
+// Shedding reports whether it drops its changes, after Shed.
 func (s *Shard) Shedding() bool { return s.rare != nil && s.rare.shedding }
 
-// Resume ends the shedding of a shard that is resolved to ts, and reports false if a shed transaction may still hold it.
-// The changes that were passed on then have a gap up to gapTS.
+// Resolve follows a resolved timestamp of a shard that is shedding. The changes that were passed on have a gap up to gapTS,
+// which the caller must declare before it raises the shard. The shedding ends once no shed transaction holds the shard.
 //
 // A shed lock can be open even then, since a lock that comes late does not lower a resolved timestamp. So the node
 // remembers shedTS, and Prewrite distrusts a blank value from any transaction that old.
-func (t *Locks) Resume(s *Shard, ts uint64) (gapTS uint64, ok bool) {
+func (t *Locks) Resolve(s *Shard, ts uint64) (gapTS uint64) {
 	r := s.rare
-	if ts <= r.shedLockTS {
-		return 0, false
+	gapTS, r.shedCommitTS = r.shedCommitTS, 0
+	if ts > r.shedLockTS {
+		t.shedTS = max(t.shedTS, r.shedLockTS)
+		*r = rarities{floors: r.floors}
 	}
-	t.shedTS, gapTS = max(t.shedTS, r.shedLockTS), r.shedCommitTS
-	*r = rarities{floors: r.floors}
-	return gapTS, true
+	return gapTS
 }

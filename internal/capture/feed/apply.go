@@ -213,18 +213,14 @@ func (n *node) advanceLocked(listed []*member, resolved *tikv.Resolved) {
 	}
 }
 
-// raiseLocked resolves s up to ts, unless it awaits a check of the safepoint or is still shedding. The caller publishes the result.
+// raiseLocked resolves s up to ts, unless it awaits a check of the safepoint. The caller publishes the result.
 func (n *node) raiseLocked(s *shard, ts uint64) {
 	if s.unverified != nil && !n.verifyLocked(s) {
 		s.unverified.pendingTS = max(s.unverified.pendingTS, ts)
 		return
 	}
 	if s.rows.Shedding() {
-		gapTS, resumed := n.locks.Resume(&s.rows, ts)
-		if !resumed {
-			return
-		}
-		if gapTS > s.checkpoint() {
+		if gapTS := n.locks.Resolve(&s.rows, ts); gapTS > s.checkpoint() {
 			n.gapLocked(s, gapTS, "out_of_memory")
 		}
 	}

@@ -92,3 +92,21 @@ func TestResolvedTimestampsTakeNoMemory(t *testing.T) {
 		}
 	})
 }
+
+// Each is shed before the last has ended, so the shard never stops shedding.
+func TestHugeTransactionsThatOverlapDoNotStopTheirShard(t *testing.T) {
+	withRig(t, scarceMemory, func(r *rig) {
+		r.startLive(left)
+		begin := func(ts uint64) {
+			r.flood(func(key, value string) tikv.Row { return prewrite(fmt.Sprint(key, "/", ts), value, ts) })
+		}
+		begin(110)
+		for ts := uint64(110); ts < 200; ts += 10 {
+			begin(ts + 10)
+			r.flood(func(key, _ string) tikv.Row { return commit(fmt.Sprint(key, "/", ts), ts, ts+15) })
+			r.resolve(ts+10, left)
+			r.wantCoverage(left.Range, ts+15, ts+10)
+		}
+		r.wantLogged()
+	})
+}
