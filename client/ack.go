@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
@@ -15,29 +16,28 @@ const (
 	ackInterval = time.Second
 	// acksAtOnce bounds a client's calls. The cluster stores only so many positions a second, and
 	// a stream that waits for its turn here costs nothing, and then sends its latest.
-	acksAtOnce     = 32
-	maxAckPatience = 5 * time.Minute
+	acksAtOnce = 32
 )
 
 // ackQueue is shared by a client's streams.
 type ackQueue struct {
 	api   fairfeedv1.FairfeedClient
 	turns chan struct{}
-	// patience is a time.Duration. It grows while acknowledgements wait for the cluster's write budget.
-	patience atomic.Int64
+	// patience grows while acknowledgements wait for the cluster's write budget.
+	patience wait.Patience
 }
 
 func newAckQueue(api fairfeedv1.FairfeedClient) *ackQueue {
-	return &ackQueue{api: api, turns: make(chan struct{}, acksAtOnce)}
+	return &ackQueue{api: api, turns: make(chan struct{}, acksAtOnce), patience: wait.Patience{Least: callTimeout, Most: maxPatience}}
 }
 
 func (q *ackQueue) call(ctx context.Context, request *fairfeedv1.AckRequest) error {
 	began := time.Now()
-	limited, cancel := context.WithTimeout(ctx, max(time.Duration(q.patience.Load()), callTimeout))
+	limited, cancel := context.WithTimeout(ctx, q.patience.Limit())
 	defer cancel()
 	_, err := q.api.Ack(limited, request)
 	if ctx.Err() == nil {
-		q.patience.Store(int64(min(2*time.Since(began), maxAckPatience)))
+		q.patience.Took(time.Since(began))
 	}
 	return err
 }

@@ -25,6 +25,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 // Config says how to reach a cluster.
@@ -48,6 +49,8 @@ type Client struct {
 	acks   *ackQueue
 
 	layoutCalls singleflight.Group
+	// opening outlasts a call, since a gateway's consumers come back for another.
+	opening wait.Patience
 }
 
 // New returns a client without waiting for a connection.
@@ -57,7 +60,7 @@ func New(config Config) (*Client, error) {
 	}
 	options := slices.Clone(config.DialOptions)
 	if config.TLS != nil {
-		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
+		options = append(options, peers.Credentials(credentials.NewTLS(config.TLS)))
 	}
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
@@ -67,6 +70,7 @@ func New(config Config) (*Client, error) {
 	return &Client{
 		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn,
 		leases: newLeaseHolder(conn, peers.New(options...)), acks: newAckQueue(api),
+		opening: wait.Patience{Least: callTimeout, Most: maxPatience},
 	}, nil
 }
 

@@ -2,10 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
@@ -14,12 +17,15 @@ const gatewaySilence = 4 * time.Second
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
 func (c *Client) readGateway(ctx context.Context, s *Stream) error {
+	patience := gatewaySilence
 	for failures := 1; ; failures++ {
 		address, _ := c.conn.pick()
 		from := s.request.Position
-		err := c.readThrough(ctx, address, s)
+		err := c.readThrough(ctx, address, s, patience)
 		if !bytes.Equal(from, s.request.Position) {
-			failures = 1
+			failures, patience = 1, gatewaySilence
+		} else if errors.Is(err, peers.ErrSilent) {
+			patience = min(2*patience, maxPatience)
 		}
 		if merge.Final(err) || !retries.Sleep(ctx, failures) {
 			return err
@@ -28,25 +34,19 @@ func (c *Client) readGateway(ctx context.Context, s *Stream) error {
 	}
 }
 
-func (c *Client) readThrough(ctx context.Context, address string, s *Stream) error {
-	streamCtx, cancel := context.WithCancel(ctx)
+func (c *Client) readThrough(ctx context.Context, address string, s *Stream, patience time.Duration) (err error) {
+	call, watchdog, cancel := peers.NewWatchdog(ctx, patience)
 	defer cancel()
-	silence := time.AfterFunc(gatewaySilence, cancel)
-	defer silence.Stop()
-	stream, err := fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(streamCtx, s.request)
-	if err != nil {
-		return err
-	}
-	for {
-		response, err := stream.Recv()
-		if err != nil {
-			return err
+	var stream fairfeedv1.Fairfeed_SubscribeClient
+	watchdog.Await(func() {
+		stream, err = fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(call, s.request)
+	})
+	for err == nil {
+		var response *fairfeedv1.SubscribeResponse
+		if watchdog.Await(func() { response, err = stream.Recv() }); err == nil {
+			merge.ResumeAfter(s.request, response)
+			err = s.push(ctx, newEvent(response))
 		}
-		silence.Stop()
-		merge.ResumeAfter(s.request, response)
-		if err := s.push(ctx, newEvent(response)); err != nil {
-			return err
-		}
-		silence.Reset(gatewaySilence)
 	}
+	return cmp.Or(context.Cause(call), err)
 }

@@ -20,7 +20,7 @@ import (
 const (
 	renewInterval = time.Second
 	// renewPatience is how long a puller has to answer. It leaves time to turn to another before the leases lapse.
-	renewPatience = 2 * time.Second
+	renewPatience, maxTakePatience = 2 * time.Second, 30 * time.Second
 	// farewellPatience is how long a release waits for a puller to hear of it. If none does, the successor waits for the lease to lapse.
 	farewellPatience = 500 * time.Millisecond
 )
@@ -52,6 +52,8 @@ type leaseHolder struct {
 	changed wait.Signal
 	stop    context.CancelFunc
 	done    chan struct{}
+	// taking is for a call's first request, which has every lease.
+	taking wait.Patience
 
 	mu     sync.Mutex
 	lastID uint64
@@ -67,6 +69,7 @@ type leaseHolder struct {
 func newLeaseHolder(pullers *anyPuller, pool *peers.Pool) *leaseHolder {
 	ctx, stop := context.WithCancel(context.Background())
 	h := &leaseHolder{pullers: pullers, pool: pool, changed: wait.NewSignal(), stop: stop, done: make(chan struct{}), leases: map[uint64]*lease{}, handed: map[uint64]*pullerv1.Handed{}}
+	h.taking.Least, h.taking.Most = renewPatience, maxTakePatience
 	go h.run(ctx)
 	return h
 }
@@ -160,7 +163,10 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	}
 	defer hangUp()
 	defer h.endCall()
-	silence := time.AfterFunc(renewPatience, hangUp)
+	began := time.Now()
+	tookLeases := sync.OnceFunc(func() { h.taking.Took(time.Since(began)) })
+	defer tookLeases()
+	silence := time.AfterFunc(h.taking.Limit(), hangUp)
 	defer silence.Stop()
 	stream, err := pullerv1.NewLeasesClient(h.pool.Conn(address)).Hold(ctx)
 	if err != nil {
@@ -192,6 +198,7 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		_ = stream.Send(request) // Recv gives the reason.
 		answer, open := <-answers
 		answered()
+		tookLeases()
 		if !open {
 			return broken
 		}

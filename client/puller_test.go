@@ -19,6 +19,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -54,6 +55,10 @@ type fakeCluster struct {
 	turn chan struct{}
 	// rowsPerMessage is 1 unless set.
 	rowsPerMessage uint64
+	// These, if set, replace the value "paid" and the range of all keys, and hold up Open.
+	value     []byte
+	ranges    keys.Set
+	openDelay time.Duration
 }
 
 // startPuller is for examples, which have no test to hold their ports.
@@ -103,7 +108,9 @@ func (c *fakeCluster) Probe(context.Context, *pullerv1.Leg) (*pullerv1.ProbeResp
 }
 
 func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
-	c.locked(func() { c.tokens = metadata.ValueFromIncomingContext(ctx, "authorization") })
+	var delay time.Duration
+	c.locked(func() { c.tokens, delay = metadata.ValueFromIncomingContext(ctx, "authorization"), c.openDelay })
+	wait.Sleep(ctx, delay)
 	if request.Name != "orders" {
 		return nil, status.Error(codes.NotFound, "no such subscription")
 	}
@@ -113,10 +120,23 @@ func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeReq
 	layout, err := c.GetLayout(ctx, nil)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	ranges := c.ranges
+	if ranges == nil {
+		ranges = keys.Set{keys.Everything}
+	}
 	return &pullerv1.Plan{
 		TurnWaitMs: math.MaxUint32,
-		Reader:     reader, Position: token, Ranges: keys.Set{keys.Everything}.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
+		Reader:     reader, Position: token, Ranges: ranges.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
 	}, err
+}
+
+func (c *fakeCluster) rowValue() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.value == nil {
+		return []byte("paid")
+	}
+	return c.value
 }
 
 // each calls send with every timestamp above from.
@@ -138,7 +158,7 @@ func (c *fakeCluster) Read(stream pullerv1.Puller_ReadServer) error {
 	var rows uint64
 	c.locked(func() { rows = max(c.rowsPerMessage, 1) })
 	return c.each(request.Leg.ProgressTs, func(ts uint64) error {
-		encoded = change.Append(encoded, &change.Change{Key: []byte("order/1"), Value: []byte("paid"), CommitTS: ts, Op: client.Put})
+		encoded = change.Append(encoded, &change.Change{Key: []byte("order/1"), Value: c.rowValue(), CommitTS: ts, Op: client.Put})
 		if (ts-request.Leg.ProgressTs)%rows != 0 {
 			return nil
 		}
@@ -202,7 +222,7 @@ func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fai
 	// If one send fails, so does the last of its round.
 	_ = stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: &fairfeedv1.Opened{ResumeTs: plan.ResumeTs}}})
 	return c.each(plan.ResumeTs, func(ts uint64) error {
-		changes := &fairfeedv1.Changes{Changes: []*fairfeedv1.Change{{Key: []byte("order/1"), Value: []byte("paid"), CommitTs: ts, Op: client.Put}}}
+		changes := &fairfeedv1.Changes{Changes: []*fairfeedv1.Change{{Key: []byte("order/1"), Value: c.rowValue(), CommitTs: ts, Op: client.Put}}}
 		_ = stream.Send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}})
 		time.Sleep(time.Millisecond)
 		token, _ := position.Encode(plan.Reader, position.Position{TS: ts - 1})

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// relayPatience is how long a relayed stream waits for some puller to admit it. It then ends, and its consumer reconnects.
+	// relayPatience is how long a relayed stream goes on asking pullers to admit it. It then ends, and its consumer reconnects.
 	relayPatience = 10 * time.Second
 	// bufferedRowsTime is how long a displaced consumer is given for the rows in its buffers, since it will not say when it is done.
 	bufferedRowsTime = 5 * time.Second
@@ -41,7 +41,7 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	sendInTurn := func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }
 	plan.Layout = c.conn.learn(plan.Layout)
 	err = merge.Follow(s.life, merge.Config{
-		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory, Event: sendInTurn,
+		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory, Event: sendInTurn, Plain: true,
 		Changes: func(encoded []byte) error { return sendInTurn(merge.ChangesEvent(encoded)) },
 	}, request, c.openRelayed)
 	if s.life.Err() != nil {
@@ -61,14 +61,14 @@ func (c *Client) openRelayed(ctx context.Context, request *fairfeedv1.SubscribeR
 	limited, cancel := context.WithTimeout(ctx, relayPatience)
 	defer cancel()
 	if request.ReplacesSession == nil {
-		plan, err = c.open(limited, request)
+		plan, err = c.openUnless(ctx, limited, request)
 		request.ReplacesSession = nil
 	} else {
-		plan, err = c.puller.Open(limited, request)
+		plan, err = c.tryOpen(ctx, request)
 	}
 	switch {
 	case status.Code(err) == codes.DeadlineExceeded:
-		return nil, status.Errorf(codes.Unavailable, "no puller answered within %s", relayPatience)
+		return nil, status.Error(codes.Unavailable, "no puller answered in time")
 	case err == nil && plan.CurrentSession != nil:
 		return nil, merge.WrongSession(request, plan)
 	}

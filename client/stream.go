@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
@@ -19,8 +21,8 @@ import (
 
 const (
 	retryDelay = 200 * time.Millisecond
-	// callTimeout is how long one puller gets to answer before the next is asked.
-	callTimeout = 3 * time.Second
+	// callTimeout is how long one puller gets to begin its answer before the next is asked. That grows up to maxPatience while none does.
+	callTimeout, maxPatience = 3 * time.Second, 5 * time.Minute
 	// bufferedEvents lets reading overlap with the consumer's work.
 	bufferedEvents     = 16
 	defaultMemoryBytes = 1 << 30
@@ -142,19 +144,35 @@ func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeReq
 }
 
 func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+	return c.openUnless(ctx, ctx, request)
+}
+
+// openUnless makes no further try once givenUp has ended.
+func (c *Client) openUnless(ctx, givenUp context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	// Naming the session to replace keeps a try that timed out from fencing the next.
 	request.ReplacesSession = new(uint64)
 	for tries := 1; ; tries++ {
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		plan, err := c.puller.Open(limited, request)
-		cancel()
+		plan, err := c.tryOpen(ctx, request)
 		switch {
 		case err == nil && plan.CurrentSession != nil:
 			request.ReplacesSession = plan.CurrentSession
-		case err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !retries.Sleep(ctx, tries):
+		case err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !retries.Sleep(givenUp, tries):
 			return plan, err
 		}
 	}
+}
+
+// tryOpen waits for as long as the plan is arriving, which may have a million ranges.
+func (c *Client) tryOpen(ctx context.Context, request *fairfeedv1.SubscribeRequest) (plan *pullerv1.Plan, err error) {
+	began := time.Now()
+	ctx, watchdog, cancel := peers.NewWatchdog(ctx, c.opening.Limit())
+	defer cancel()
+	watchdog.Await(func() { plan, err = c.puller.Open(ctx, request) })
+	// A refusal takes less than an admission, so it says nothing of how long that needs.
+	if errors.Is(err, peers.ErrSilent) || plan.GetReader() != nil {
+		c.opening.Took(time.Since(began))
+	}
+	return plan, err
 }
 
 func (s *Stream) push(ctx context.Context, event Event) error {

@@ -81,6 +81,11 @@ func TestSecuredCluster(t *testing.T) {
 	}
 	checkMetricsAreDocumented(t, metrics)
 
+	replacePeerToken(sh, addresses[:])
+	put("rotated")
+	relayed.await("put\trotated")
+	sh.equals(`fairfeed subscription describe copy --json --token-file admin.token | grep -c revoked || true`, "0")
+
 	pullers[1].Terminate()
 	pullers[1].succeeds()
 	put("drained")
@@ -90,6 +95,17 @@ func TestSecuredCluster(t *testing.T) {
 	sh.ok(`grep -v ^consumer access.txt > next; mv next access.txt`)
 	direct.fails("revoked")
 	relayed.fails("revoked")
+}
+
+// replacePeerToken takes the manual's three steps. Each adds a token by which to tell that a puller has it.
+func replacePeerToken(sh shell, pullers []string) {
+	sh.ok(`grep ^peer access.txt > old; echo peer the-new-peer-token > new`)
+	for step, peers := range []string{"old new", "new old", "new"} {
+		sh.ok(fmt.Sprintf(`{ cat %s; grep -v ^peer access.txt; echo admin the-token-of-step-%d; } > next; mv next access.txt
+			for puller in %s; do
+				until FAIRFEED_TOKEN_FILE= fairfeed subscription list --server $puller --token the-token-of-step-%[2]d; do sleep 0.2; done
+			done`, peers, step, strings.Join(pullers, " ")))
+	}
 }
 
 // The shell has the variables that name the cluster, its authority and a token for the subscriptions eu-*.

@@ -9,6 +9,7 @@ packages grpcio and protobuf, and the API's messages:
     protoc -I api/fairfeed/v1 --python_out=examples/python fairfeed.proto
 """
 
+import dataclasses
 import itertools
 import os
 import re
@@ -26,11 +27,23 @@ import fairfeed_pb2 as pb
 MAX_MESSAGE_BYTES = 64 << 20
 # Each acknowledgement is a write to etcd.
 ACK_INTERVAL_S = 1.0
+ACK_TIMEOUT_S = 2.0
 # A working stream has an event every second, if only a heartbeat.
 SILENCE_S = 4.0
 RETRY_S = 0.5
 # CANCELLED is how a silent stream ends.
 TEMPORARY = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED)
+
+
+@dataclasses.dataclass
+class Patience:
+    """How long to wait for a puller. It doubles whenever it runs out, since a large row may need longer on a slow link."""
+
+    event_s: float = SILENCE_S
+    ack_s: float = ACK_TIMEOUT_S
+
+
+patience = Patience()
 
 
 def read_file(variable: str) -> str:
@@ -53,12 +66,14 @@ def authorization() -> list[tuple[str, str]]:
 
 def acknowledge(channel: grpc.Channel, name: str, position: bytes) -> None:
     ack = channel.unary_unary("/fairfeed.v1.Fairfeed/Ack", pb.AckRequest.SerializeToString)
+    began = time.monotonic()
     try:
-        ack(pb.AckRequest(name=name, position=position), timeout=2, metadata=authorization())
+        ack(pb.AckRequest(name=name, position=position), timeout=patience.ack_s, metadata=authorization())
     except grpc.RpcError as error:
         # A later acknowledgement covers this one.
         if error.code() not in TEMPORARY:
             raise
+    patience.ack_s = max(ACK_TIMEOUT_S, 2 * (time.monotonic() - began))
 
 
 def subscribe(channel: grpc.Channel, request: pb.SubscribeRequest) -> Iterator[pb.SubscribeResponse]:
@@ -68,8 +83,13 @@ def subscribe(channel: grpc.Channel, request: pb.SubscribeRequest) -> Iterator[p
         pb.SubscribeRequest.SerializeToString,
         pb.SubscribeResponse.FromString,
     )(request, metadata=authorization())
+
+    def give_up() -> None:
+        patience.event_s *= 2
+        stream.cancel()
+
     while True:
-        watchdog = threading.Timer(SILENCE_S, stream.cancel)
+        watchdog = threading.Timer(patience.event_s, give_up)
         watchdog.start()
         try:
             event = next(stream, None)
@@ -94,10 +114,17 @@ def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
             # A program that keeps a copy must delete these keys from it.
             for keys in (*event.clear.ranges, *event.clear.hashed_ranges):
                 print("CLEAR", keys.start, keys.end)
+        elif kind == "reassigned":
+            # A part that keeps a copy of its own must delete all other keys from it.
+            kept = (*event.reassigned.ranges, *event.reassigned.hashed_ranges)
+            print("KEEP", *((keys.start, keys.end) for keys in kept))
         elif kind == "checkpoint":
             # Finish with the rows before taking the position that covers them.
             sys.stdout.flush()
             request.position = event.checkpoint.position
+            # The stream has got beyond what held it up.
+            if event.checkpoint.watermark > request.last_watermark:
+                patience.event_s = SILENCE_S
             request.last_watermark = max(request.last_watermark, event.checkpoint.watermark)
             if time.monotonic() - acked_at >= ACK_INTERVAL_S:
                 acknowledge(channel, request.name, request.position)

@@ -107,6 +107,10 @@ func (c *consumer) open(in *invocation, name string) error {
 	c.options.Peek = !c.ack
 	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
 	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""
+	slow := time.AfterFunc(noteInterval, func() {
+		c.cmd.PrintErrln("Waiting for a puller to open the stream. That needs etcd, the placement server, and the whole list of keys.")
+	})
+	defer slow.Stop()
 	c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options)
 	return err
 }

@@ -71,7 +71,11 @@ func (m *merger) checkpoint() error {
 		}
 	}
 
-	token, err := position.Encode(m.Plan.Reader, m.at)
+	at := m.at
+	if m.Plain {
+		at.Unscanned = m.ranges.EventCover(at.Unscanned)
+	}
+	token, err := position.Encode(m.Plan.Reader, at)
 	if err != nil {
 		return err
 	}

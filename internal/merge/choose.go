@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	probeTimeout = 400 * time.Millisecond
+	// A probe gets probeTimeout, or up to maxProbeTimeout while no puller answers in that, as over a long or a full link.
+	probeTimeout, maxProbeTimeout = 400 * time.Millisecond, 3 * time.Second
 	// goneAfter is longer than a sound leg is ever silent.
 	goneAfter = 1500 * time.Millisecond
 	// cutOffFor is how long a puller must hear less of the store than another, since two never lose or regain a node at the same moment.
@@ -126,7 +127,11 @@ func (p *piece) candidates() []string {
 
 // probe returns each candidate's answer.
 func (p *piece) probe(ctx context.Context, candidates []string, current int, at place) []answer {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	timeout := probeTimeout
+	if !p.unansweredSince.IsZero() {
+		timeout = min(max(timeout, time.Since(p.unansweredSince)/4), maxProbeTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// Progress by range can be large, and matters only when the piece may return to an earlier puller.
 	if current == 0 {

@@ -69,6 +69,8 @@ type fakeCluster struct {
 	reads, probes, lost int
 	probeRest           time.Duration
 	sentBytes           int
+	// pause and probeDelay are the least that a message and a probe take.
+	pause, probeDelay time.Duration
 }
 
 func newFakeCluster(seed uint64) *fakeCluster {
@@ -174,7 +176,11 @@ func (c *fakeCluster) look(ctx context.Context, puller string, span keys.Range) 
 }
 
 func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
-	c.locked(func() { c.probes++ })
+	var delay time.Duration
+	c.locked(func() { c.probes, delay = c.probes+1, c.probeDelay })
+	if delay > 0 {
+		wait.Sleep(ctx, delay)
+	}
 	v, err := c.look(ctx, puller, keys.FromProto(leg.Span))
 	if err != nil {
 		return nil, err
@@ -224,7 +230,7 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 	if l.err != nil {
 		return
 	}
-	pause := time.Duration(10+l.roll(100)) * time.Millisecond
+	pause := l.pause + time.Duration(10+l.roll(100))*time.Millisecond
 	l.locked(func() {
 		if l.number < l.lost {
 			pause = 2 * forever

@@ -12,7 +12,8 @@ import (
 
 const (
 	layoutSpacing = 200 * time.Millisecond
-	layoutTimeout = time.Second
+	// A fetch gets layoutTimeout, or longer after a slow one.
+	layoutTimeout, maxLayoutTimeout = time.Second, 10 * time.Second
 )
 
 // layoutWatcher fetches the layout when a piece has reason to think that it changed.
@@ -24,11 +25,13 @@ type layoutWatcher struct {
 	// busy is set during a fetch, and for layoutSpacing after it.
 	busy     atomic.Bool
 	fetching sync.WaitGroup
+	patience wait.Patience
 }
 
 func newLayoutWatcher(ctx context.Context, cluster Cluster, first *pullerv1.Layout) *layoutWatcher {
 	w := &layoutWatcher{ctx: ctx, cluster: cluster, changed: make(chan *pullerv1.Layout)}
 	w.current.Store(first)
+	w.patience.Least, w.patience.Most = layoutTimeout, maxLayoutTimeout
 	return w
 }
 
@@ -45,10 +48,11 @@ func (w *layoutWatcher) refresh() {
 }
 
 func (w *layoutWatcher) fetch() {
-	limited, cancel := context.WithTimeout(w.ctx, layoutTimeout)
+	limited, cancel := context.WithTimeout(w.ctx, w.patience.Limit())
 	defer cancel()
-	version := w.current.Load().Version
+	began, version := time.Now(), w.current.Load().Version
 	layout, err := w.cluster.Layout(limited, version)
+	w.patience.Took(time.Since(began))
 	if err != nil || layout.Version <= version {
 		return
 	}

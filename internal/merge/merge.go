@@ -40,6 +40,8 @@ type Config struct {
 	Cluster Cluster
 	// Memory bounds the record of delivered changes. When it runs out, the next change of leg is a rewind.
 	Memory *budget.Bytes
+	// Plain says that the consumer's library may refuse a large message. A position that would be one owes some scanned keys again.
+	Plain bool
 	// Spare, if set, returns once there is room to pass on so many bytes of a newcomer's from that puller.
 	Spare func(ctx context.Context, puller string, bytes int) error
 	// Changes takes encoded changes, which it may keep but not write to. Event takes

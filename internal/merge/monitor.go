@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -18,8 +19,8 @@ const (
 	// A stalled leg's pullers are probed less often as the stall goes on, but at least every maxProbeGap.
 	// A leg that is away from its slice's owner probes every stallAfter, to learn when it can return.
 	maxProbeGap = 2 * time.Second
-	// deadAfter is several missed heartbeats.
-	deadAfter = 3 * time.Second
+	// deadAfter is several missed heartbeats. It doubles with each leg that is lost, up to maxDeadAfter, in case a message needs longer.
+	deadAfter, maxDeadAfter = 3 * time.Second, 10 * time.Minute
 )
 
 var errSilent = errors.New("the leg has gone silent")
@@ -37,8 +38,8 @@ type place struct {
 	away, movedForRoom bool
 	probeRest          time.Duration
 	stalled            bool
-	// silent is how long its leg has had nothing to deliver.
-	silent time.Duration
+	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
+	silent, lostAfter time.Duration
 }
 
 // watched reports whether the piece probes its pullers even while it makes progress.
@@ -47,7 +48,7 @@ func (at place) watched() bool { return at.away || at.scanning }
 func (p *piece) place() place {
 	return place{
 		progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,
-		away: p.puller != (*p.pullers.Load())[0], probeRest: p.progress.probeRest,
+		away: p.puller != (*p.pullers.Load())[0], probeRest: p.progress.probeRest, lostAfter: max(p.lostAfter, deadAfter),
 	}
 }
 
@@ -82,6 +83,7 @@ func (p *piece) monitor(ctx context.Context, end context.CancelCauseFunc) (healt
 type legHealth struct {
 	// alarm has the monitor look. Progress puts it off, so a healthy leg at its slice's owner is never looked at.
 	alarm *time.Timer
+	watch peers.Watch
 
 	mu    sync.Mutex
 	place place
@@ -133,7 +135,7 @@ func (h *legHealth) read() place {
 	at := h.place
 	at.stalled = time.Since(h.lastProgress) >= h.patienceLocked()
 	if !h.delivering {
-		at.silent = time.Since(h.lastHeard)
+		at.silent = h.watch.Silence(h.lastHeard, at.lostAfter)
 	}
 	return at
 }
@@ -142,14 +144,14 @@ func (h *legHealth) read() place {
 func (h *legHealth) check() (lost, probe bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	silent, stalled, sinceProbe, patience := time.Since(h.lastHeard), time.Since(h.lastProgress), time.Since(h.probed), h.patienceLocked()
-	lostAfter := deadAfter
+	lostAfter := h.place.lostAfter
+	silent, stalled, sinceProbe, patience := h.watch.Silence(h.lastHeard, lostAfter), time.Since(h.lastProgress), time.Since(h.probed), h.patienceLocked()
 	if h.lastHeard.Equal(h.opened) { // On a crowded puller it waits to be let in, and opening another would add to the crowd.
 		lostAfter += h.place.probeRest
 	}
 	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.place.probeRest-sinceProbe, lostAfter-silent)))
 	switch {
-	case h.delivering && silent > monitorInterval: // a wait for the consumer is not held against the leg
+	case h.delivering && time.Since(h.lastHeard) > monitorInterval: // a wait for the consumer is not held against the leg
 		h.alarm.Stop()
 		h.blocked = true
 	case silent > lostAfter:

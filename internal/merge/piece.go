@@ -51,6 +51,8 @@ type piece struct {
 	unansweredSince, cutOffSince time.Time
 	// movedForRoom says that its snapshot has left a puller for one with more room.
 	movedForRoom bool
+	// lostAfter is 0 unless legs have fallen silent since it last got on briskly.
+	lostAfter time.Duration
 }
 
 func (p *piece) start(ctx context.Context) {
@@ -133,17 +135,28 @@ func (p *piece) read(ctx context.Context) (place, error) {
 	legCtx, cancel := context.WithCancelCause(ctx)
 	request := p.request()
 	health, stopMonitor := p.monitor(legCtx, cancel)
-	err := p.merger.Cluster.Read(legCtx, p.puller, request, func(message *pullerv1.ReadResponse) error {
+	lastProgress := time.Now()
+	err := p.merger.Cluster.Read(health.watch.Attach(legCtx), p.puller, request, func(message *pullerv1.ReadResponse) error {
 		health.received()
 		// Changes go on during a rolling snapshot, but only its pages bring the piece nearer to a watermark.
 		progressed := len(message.Pages) > 0 || message.ResolvedTs > p.progress.TS && len(p.progress.unscanned) == 0
+		if progressed {
+			if time.Since(lastProgress) < deadAfter {
+				p.lostAfter = 0
+			}
+			lastProgress = time.Now()
+		}
 		err := p.deliver(ctx, message)
 		health.delivered(progressed, p.place())
 		return err
 	})
 	cancel(err)
 	stopMonitor()
-	return health.read(), context.Cause(legCtx)
+	last, err := health.read(), context.Cause(legCtx)
+	if errors.Is(err, errSilent) {
+		p.lostAfter = min(2*last.lostAfter, maxDeadAfter)
+	}
+	return last, err
 }
 
 func (p *piece) leg(at place) *pullerv1.Leg {

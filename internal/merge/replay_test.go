@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,5 +134,56 @@ func TestAnHeirsRefusalLeavesAWorkingLegAlone(t *testing.T) {
 		c.hold(keys.Everything)
 		time.Sleep(10 * time.Second)
 		c.hold(keys.Range{})
+	})
+}
+
+// Added keys that lie between followed ones cannot be outlined.
+func TestAPlainConsumersPositionStaysSmallAndOwesEveryUnscannedKey(t *testing.T) {
+	var ranges, unscanned keys.Set
+	for i := range 100_000 {
+		k := fmt.Sprintf("%060d", i)
+		ranges = append(ranges, keys.Range{Start: k, End: keys.Next(k)})
+		if scanned := i/1000 == 90; i%2 == 0 && !scanned {
+			unscanned = append(unscanned, ranges[i])
+		}
+	}
+	legs := scriptedLegs{newFakeCluster(1), func(_ bool, _ uint64, send deliver) error {
+		return cmp.Or(send(&pullerv1.ReadResponse{ResolvedTs: 5}), errScriptEnded)
+	}}
+	legs.cut(nil, []string{"a"})
+	var token []byte
+	_ = Run(t.Context(), Config{
+		Plan:    &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: ranges.Proto(), Unscanned: unscanned.Proto(), Rolling: true, Layout: legs.layout},
+		Cluster: legs, Memory: budget.New(plenty), Plain: true,
+		Event: func(event *fairfeedv1.SubscribeResponse) error {
+			token = append(token, event.GetCheckpoint().GetPosition()...)
+			return nil
+		},
+	})
+	_, at, err := position.Decode(token)
+	if err != nil || len(token) > 2<<20 || len(unscanned.Subtract(at.Unscanned)) > 0 || at.Unscanned.Overlaps(ranges[90_500]) {
+		t.Errorf("the position has %d bytes and %d ranges, and gives %v", len(token), len(at.Unscanned), err)
+	}
+}
+
+// Every message of this leg needs longer than a leg may be silent, and nothing shows that it is on its way.
+func TestALegThatIsLostAgainAndAgainGetsLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(1)
+		cluster.pause = 10 * deadAfter
+		cluster.cut(nil, []string{"a"})
+		c := newConsumer(cluster, plenty)
+		c.at.Unscanned, cluster.rolling = nil, true
+		for k := range cluster.commits {
+			c.rowTS[k] = cluster.startTS
+		}
+		c.catchUp(t, time.Second)
+	})
+}
+
+func TestALegLeavesADeadPullerForOneThatIsFarAway(t *testing.T) {
+	script(t, plenty, writeFor, func(_ *testing.T, c *fakeCluster) {
+		c.locked(func() { c.probeDelay = 2 * probeTimeout })
+		c.set("a", condition{down: true})
 	})
 }

@@ -3,6 +3,7 @@ package puller
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -49,7 +50,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	run := func(send lease.Send) error {
 		return merge.Follow(ctx, merge.Config{
-			Plan: plan, Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Event: send,
+			Plan: plan, Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Event: send, Plain: request.Protocol == 0,
 			Changes: func(encoded []byte) error { return send(merge.ChangesEvent(encoded)) },
 		}, request, g.consumers.Open)
 	}
@@ -91,10 +92,18 @@ func (c gatewayCluster) Read(ctx context.Context, puller string, request *puller
 	// A local leg guards the consumer's connection itself.
 	guard := c.sockets.Guard(ctx)
 	defer guard.Close()
-	return c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
+	return notTheConsumers(c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
 		guard.Sending(message)
 		return deliver(message)
-	})
+	}))
+}
+
+// notTheConsumers keeps a refusal of this puller's token from ending a stream, whose consumer would blame its own.
+func notTheConsumers(err error) error {
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		return status.Error(codes.Unavailable, "it refuses this puller's peer token")
+	}
+	return err
 }
 
 // spare makes a newcomer's changes from other pullers wait for this one's link too. A local leg's have done so.
@@ -111,7 +120,8 @@ func (c gatewayCluster) Probe(ctx context.Context, puller string, l *pullerv1.Le
 	if puller == c.self {
 		return c.local.Probe(ctx, l)
 	}
-	return c.remote.Probe(ctx, puller, l)
+	answer, err := c.remote.Probe(ctx, puller, l)
+	return answer, notTheConsumers(err)
 }
 
 func (c gatewayCluster) Layout(ctx context.Context, _ uint64) (*pullerv1.Layout, error) {

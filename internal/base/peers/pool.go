@@ -5,6 +5,7 @@ package peers
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -40,7 +41,7 @@ const (
 var urgentStreams = []string{peerv1.Slots_Borrow_FullMethodName, pullerv1.Leases_Hold_FullMethodName}
 
 var defaults = []grpc.DialOption{
-	grpc.WithTransportCredentials(insecure.NewCredentials()),
+	Credentials(insecure.NewCredentials()),
 	grpc.WithConnectParams(grpc.ConnectParams{
 		// Jitter included, a restarted puller is tried within 500 ms.
 		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
@@ -77,6 +78,8 @@ type conn struct {
 	*grpc.ClientConn
 	// streams counts the open streams of changes.
 	streams atomic.Int32
+	// arrived is when it last brought part of a transfer.
+	arrived atomic.Pointer[time.Time]
 }
 
 // New returns an empty pool. Connections are in plain text unless options,
@@ -111,17 +114,28 @@ func (p *Pool) take(g group) (*conn, error) {
 		return nil, status.Error(codes.Canceled, "the connection pool is closed")
 	}
 	if len(p.conns[g]) < maxConns && !slices.ContainsFunc(p.conns[g], func(c *conn) bool { return c.streams.Load() == 0 }) {
-		dialed, err := grpc.NewClient(g.addr, p.options...)
+		dialed, err := p.dial(g.addr)
 		if err != nil {
 			return nil, status.Errorf(codes.Unavailable, "connect to puller %q: %v", g.addr, err)
 		}
-		p.conns[g] = append(p.conns[g], &conn{ClientConn: dialed})
+		p.conns[g] = append(p.conns[g], dialed)
 	}
 	c := slices.MinFunc(p.conns[g], func(a, b *conn) int { return cmp.Compare(a.streams.Load(), b.streams.Load()) })
 	if !g.urgent {
 		c.streams.Add(1)
 	}
 	return c, nil
+}
+
+func (p *Pool) dial(addr string) (_ *conn, err error) {
+	c, options := new(conn), slices.Clone(p.options)
+	for i, option := range options {
+		if given, ok := option.(credentialsOption); ok {
+			options[i] = grpc.WithTransportCredentials(listening{given.credentials, c})
+		}
+	}
+	c.ClientConn, err = grpc.NewClient(addr, options...)
+	return c, err
 }
 
 // peer sends each call to one puller over the connection that suits it.
@@ -135,7 +149,11 @@ func (p peer) Invoke(ctx context.Context, method string, request, reply any, opt
 	if err != nil {
 		return err
 	}
-	return c.Invoke(ctx, method, request, reply, options...)
+	watch(ctx, c)
+	if err = c.Invoke(ctx, method, request, reply, options...); err != nil && errors.Is(context.Cause(ctx), ErrSilent) {
+		return ErrSilent
+	}
+	return err
 }
 
 func (p peer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -144,6 +162,7 @@ func (p peer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method strin
 	if err != nil {
 		return nil, err
 	}
+	watch(ctx, c)
 	if urgent {
 		return c.NewStream(ctx, desc, method, options...)
 	}

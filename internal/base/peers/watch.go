@@ -1,0 +1,134 @@
+package peers
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// transferBytes is more than a ping or a heartbeat.
+	transferBytes = 256
+	// sharedPatience is how many times its patience a call may wait while the bytes that arrive could be another stream's.
+	sharedPatience = 4
+)
+
+// ErrSilent ends a call under a Watchdog.
+var ErrSilent = status.Error(codes.DeadlineExceeded, "the puller has gone silent")
+
+// Credentials is grpc.WithTransportCredentials, but lets a Watch see what arrives.
+func Credentials(c credentials.TransportCredentials) grpc.DialOption {
+	return credentialsOption{grpc.WithTransportCredentials(c), c}
+}
+
+type credentialsOption struct {
+	grpc.DialOption
+	credentials credentials.TransportCredentials
+}
+
+// listening takes the place of the credentials and not of the dialer, since
+// gRPC uses a proxy, and sets its socket options, only if it dials for itself.
+type listening struct {
+	credentials.TransportCredentials
+	conn *conn
+}
+
+func (l listening) Clone() credentials.TransportCredentials {
+	return listening{l.TransportCredentials.Clone(), l.conn}
+}
+
+func (l listening) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return l.TransportCredentials.ClientHandshake(ctx, authority, listenedSocket{socket, l.conn})
+}
+
+type listenedSocket struct {
+	net.Conn
+	conn *conn
+}
+
+func (s listenedSocket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if n >= transferBytes {
+		s.conn.arrived.Store(new(time.Now()))
+	}
+	return n, err
+}
+
+// Watch tells a call whose message is slow to cross its link from one that has gone silent. gRPC shows only whole messages.
+type Watch struct{ conn atomic.Pointer[conn] }
+
+type watchKey struct{}
+
+// Attach returns a context in which w follows the latest call through a Pool.
+func (w *Watch) Attach(ctx context.Context) context.Context {
+	return context.WithValue(ctx, watchKey{}, w)
+}
+
+func watch(ctx context.Context, c *conn) {
+	if w, found := ctx.Value(watchKey{}).(*Watch); found {
+		w.conn.Store(c)
+	}
+}
+
+// Silence returns for how long nothing has arrived for a call that began, or had its last message, at heard.
+func (w *Watch) Silence(heard time.Time, patience time.Duration) time.Duration {
+	silence, c := time.Since(heard), w.conn.Load()
+	if c == nil || c.streams.Load() > 1 && silence > sharedPatience*patience {
+		return silence
+	}
+	if arrived := c.arrived.Load(); arrived != nil {
+		return min(silence, time.Since(*arrived))
+	}
+	return silence
+}
+
+// Watchdog ends a call with ErrSilent once nothing has arrived for its patience. Only the time within Await counts.
+type Watchdog struct {
+	watch    Watch
+	patience time.Duration
+	end      context.CancelCauseFunc
+
+	mu    sync.Mutex
+	alarm *time.Timer
+	// since is zero outside Await.
+	since time.Time
+}
+
+// NewWatchdog returns the context for the call, which the caller must cancel.
+func NewWatchdog(ctx context.Context, patience time.Duration) (context.Context, *Watchdog, context.CancelFunc) {
+	ctx, end := context.WithCancelCause(ctx)
+	w := &Watchdog{patience: patience, end: end}
+	return w.watch.Attach(ctx), w, func() { end(nil) }
+}
+
+// Await runs a step of the call that waits for the puller.
+func (w *Watchdog) Await(step func()) {
+	w.mu.Lock()
+	w.since, w.alarm = time.Now(), time.AfterFunc(w.patience, w.look)
+	w.mu.Unlock()
+	step()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.since = time.Time{}
+	w.alarm.Stop()
+}
+
+func (w *Watchdog) look() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.since.IsZero() {
+		return
+	}
+	if silence := w.watch.Silence(w.since, w.patience); silence < w.patience {
+		w.alarm.Reset(w.patience - silence)
+	} else {
+		w.end(ErrSilent)
+	}
+}
