@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -16,9 +17,17 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
 )
 
+// A caller that hangs up after hangUpAfter has given up on the puller, as one does that has no deadline to send.
+const hangUpAfter = time.Second
+
 // anyPuller sends calls to one puller until it fails, and then to the next.
 type anyPuller struct {
-	pool  *peers.Pool
+	pool *peers.Pool
+	*roster
+}
+
+// roster is the pullers that are known, and the one to ask.
+type roster struct {
 	seeds []string
 
 	mu     sync.Mutex
@@ -28,45 +37,45 @@ type anyPuller struct {
 	current int
 }
 
-func newAnyPuller(pool *peers.Pool, seeds []string) *anyPuller {
+func newRoster(seeds []string) *roster {
 	seeds = slices.Clone(seeds)
-	return &anyPuller{pool: pool, seeds: seeds, all: seeds, layout: new(pullerv1.Layout)}
+	return &roster{seeds: seeds, all: seeds, layout: new(pullerv1.Layout)}
 }
 
-func (a *anyPuller) pick() (address string, known int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.all[a.current%len(a.all)], len(a.all)
+func (r *roster) pick() (address string, known int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.all[r.current%len(r.all)], len(r.all)
 }
 
 // failed moves on from address, unless another call already has.
-func (a *anyPuller) failed(address string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.all[a.current%len(a.all)] == address {
-		a.current++
+func (r *roster) failed(address string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.all[r.current%len(r.all)] == address {
+		r.current++
 	}
 }
 
-func (a *anyPuller) latestLayout() *pullerv1.Layout {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.layout
+func (r *roster) latestLayout() *pullerv1.Layout {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.layout
 }
 
 // learn keeps the layout that was heard last, even an earlier one: versions begin again with a new etcd.
 // It returns the copy that the client's streams share.
-func (a *anyPuller) learn(layout *pullerv1.Layout) *pullerv1.Layout {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if proto.Equal(layout, a.layout) {
-		return a.layout
+func (r *roster) learn(layout *pullerv1.Layout) *pullerv1.Layout {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if proto.Equal(layout, r.layout) {
+		return r.layout
 	}
-	a.layout, a.all = layout, slices.Clone(a.seeds)
+	r.layout, r.all = layout, slices.Clone(r.seeds)
 	for _, slice := range layout.Slices {
 		for _, address := range slice.Pullers {
-			if !slices.Contains(a.all, address) {
-				a.all = append(a.all, address)
+			if !slices.Contains(r.all, address) {
+				r.all = append(r.all, address)
 			}
 		}
 	}
@@ -78,9 +87,10 @@ func (a *anyPuller) try(call func(grpc.ClientConnInterface) error) error {
 	var unavailable error
 	for tries := 1; ; tries++ {
 		address, known := a.pick()
+		began := time.Now()
 		err := call(a.pool.Conn(address))
 		switch code := status.Code(err); {
-		case code == codes.DeadlineExceeded:
+		case code == codes.DeadlineExceeded, code == codes.Canceled && time.Since(began) > hangUpAfter:
 			a.failed(address)
 			return err
 		case code == codes.Unavailable:

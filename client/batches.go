@@ -27,7 +27,7 @@ type BatchOptions struct {
 	MemoryBytes int64
 	// Disk takes the rest, and Next fails once it is full. The default is 10 GiB in the system's temporary directory.
 	Disk *Disk
-	// Split keeps a full Disk from failing Next, which then hands over all that waits in a batch with no Position.
+	// Split keeps a Disk that is full or failing from failing Next, which then hands over all that waits in a batch with no Position.
 	// Apply that, but commit nothing until a later batch has one. If Next fails meanwhile, roll back.
 	Split bool
 }
@@ -125,7 +125,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			b.preface.Reassigned = event.Keys
 		case Rows:
 			err := b.held.add(event)
-			if b.maySplit && errors.Is(err, scratch.ErrFull) {
+			if b.maySplit && err != nil {
 				b.splitTS = max(b.splitTS, b.held.newest())
 				return b.hand(ctx, Event{TS: b.splitTS, Epoch: event.Epoch})
 			}

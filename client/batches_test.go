@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -165,5 +166,17 @@ func TestAFullDiskSplitsABatch(t *testing.T) {
 		if _, err := batches.Next(t.Context()); !errors.Is(err, errSplitReplayed) {
 			t.Errorf("a change could come twice after %+v: %v", replay, err)
 		}
+	}
+}
+
+func TestADiskThatFailsSplitsABatchAsAFullOneDoes(t *testing.T) {
+	notADirectory := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(notADirectory, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	batches := newBatches(playEvents(rowsEvent(putAt("a", 1))), BatchOptions{MemoryBytes: 1, Disk: NewDisk(notADirectory, 1<<30), Split: true})
+	defer batches.Close()
+	if batch, got := nextBatch(t, batches); batch.Position != nil || !slices.Equal(got, []string{"a@001"}) {
+		t.Errorf("got %v, with the position %q", got, batch.Position)
 	}
 }

@@ -43,10 +43,11 @@ type Config struct {
 // Client is safe for concurrent use. Its embedded API calls go to any puller that answers.
 type Client struct {
 	fairfeedv1.FairfeedClient
-	puller pullerv1.PullerClient
-	conn   *anyPuller
-	leases *leaseHolder
-	acks   *ackQueue
+	puller  pullerv1.PullerClient
+	conn    *anyPuller
+	leases  *leaseHolder
+	acks    *ackQueue
+	options []grpc.DialOption
 
 	layoutCalls singleflight.Group
 	// opening outlasts a call, since a gateway's consumers come back for another.
@@ -65,13 +66,17 @@ func New(config Config) (*Client, error) {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
-	conn := newAnyPuller(peers.New(options...), config.Addrs)
+	return newClient(newRoster(config.Addrs), options), nil
+}
+
+func newClient(pullers *roster, options []grpc.DialOption) *Client {
+	conn := &anyPuller{peers.New(options...), pullers}
 	api := fairfeedv1.NewFairfeedClient(conn)
 	return &Client{
-		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn,
+		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn, options: options,
 		leases: newLeaseHolder(conn, peers.New(options...)), acks: newAckQueue(api),
 		opening: wait.Patience{Least: callTimeout, Most: maxPatience},
-	}, nil
+	}
 }
 
 // Close ends the client's connections. Close its streams first.

@@ -122,10 +122,22 @@ func (h *leaseHolder) run(ctx context.Context) {
 			continue
 		}
 		if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
-			h.each(func(l *lease) { l.end(err) })
+			h.refuse(err)
 		}
 		h.pullers.failed(address)
 		wait.Sleep(ctx, retryDelay-time.Since(began))
+	}
+}
+
+// refuse ends the leases that the token no longer allows. They are left out of the next call, or it would be refused too.
+func (h *leaseHolder) refuse(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, l := range h.leases {
+		if !position.Spares(err, l.reader.Name) {
+			l.end(err)
+			delete(h.leases, id)
+		}
 	}
 }
 

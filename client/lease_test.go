@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 func isRows(event client.Event) bool { return event.Kind == client.Rows }
@@ -126,5 +127,19 @@ func TestPullerOfAnEarlierProtocolIsRefusedUnlessAnotherWillDo(t *testing.T) {
 			stream.Close()
 		}
 		_ = api.Close()
+	}
+}
+
+func TestANarrowedTokenEndsOnlyTheStreamsThatItNoLongerCovers(t *testing.T) {
+	f := newFixture(t, 1)
+	stream := f.subscribe(client.Options{})
+	f.until(stream, isRows)
+	f.locked(func() { f.holdErr = position.NotCovered("retired") })
+	f.eventually(func() bool { return f.holdErr == nil && f.holdCalls > 1 })
+	f.until(stream, isRows)
+
+	f.locked(func() { f.holdErr = position.NotCovered("orders") })
+	if err := drain(t.Context(), stream); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("Next: %v", err)
 	}
 }

@@ -98,7 +98,9 @@ func (s *Stream) awaitLease(ctx context.Context) (waitingFor string, _ error) {
 
 // ended gives up the lease, as the consumer is about to learn of err.
 func (s *Stream) ended(err error) error {
-	s.release()
+	if !s.relayed {
+		s.release()
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -59,6 +61,9 @@ type fakeCluster struct {
 	value     []byte
 	ranges    keys.Set
 	openDelay time.Duration
+	// frozen is the address of a puller that answers no Open. readErr ends every leg, and holdErr the next call of Hold.
+	frozen           string
+	readErr, holdErr error
 }
 
 // startPuller is for examples, which have no test to hold their ports.
@@ -110,6 +115,11 @@ func (c *fakeCluster) Probe(context.Context, *pullerv1.Leg) (*pullerv1.ProbeResp
 func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	var delay time.Duration
 	c.locked(func() { c.tokens, delay = metadata.ValueFromIncomingContext(ctx, "authorization"), c.openDelay })
+	c.locked(func() {
+		if ends, _ := peer.FromContext(ctx); ends.LocalAddr.String() == c.frozen {
+			delay = time.Hour
+		}
+	})
 	wait.Sleep(ctx, delay)
 	if request.Name != "orders" {
 		return nil, status.Error(codes.NotFound, "no such subscription")
@@ -156,7 +166,10 @@ func (c *fakeCluster) Read(stream pullerv1.Puller_ReadServer) error {
 	}
 	var encoded []byte
 	var rows uint64
-	c.locked(func() { rows = max(c.rowsPerMessage, 1) })
+	c.locked(func() { rows, err = max(c.rowsPerMessage, 1), c.readErr })
+	if err != nil {
+		return err
+	}
 	return c.each(request.Leg.ProgressTs, func(ts uint64) error {
 		encoded = change.Append(encoded, &change.Change{Key: []byte("order/1"), Value: c.rowValue(), CommitTS: ts, Op: client.Put})
 		if (ts-request.Leg.ProgressTs)%rows != 0 {
@@ -175,6 +188,7 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 	defer c.locked(func() { c.leases -= len(held) })
 	for {
 		request, err := stream.Recv()
+		c.locked(func() { err, c.holdErr = cmp.Or(err, c.holdErr), nil })
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,12 +19,26 @@ import (
 const (
 	// relayPatience is how long a relayed stream goes on asking pullers to admit it. It then ends, and its consumer reconnects.
 	relayPatience = 10 * time.Second
-	// bufferedRowsTime is how long a displaced consumer is given for the rows in its buffers, since it will not say when it is done.
+	// bufferedRowsTime is how long a consumer whose stream has ended is given for the rows in its buffers, since it will not say when it is done.
 	bufferedRowsTime = 5 * time.Second
 )
 
 // Conn returns a connection whose calls go to any puller that answers.
 func (c *Client) Conn() grpc.ClientConnInterface { return c.conn }
+
+// With returns another client, whose connections have one more option. The two share what they learn of the pullers.
+func (c *Client) With(option grpc.DialOption) *Client {
+	return newClient(c.conn.roster, append(slices.Clip(c.options), option))
+}
+
+// FindPullers asks any puller where the others are, as a stream does by itself.
+func (c *Client) FindPullers(ctx context.Context) error {
+	layout, err := c.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
+	if err == nil && layout.Version > c.conn.latestLayout().Version {
+		c.conn.learn(layout)
+	}
+	return err
+}
 
 // Relay answers another program's Subscribe call as a puller would, and is what `fairfeed gateway` runs.
 // It merges the legs, and holds that program's lease. Nothing is buffered, so a slow send slows the legs.
@@ -36,6 +51,7 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	}
 	request.ReplacesSession = nil // A new plan, after a change in place, is for the same session.
 	s := c.newStream(ctx, request, plan)
+	s.relayed = true
 	defer context.AfterFunc(ctx, func() { s.cancel(status.FromContextError(ctx.Err()).Err()) })()
 
 	sendInTurn := func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }
@@ -47,7 +63,7 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	if s.life.Err() != nil {
 		err = context.Cause(s.life)
 	}
-	if status.Code(err) == codes.Aborted && ctx.Err() == nil {
+	if ctx.Err() == nil {
 		s.cancel(err)
 		time.AfterFunc(bufferedRowsTime, s.Close)
 	} else {
@@ -61,10 +77,10 @@ func (c *Client) openRelayed(ctx context.Context, request *fairfeedv1.SubscribeR
 	limited, cancel := context.WithTimeout(ctx, relayPatience)
 	defer cancel()
 	if request.ReplacesSession == nil {
-		plan, err = c.openUnless(ctx, limited, request)
+		plan, err = c.takeOver(ctx, limited, request)
 		request.ReplacesSession = nil
 	} else {
-		plan, err = c.tryOpen(ctx, request)
+		plan, err = c.askForPlan(ctx, limited, request)
 	}
 	switch {
 	case status.Code(err) == codes.DeadlineExceeded:

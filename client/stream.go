@@ -75,6 +75,8 @@ type Stream struct {
 	// lease is nil for a peek.
 	lease  *lease
 	leases *leaseHolder
+	// relayed says that its consumer is another program, which learns of the end only after the rows in its buffers.
+	relayed bool
 	// turn is closed once no predecessor can be handling rows.
 	turn chan struct{}
 	// predecessor is set before turn is closed, and handed by Batches. Each is how far a consumer has taken changes, if it has.
@@ -144,19 +146,26 @@ func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeReq
 }
 
 func (c *Client) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
-	return c.openUnless(ctx, ctx, request)
+	return c.takeOver(ctx, ctx, request)
 }
 
-// openUnless makes no further try once givenUp has ended.
-func (c *Client) openUnless(ctx, givenUp context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+// takeOver replaces whichever session is current, if the request takes over at all.
+func (c *Client) takeOver(ctx, trying context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	// Naming the session to replace keeps a try that timed out from fencing the next.
-	request.ReplacesSession = new(uint64)
+	for request.ReplacesSession = new(uint64); ; {
+		plan, err := c.askForPlan(ctx, trying, request)
+		if err != nil || plan.CurrentSession == nil {
+			return plan, err
+		}
+		request.ReplacesSession = plan.CurrentSession
+	}
+}
+
+// askForPlan begins another try for as long as trying lasts.
+func (c *Client) askForPlan(ctx, trying context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	for tries := 1; ; tries++ {
 		plan, err := c.tryOpen(ctx, request)
-		switch {
-		case err == nil && plan.CurrentSession != nil:
-			request.ReplacesSession = plan.CurrentSession
-		case err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !retries.Sleep(givenUp, tries):
+		if err == nil || merge.Final(err) || status.Code(err) == codes.AlreadyExists || !retries.Sleep(trying, tries) {
 			return plan, err
 		}
 	}

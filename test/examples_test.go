@@ -2,17 +2,25 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/bbolt"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 )
@@ -149,4 +157,29 @@ func TestReplicaLoadsEveryRowAgainOnceItsHistoryIsGone(t *testing.T) {
 	puller.wait()
 	_, server = serve()
 	sh.equals(replica(), `"gone/ann" "100"`)
+}
+
+// strugglingPuller is slower to begin a stream than a consumer first allows, and has no room for acknowledgements.
+type strugglingPuller struct {
+	fairfeedv1.UnimplementedFairfeedServer
+}
+
+func (strugglingPuller) Subscribe(_ *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
+	wait.Sleep(stream.Context(), 5*time.Second)
+	checkpoint := &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: &fairfeedv1.Checkpoint{Position: []byte("p")}}}
+	row := &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: &fairfeedv1.Changes{Changes: []*fairfeedv1.Change{{Key: []byte("at last")}}}}}
+	return errors.Join(stream.Send(checkpoint), stream.Send(row), stream.Send(checkpoint))
+}
+
+func (strugglingPuller) Ack(context.Context, *fairfeedv1.AckRequest) (*fairfeedv1.AckResponse, error) {
+	return nil, status.Error(codes.ResourceExhausted, "etcd is nearly full")
+}
+
+func TestPythonConsumerOutlastsASlowLinkAndAFullEtcd(t *testing.T) {
+	sh, tail := newPythonShell(t)
+	listener, server := testtool.Listen(t), grpc.NewServer()
+	fairfeedv1.RegisterFairfeedServer(server, strugglingPuller{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	sh.start(tail + "slow " + listener.Addr().String()).await("at last")
 }

@@ -70,8 +70,8 @@ def acknowledge(channel: grpc.Channel, name: str, position: bytes) -> None:
     try:
         ack(pb.AckRequest(name=name, position=position), timeout=patience.ack_s, metadata=authorization())
     except grpc.RpcError as error:
-        # A later acknowledgement covers this one.
-        if error.code() not in TEMPORARY:
+        # A later acknowledgement covers this one, also once a full etcd has room again.
+        if error.code() not in (*TEMPORARY, grpc.StatusCode.RESOURCE_EXHAUSTED):
             raise
     patience.ack_s = max(ACK_TIMEOUT_S, 2 * (time.monotonic() - began))
 

@@ -104,6 +104,7 @@ func (c *consumer) open(in *invocation, name string) error {
 		format.Encoding = printer.Base64
 	}
 	c.printer = printer.New(c.cmd.OutOrStdout(), format)
+	c.printer.StopWith(c.cmd.Context())
 	c.options.Peek = !c.ack
 	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
 	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""

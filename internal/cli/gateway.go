@@ -36,7 +36,7 @@ no token of its own: it passes each caller's on to the pullers.`,
 			}
 			return o.port.serve(cmd, func(context.Context, string) (server.Puller, error) {
 				o.gateway.Metrics = o.port.server.Metrics
-				return gateway.New(o.gateway), nil
+				return gateway.New(o.gateway)
 			})
 		},
 	}

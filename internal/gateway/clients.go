@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +24,8 @@ const (
 // clients keeps a client of the cluster for each token in use. Tokens cannot share
 // one, because a client renews the leases of all its streams in a single call.
 type clients struct {
-	config client.Config
+	// anonymous has no token. It keeps what the others have learned of the pullers, when they have gone.
+	anonymous *client.Client
 
 	mu sync.Mutex
 	// byToken is keyed by digest, so that the time of a look-up says nothing about any token.
@@ -39,8 +39,9 @@ type sharedClient struct {
 	idle *time.Timer
 }
 
-func newClients(config client.Config) *clients {
-	return &clients{config: config, byToken: map[[sha256.Size]byte]*sharedClient{}}
+func newClients(config client.Config) (*clients, error) {
+	anonymous, err := client.New(config)
+	return &clients{anonymous: anonymous, byToken: map[[sha256.Size]byte]*sharedClient{}}, err
 }
 
 // asCaller calls do with a client that presents the token of ctx's caller, or none if it gave none.
@@ -74,13 +75,9 @@ func (cs *clients) acquire(key [sha256.Size]byte, token authorization) (*sharedC
 	case len(cs.byToken) >= maxTokens:
 		return nil, status.Errorf(codes.ResourceExhausted, "this gateway serves %d different tokens already, which is its limit", maxTokens)
 	default:
-		config := cs.config
-		config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithPerRPCCredentials(token))
-		c, err := client.New(config)
-		if err != nil {
-			return nil, err
-		}
-		shared = &sharedClient{Client: c}
+		shared = &sharedClient{Client: cs.anonymous.With(grpc.WithPerRPCCredentials(token))}
+		// Only a token may ask, and its calls may open no stream. The call ends with the client, at the latest.
+		go func() { _ = shared.FindPullers(context.Background()) }()
 		cs.byToken[key] = shared
 	}
 	shared.calls++
@@ -105,6 +102,7 @@ func (cs *clients) release(key [sha256.Size]byte, shared *sharedClient, keep tim
 }
 
 func (cs *clients) close() {
+	defer cs.anonymous.Close()
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for key, shared := range cs.byToken {

@@ -58,18 +58,22 @@ type Gateway struct {
 }
 
 // New returns a gateway, which connects when it is first called. It sets the runtime's memory limit.
-func New(config Config) *Gateway {
+func New(config Config) (*Gateway, error) {
+	clients, err := newClients(client.Config{Addrs: config.Pullers, TLS: config.TLS, DialOptions: []grpc.DialOption{peers.RelayWindow(config.MemoryLimit)}})
+	if err != nil {
+		return nil, err
+	}
 	g := &Gateway{
 		heapBytes: int64(heapShare * float64(config.MemoryLimit)),
 		records:   budget.New(int64(recordShare * float64(config.MemoryLimit))),
-		clients:   newClients(client.Config{Addrs: config.Pullers, TLS: config.TLS, DialOptions: []grpc.DialOption{peers.RelayWindow(config.MemoryLimit)}}),
+		clients:   clients,
 		streams: promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{
 			Name: "fairfeed_gateway_streams", Help: "The streams that this gateway is merging.",
 		}),
 	}
 	debug.SetMemoryLimit(g.heapBytes)
 	debug.SetGCPercent(gcPercent)
-	return g
+	return g, nil
 }
 
 // Register adds the public service.
@@ -102,10 +106,7 @@ func (notAPuller) Open(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1
 func (g *Gateway) Ready() error {
 	ctx, cancel := context.WithTimeout(context.Background(), readyTimeout)
 	defer cancel()
-	err := g.clients.asCaller(ctx, func(c *client.Client) error {
-		_, err := pullerv1.NewPullerClient(c.Conn()).GetLayout(ctx, new(pullerv1.GetLayoutRequest))
-		return err
-	})
+	err := g.clients.anonymous.FindPullers(ctx)
 	if err == nil || status.Code(err) == codes.Unauthenticated {
 		return nil
 	}

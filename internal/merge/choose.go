@@ -79,7 +79,8 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 // choose asks the pullers that could serve the piece, and returns the one to read from.
 func (p *piece) choose(ctx context.Context, at func() place) string {
 	candidates := p.candidates()
-	if len(candidates) == 1 {
+	other := func(s *fairfeedv1.Slice) bool { return s.Pullers[0] != p.puller }
+	if len(candidates) == 1 && !slices.ContainsFunc(p.merger.layouts.current.Load().Slices, other) {
 		return p.puller
 	}
 	current := slices.Index(candidates, p.puller)

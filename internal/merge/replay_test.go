@@ -187,3 +187,13 @@ func TestALegLeavesADeadPullerForOneThatIsFarAway(t *testing.T) {
 		c.set("a", condition{down: true})
 	})
 }
+
+// Its heir has been stopped, and is expected back.
+func TestASliceThatListsOnePullerIsReadElsewhereWhenThatIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(1)
+		cluster.cut([]int{20}, []string{"a"}, []string{"c"})
+		cluster.set("a", condition{down: true})
+		newConsumer(cluster, plenty).catchUp(t, writeFor)
+	})
+}

@@ -8,7 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -17,6 +17,9 @@ import (
 
 // sendBytes bounds a buffer, but for its last row.
 const sendBytes = 1 << 20
+
+// stuckAfter is how long a write has to finish, once the program is told to stop.
+const stuckAfter = 2 * time.Second
 
 // Format says how lines look.
 type Format struct {
@@ -33,9 +36,11 @@ type Printer struct {
 	time   timeText
 
 	// These belong to the write in progress, if there is one.
-	writing sync.WaitGroup
+	writing chan error
 	sent    []byte
 	err     error
+	// stopped ends the wait for a write.
+	stopped <-chan struct{}
 }
 
 // New returns a Printer that writes to out.
@@ -105,20 +110,44 @@ func (p *Printer) Keys(kind string, share *client.Keys, ts uint64) {
 
 // Send starts to write the buffered lines, and returns any earlier failure to write.
 func (p *Printer) Send() error {
-	p.writing.Wait()
-	p.buffer, p.sent = p.sent[:0], p.buffer
-	if p.err != nil || len(p.sent) == 0 {
+	if p.awaitWrite() != nil || len(p.buffer) == 0 {
+		p.buffer = p.buffer[:0]
 		return p.err
 	}
-	p.writing.Go(func() { _, p.err = p.out.Write(p.sent) })
+	p.buffer, p.sent = p.sent[:0], p.buffer
+	lines, done := p.sent, make(chan error, 1)
+	p.writing = done
+	go func() {
+		_, err := p.out.Write(lines)
+		done <- err
+	}()
 	return nil
+}
+
+// StopWith has a write fail with context.Canceled if it is stuck once ctx has ended.
+func (p *Printer) StopWith(ctx context.Context) { p.stopped = ctx.Done() }
+
+func (p *Printer) awaitWrite() error {
+	if p.writing == nil {
+		return p.err
+	}
+	select {
+	case p.err = <-p.writing:
+	case <-p.stopped:
+		select {
+		case p.err = <-p.writing:
+		case <-time.After(stuckAfter):
+			p.err = context.Canceled
+		}
+	}
+	p.writing = nil
+	return p.err
 }
 
 // Flush returns nil once every line so far has been written.
 func (p *Printer) Flush() error {
 	_ = p.Send()
-	p.writing.Wait()
-	return p.err
+	return p.awaitWrite()
 }
 
 // Sync is Flush, and also waits until the disk has a file's lines, or the next program has read a pipe's.

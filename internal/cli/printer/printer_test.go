@@ -2,6 +2,7 @@ package printer
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -156,4 +159,19 @@ func TestNoLineIsGluedToATornOne(t *testing.T) {
 			t.Errorf("%.60q became %.100q, with %v", before, got, err)
 		}
 	}
+}
+
+func TestAStuckWriteEndsWithTheProgram(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unread, out := io.Pipe()
+		defer unread.Close()
+		ctx, stop := context.WithCancel(t.Context())
+		time.AfterFunc(time.Minute, stop)
+		p := New(out, Format{Encoding: Text})
+		p.StopWith(ctx)
+		p.Marker("opened", 1)
+		if err := p.Sync(ctx); !errors.Is(err, context.Canceled) {
+			t.Errorf("Sync: %v", err)
+		}
+	})
 }

@@ -132,7 +132,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	sub := newSubscription(a.name, a.head, a.shape, 0)
 	for part, progress := range a.positions {
 		progress.advanceTS = acceptTS
-		stored := progress.encode(acceptTS)
+		stored := progress.encode(acceptTS, sub.Parts[part])
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}

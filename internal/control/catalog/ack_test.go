@@ -163,7 +163,7 @@ func TestRaggedScanStaysWithinBudget(t *testing.T) {
 			if lost, again := truth.Subtract(next.Owed), next.Owed.Subtract(stored.Owed); len(lost)+len(again) > 0 {
 				t.Fatalf("seed %d: %v is lost and %v is owed again", seed, lost, again)
 			}
-			if size := proto.Size(next.encode(1)); size > owedBytes+100 {
+			if size := proto.Size(next.encode(1, whole)); size > owedBytes+100 {
 				t.Fatalf("seed %d: the position takes %d bytes", seed, size)
 			}
 			stored = next
@@ -171,5 +171,20 @@ func TestRaggedScanStaysWithinBudget(t *testing.T) {
 		if len(stored.Owed) > 0 {
 			t.Errorf("seed %d: a finished scan owes %v", seed, stored.Owed)
 		}
+	}
+}
+
+// Keys that are added among old ones give a part a span for each.
+func TestAPositionIsSmallHoweverManySpansItsPartHas(t *testing.T) {
+	ranges := scattered(20_000)
+	division := make(admission.Division, 2)
+	for i, r := range ranges {
+		division[i%2] = append(division[i%2], r)
+	}
+	part := newShape(ranges, division, admission.Census{}).parts[0]
+	acked := PartProgress{Owed: part.owedSpans(ranges[5000:], keys.Set{keys.Everything}, admission.Census{})}
+	stored := acked.encode(1, part)
+	if size := proto.Size(stored); size > owedBytes || !slices.Equal(decodeProgress(stored, part, 1).Owed, acked.Owed) {
+		t.Errorf("the position takes %d bytes, or is read back as another", size)
 	}
 }

@@ -36,7 +36,7 @@ func progressWrite(sub *Subscription, part int, next PartProgress) *write {
 	key := partKey(sub.Name, part)
 	return &write{
 		when: conditions(revisionIs(headKey(sub.Name), sub.revision), revisionIs(key, next.revision)),
-		key:  key, update: update{name: sub.Name, part: part, progress: next.encode(sub.head.AcceptTs)},
+		key:  key, update: update{name: sub.Name, part: part, progress: next.encode(sub.head.AcceptTs, sub.Parts[part])},
 	}
 }
 

@@ -258,7 +258,7 @@ func (c *cache) ackLocked(u update) (news bool) {
 		return false
 	}
 	e.progress = slices.Clone(e.progress)
-	e.progress[u.part] = decodeProgress(u.progress, u.revision)
+	e.progress[u.part] = decodeProgress(u.progress, e.sub.Parts[u.part], u.revision)
 	return true
 }
 

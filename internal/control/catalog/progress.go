@@ -68,17 +68,18 @@ func (p Progress) oldestEdition() uint64 {
 	return slices.MinFunc(p, func(a, b PartProgress) int { return cmp.Compare(a.edition, b.edition) }).edition
 }
 
-func decodeProgress(stored *catalogv1.Progress, revision int64) PartProgress {
+func decodeProgress(stored *catalogv1.Progress, part Part, revision int64) PartProgress {
 	return PartProgress{
-		TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed), Rows: stored.SnapshotRows, Bytes: stored.SnapshotBytes,
+		TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed).Intersect(part.Territory.Bounds()), Rows: stored.SnapshotRows, Bytes: stored.SnapshotBytes,
 		edition: stored.Edition, session: stored.Session, advanceTS: stored.AdvanceTs, revision: revision,
 		receipt: position.ReceiptFromProto(stored.Receipt),
 	}
 }
 
-func (p PartProgress) encode(acceptTS uint64) *catalogv1.Progress {
+// encode leaves out the gaps that only other parts' spans make, of which there may be one for each range.
+func (p PartProgress) encode(acceptTS uint64, part Part) *catalogv1.Progress {
 	return &catalogv1.Progress{
-		AcceptTs: acceptTS, Ts: p.TS, Owed: p.Owed.Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes,
+		AcceptTs: acceptTS, Ts: p.TS, Owed: part.Territory.Bounds().Outline(p.Owed).Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes,
 		Edition: p.edition, Session: p.session, Receipt: p.receipt.Proto(),
 	}
 }

@@ -536,3 +536,9 @@ func TestASuccessorHearsHowFarItsOwnPredecessorCame(t *testing.T) {
 		t.Errorf("the third consumer heard %v", handed)
 	}
 }
+
+func TestPlainStreamKeepsItsSuccessorWaitingWhateverEndedIt(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	_ = w.b.Serve(t.Context(), w.takeOver(0), nil, func(Send) error { return status.Error(codes.NotFound, "deleted") })
+	w.wantWaiting(w.awaitTurn(w.takeOver(0)))
+}

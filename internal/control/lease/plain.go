@@ -31,8 +31,8 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 		}
 		return send(event)
 	})
-	// A displaced consumer that is still connected has rows in its buffers, and will not say when it is done with them.
-	if status.Code(err) == codes.Aborted && wait.Sleep(ctx, partingTime) {
+	// Whatever ended the stream, a consumer that is still connected has rows in its buffers, and will not say when it is done with them.
+	if wait.Sleep(ctx, partingTime) {
 		s.leave(l, s.config.term, nil)
 	} else {
 		s.leave(l, 0, nil)

@@ -10,8 +10,10 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // Open admits a consumer. It checks everything before it takes over, so a bad request fences nobody.
@@ -126,15 +128,21 @@ func (s *Service) recheck(ctx context.Context, name string) (*catalog.Subscripti
 }
 
 func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, start catalog.Resumption, floor uint64) (*pullerv1.Plan, error) {
-	if floor == 0 {
+	// Its keys may be further on than its own last watermark, if other parts had them. Those stop once their leases do.
+	var othersReached uint64
+	if sub.Division != 0 {
+		othersReached = tso.Add(sub.Division, lease.Grace)
+	}
+	if floor == 0 || floor < othersReached {
 		// No watermark ever sent is above a timestamp issued now.
-		var err error
-		if floor, err = s.config.Catalog.Now(ctx); err != nil {
+		now, err := s.config.Catalog.Now(ctx)
+		if err != nil {
 			return nil, err
 		}
-	}
-	if start.Reassigned {
-		floor = max(floor, sub.Edition) // Its new keys may be further on than its own last watermark.
+		if floor != 0 {
+			now = min(now, othersReached)
+		}
+		floor = max(floor, now)
 	}
 	reader.Edition, reader.Epoch = start.Edition, sub.Epoch
 	token, err := position.Encode(reader, position.Position{

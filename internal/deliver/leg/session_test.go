@@ -73,3 +73,17 @@ func TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement(t *testing.T)
 		t.Errorf("it resumes at %d, and %d is acknowledged", resumeTS, f.sub.StartTS)
 	}
 }
+
+func TestWatermarksAreWithheldAfterAChangeOfPartsHoweverOftenTheStreamOpens(t *testing.T) {
+	f := newFixture(t)
+	f.afterChangeOfParts(true)
+	reached := catalogtest.Must(f.catalog.Now(t.Context())) // by an old part, just before it was fenced
+	request := &fairfeedv1.SubscribeRequest{LastWatermark: f.sub.StartTS}
+	for range 2 {
+		plan := f.open(request)
+		if plan.WatermarkFloor < reached {
+			t.Errorf("watermarks come from %d on, and the copy may have rows of %d", plan.WatermarkFloor, reached)
+		}
+		request.Position = token(plan.Reader, plan.ResumeTs)
+	}
+}

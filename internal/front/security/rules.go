@@ -13,6 +13,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // callers lists who may call each method. Nobody may call one that is missing.
@@ -111,7 +112,7 @@ func (g grant) mayName(request any) error {
 		name = r.GetName()
 	}
 	if name == "" || !g.covers(name) {
-		return status.Errorf(codes.PermissionDenied, "the token does not cover subscription %.200q", name)
+		return position.NotCovered(name)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package position
 
 import (
 	"errors"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,3 +28,15 @@ func Changed() error { return changed.Err() }
 
 // IsChanged reports whether err is that of Changed, which a new plan cures.
 func IsChanged(err error) bool { return errors.Is(err, changed.Err()) }
+
+// NotCovered is the error for a consumer whose token is for other subscriptions.
+func NotCovered(name string) error {
+	return status.Errorf(codes.PermissionDenied, "%s%.200q", notCovered, name)
+}
+
+const notCovered = "the token does not cover subscription "
+
+// Spares reports whether err is that of NotCovered, for another subscription than name.
+func Spares(err error, name string) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), notCovered) && !errors.Is(err, NotCovered(name))
+}
