@@ -78,8 +78,8 @@ type conn struct {
 	*grpc.ClientConn
 	// streams counts the open streams of changes.
 	streams atomic.Int32
-	// arrived is when it last brought part of a transfer.
-	arrived atomic.Pointer[time.Time]
+	// arrived is when it last brought part of a transfer, and spoke when it last sent anything.
+	arrived, spoke atomic.Pointer[time.Time]
 }
 
 // New returns an empty pool. Connections are in plain text unless options,

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	transferBytes = 256
 	// sharedPatience is how many times its patience a call may wait while the bytes that arrive could be another stream's.
 	sharedPatience = 4
+	// A puller pings a connection that has said nothing for 3 s, and drops it 7 s later. By speakAfter the ping is held up behind data.
+	speakAfter = 5 * time.Second
 )
 
 // ErrSilent ends a call under a Watchdog.
@@ -56,9 +60,26 @@ type listenedSocket struct {
 func (s listenedSocket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	if n >= transferBytes {
-		s.conn.arrived.Store(new(time.Now()))
+		now := time.Now()
+		s.conn.arrived.Store(&now)
+		if spoke := s.conn.spoke.Load(); spoke != nil && now.Sub(*spoke) > speakAfter {
+			s.conn.spoke.Store(&now)
+			go s.conn.speak()
+		}
 	}
 	return n, err
+}
+
+func (s listenedSocket) Write(p []byte) (int, error) {
+	s.conn.spoke.Store(new(time.Now()))
+	return s.Conn.Write(p)
+}
+
+// speak shows the puller that the connection is alive. Any call will do, and its answer is of no use.
+func (c *conn) speak() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, _ = pullerv1.NewPullerClient(c).GetLayout(ctx, new(pullerv1.GetLayoutRequest))
 }
 
 // Watch tells a call whose message is slow to cross its link from one that has gone silent. gRPC shows only whole messages.

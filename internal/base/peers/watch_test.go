@@ -3,9 +3,12 @@ package peers
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 func TestAWatchdogJudgesACallByWhatArrives(t *testing.T) {
@@ -37,4 +40,41 @@ func TestAWatchdogJudgesACallByWhatArrives(t *testing.T) {
 			}
 		})
 	}
+}
+
+// backlog is a connection on which data never stops coming, so that a puller's ping would never be reached.
+type backlog struct{ net.Conn }
+
+func (backlog) Read(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	return len(p), nil
+}
+
+func (backlog) Write(p []byte) (int, error) { return len(p), nil }
+
+func TestAConnectionSpeaksWhileItWorksOffABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := make(chan time.Time, 100)
+		pool := New(grpc.WithUnaryInterceptor(func(context.Context, string, any, any, *grpc.ClientConn, grpc.UnaryInvoker, ...grpc.CallOption) error {
+			calls <- time.Now()
+			return nil
+		}))
+		defer pool.Close()
+		c, err := pool.take(group{addr: "127.0.0.1:1"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		socket, spoke := listenedSocket{backlog{}, c}, time.Now()
+		_, _ = socket.Write(nil)
+		for range 60 {
+			_, _ = socket.Read(make([]byte, transferBytes))
+			synctest.Wait()
+			if len(calls) > 0 {
+				spoke = <-calls
+			}
+			if time.Since(spoke) >= 10*time.Second {
+				t.Fatal("the puller would have dropped it")
+			}
+		}
+	})
 }
