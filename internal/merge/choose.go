@@ -41,6 +41,11 @@ func (a answer) ready() bool { return a.GetAbreast() && a.GetCovers() }
 // lacks reports whether that puller is known to need the store for the leg.
 func (a answer) lacks() bool { return a.ProbeResponse != nil && !a.Covers }
 
+// frees reports whether that puller hears the node for which the leg waits at the other, and waits for none itself.
+func (a answer) frees(other answer) bool {
+	return a.ProbeResponse != nil && a.HeldBy == 0 && other.GetHeldBy() != 0 && !slices.Contains(a.UnheardNodes, other.HeldBy)
+}
+
 // outscans reports whether a snapshot would be far quicker at that puller than at the other.
 func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMove*other.GetScanRoom() }
 
@@ -57,14 +62,14 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 	gone := here.ProbeResponse == nil && !here.final && (here.refused || at.silent > goneAfter)
 	for i, other := range answers {
 		switch {
-		case i == current || other.ProbeResponse == nil:
+		case i == current || other.ProbeResponse == nil || here.frees(other):
 		case i < current && other.Abreast && (other.Covers || here.lacks()) && other.Unheard <= here.GetUnheard() && (!at.scanning || !at.movedForRoom):
 			return i, false
 		case here.ProbeResponse == nil: // it may be too busy sending to answer, so its leg must be silent as well
 			if here.refused || at.silent > goneAfter || other.ready() && at.silent >= probeTimeout {
 				return i, false
 			}
-		case other.Unheard < here.Unheard && at.stalled:
+		case (other.Unheard < here.Unheard || other.frees(here)) && at.stalled:
 			return i, !other.ready()
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.Unheard <= here.Unheard:
 			return i, true

@@ -227,6 +227,9 @@ func TestPick(t *testing.T) {
 		idle, ready     = says(&pullerv1.ProbeResponse{}), says(&pullerv1.ProbeResponse{Abreast: true, Covers: true})
 		lacking         = says(&pullerv1.ProbeResponse{Abreast: true})
 		cutOff          = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, Unheard: 2})
+		heldUp          = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, Unheard: 1, UnheardNodes: []uint64{1}, HeldBy: 1})
+		elsewhere       = says(&pullerv1.ProbeResponse{Unheard: 1, UnheardNodes: []uint64{2}})
+		likewise        = says(&pullerv1.ProbeResponse{Unheard: 1, UnheardNodes: []uint64{1}})
 		silent, refused = answer{}, answer{refused: true}
 		stalled         = place{stalled: true}
 	)
@@ -246,6 +249,9 @@ func TestPick(t *testing.T) {
 		"at once, if the heir is ready":             {owner: cutOff, heir: ready, at: stalled, want: 1},
 		"but not while the leg gets on":             {owner: cutOff, heir: ready},
 		"nor if the nodes are away for all":         {owner: cutOff, heir: cutOff, at: stalled},
+		"also for an heir that lacks another node":  {owner: heldUp, heir: elsewhere, at: stalled, want: 1, mustLast: true},
+		"where it then stays":                       {owner: heldUp, heir: elsewhere, at: stalled, current: 1, want: 1},
+		"but not for one that lacks the same":       {owner: heldUp, heir: likewise, at: stalled},
 		"it returns to an owner that is ready":      {owner: ready, heir: ready, current: 1},
 		"also from an heir too busy to answer":      {owner: ready, heir: silent, current: 1},
 		"not to one that is starting":               {owner: idle, heir: ready, current: 1, want: 1},

@@ -153,6 +153,24 @@ func (f *Feed) Unheard() (count int) {
 	return count
 }
 
+// UnheardNodes lists the storage nodes among those, and names the one that leads set's least resolved shard, if any does.
+func (f *Feed) UnheardNodes(set keys.Set) (all []uint64, heldBy uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.nodeList {
+		if n.unheardLocked() {
+			all = append(all, n.id)
+		}
+	}
+	if len(all) == 0 {
+		return nil, 0
+	}
+	if slowest := f.table.LeastResolved(set, 1); len(slowest) > 0 && slices.Contains(all, slowest[0].route.Node) {
+		heldBy = slowest[0].route.Node
+	}
+	return all, heldBy
+}
+
 // unheardLocked needs the feed's mutex.
 func (n *node) unheardLocked() bool {
 	return n.state == nodeDoubted || n.state == nodeDown && len(n.parked) > 0

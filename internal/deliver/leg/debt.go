@@ -34,7 +34,8 @@ type debt struct {
 }
 
 func (l *leg) reader() refill.Reader {
-	return refill.Reader{Subscription: l.sub.Load().ID, Part: l.request.Leg.Reader.Part, Start: l.ranges[0].Start}
+	reader := l.request.Leg.Reader
+	return refill.Reader{Subscription: l.sub.Load().ID, Part: reader.Part, Start: l.ranges[0].Start, Consumer: reader.Session != 0}
 }
 
 // recallDebt finds the stream's state, by what the consumer's last leg on these keys still owed.

@@ -22,6 +22,7 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 		return nil, err
 	}
 	answer := &pullerv1.ProbeResponse{LayoutVersion: s.config.Layout().Version, Unheard: uint32(s.config.Feed.Unheard())}
+	answer.UnheardNodes, answer.HeldBy = s.config.Feed.UnheardNodes(ranges)
 	answer.ScanRoom, answer.Idle = min(s.config.Backfill.Gate.Room(), s.config.Sends.Room()), s.config.Backfill.Jobs() == 0
 	switch resolved := s.config.Feed.Resolved(ranges); {
 	case resolved == 0:

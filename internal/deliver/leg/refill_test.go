@@ -98,3 +98,28 @@ func TestARefillOutlastsItsLegsWaitForTheLink(t *testing.T) {
 		})
 	}
 }
+
+// The peek is further behind, so the consumer's refill is of no use to it.
+func TestAPeekLeavesTheConsumersRefillAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		peek := &reader{model: m, service: service, ts: now()}
+		time.Sleep(time.Minute)
+		consumer := &reader{model: m, service: service, session: 1, ts: now()}
+		time.Sleep(2 * time.Minute)
+		service.config.Sends = headroom.NewGate(1e6, 0)
+		service.config.Sends.Settle(queue.Cost{Bytes: 20e6})
+		until, peeked := now(), make(chan struct{})
+		time.AfterFunc(10*time.Second, func() {
+			defer close(peeked)
+			peek.readUntil(t, until)
+		})
+		ends := consumer.readUntil(t, until)
+		<-peeked
+		m.locked(func() {
+			if ends[errRefillLost] > 0 || m.fetches["a"] > 2 {
+				t.Errorf("its legs ended with %v, and the store was read %d times", ends, m.fetches["a"])
+			}
+		})
+	})
+}

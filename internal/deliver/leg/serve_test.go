@@ -26,6 +26,8 @@ var errCaughtUp, errCrashed = errors.New("caught up"), errors.New("crashed")
 type reader struct {
 	*model
 	service *Service
+	// session is 0 for a peek.
+	session uint64
 	// It stalls at one message in stallEvery; 0 is never.
 	stallEvery           int
 	rolling, established bool
@@ -62,7 +64,7 @@ func (r *reader) readUntil(t *testing.T, until uint64) map[error]int {
 			t.Fatalf("it is still %v short, after %v", tso.Sub(until, r.ts), ends)
 		}
 		request := &pullerv1.ReadRequest{
-			Leg:       &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: r.ts, Ahead: r.ahead.Proto(), Established: r.established},
+			Leg:       &pullerv1.Leg{Reader: &pullerv1.Reader{Session: r.session}, ProgressTs: r.ts, Ahead: r.ahead.Proto(), Established: r.established},
 			Unscanned: r.unscanned.Proto(), Rolling: r.rolling, MinPageTs: r.highTS, Remembers: len(r.ahead) > 0,
 		}
 		r.got = make(map[string][]uint64)

@@ -43,6 +43,8 @@ type Reader struct {
 	Subscription uint64
 	Part         uint32
 	Start        string
+	// Consumer is false for peeks, which must not end its refill or inherit its debt.
+	Consumer bool
 }
 
 // Shelf holds a puller's refills. Each reader claims at most one, and one that nobody claims ends.

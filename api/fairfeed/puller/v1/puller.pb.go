@@ -814,6 +814,9 @@ type ProbeResponse struct {
 	Covers bool `protobuf:"varint,8,opt,name=covers,proto3" json:"covers,omitempty"`
 	// How many of the store's servers it does not hear from, the placement server included.
 	Unheard uint32 `protobuf:"varint,9,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// The storage nodes among those, and the one that leads the leg's least resolved shard, if any does.
+	UnheardNodes []uint64 `protobuf:"varint,12,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
+	HeldBy       uint64   `protobuf:"varint,13,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The bytes a second that a snapshot could have there. It is infinite unless the link or the processors have lately been full.
 	ScanRoom float64 `protobuf:"fixed64,10,opt,name=scan_room,json=scanRoom,proto3" json:"scan_room,omitempty"`
 	// It is reading no snapshot and no history.
@@ -876,6 +879,20 @@ func (x *ProbeResponse) GetCovers() bool {
 func (x *ProbeResponse) GetUnheard() uint32 {
 	if x != nil {
 		return x.Unheard
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetUnheardNodes() []uint64 {
+	if x != nil {
+		return x.UnheardNodes
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetHeldBy() uint64 {
+	if x != nil {
+		return x.HeldBy
 	}
 	return 0
 }
@@ -969,12 +986,14 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vestablished\x18\n" +
 	" \x01(\bR\vestablished\x12\x17\n" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
-	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMsJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\xc5\x01\n" +
+	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMsJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\x83\x02\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
 	"\x06covers\x18\b \x01(\bR\x06covers\x12\x18\n" +
-	"\aunheard\x18\t \x01(\rR\aunheard\x12\x1b\n" +
+	"\aunheard\x18\t \x01(\rR\aunheard\x12#\n" +
+	"\runheard_nodes\x18\f \x03(\x04R\funheardNodes\x12\x17\n" +
+	"\aheld_by\x18\r \x01(\x04R\x06heldBy\x12\x1b\n" +
 	"\tscan_room\x18\n" +
 	" \x01(\x01R\bscanRoom\x12\x12\n" +
 	"\x04idle\x18\v \x01(\bR\x04idleJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
