@@ -177,7 +177,7 @@ func TestAChangeOfPartsWithNoScanRepeatsWhatWasNotAcknowledged(t *testing.T) {
 		l.write(old, key)
 	}
 	stream.Close()
-	l.sh.ok(`fairfeed subscription change unscanned-move --parts 1 --changes-only --force`)
+	l.sh.ok(`for parts in 2 1; do fairfeed subscription change unscanned-move --parts $parts --changes-only --force; done`)
 	_, next := l.subscribe(client.Options{Position: l.stored()})
 	l.write(next, "5")
 	testtool.KnownIssue(t, "batches-repeat-after-parts-change-with-no-scan", l.repeated())

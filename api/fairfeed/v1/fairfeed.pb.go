@@ -2576,7 +2576,9 @@ type Edit struct {
 	// Whether it stands for all the changes since the edit before it.
 	Merged bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
 	// Whether parts are told which keys they have, although the division stays.
-	Reassigns     bool `protobuf:"varint,9,opt,name=reassigns,proto3" json:"reassigns,omitempty"`
+	Reassigns bool `protobuf:"varint,9,opt,name=reassigns,proto3" json:"reassigns,omitempty"`
+	// Whether every key that changed parts is in scan, so that a part may resume from a position of the earlier division.
+	ScansMoved    bool `protobuf:"varint,10,opt,name=scans_moved,json=scansMoved,proto3" json:"scans_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2670,6 +2672,13 @@ func (x *Edit) GetMerged() bool {
 func (x *Edit) GetReassigns() bool {
 	if x != nil {
 		return x.Reassigns
+	}
+	return false
+}
+
+func (x *Edit) GetScansMoved() bool {
+	if x != nil {
+		return x.ScansMoved
 	}
 	return false
 }
@@ -4584,7 +4593,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04mark\x18\n" +
-	" \x01(\tR\x04mark\"\xe4\x02\n" +
+	" \x01(\tR\x04mark\"\x85\x03\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
@@ -4594,7 +4603,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0eunscanned_adds\x18\x06 \x03(\v2\x15.fairfeed.v1.KeyRangeR\runscannedAdds\x12-\n" +
 	"\x06passed\x18\a \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06passed\x12\x16\n" +
 	"\x06merged\x18\b \x01(\bR\x06merged\x12\x1c\n" +
-	"\treassigns\x18\t \x01(\bR\treassigns\"\x97\x02\n" +
+	"\treassigns\x18\t \x01(\bR\treassigns\x12\x1f\n" +
+	"\vscans_moved\x18\n" +
+	" \x01(\bR\n" +
+	"scansMoved\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +

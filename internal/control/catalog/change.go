@@ -145,10 +145,11 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 	if e.hasStrays() { // The added keys cease to be strays, and may not have been deleted yet.
 		edit.clear = edit.clear.Union(added)
 	}
+	moved := old.division.Moved(division, ranges.Subtract(added))
+	edit.scansMoved = edit.divided && (!change.ChangesOnly || len(moved) == 0)
 	if change.ChangesOnly {
 		edit.unscannedAdds = added
 	} else {
-		moved := old.division.Moved(division, ranges.Subtract(added))
 		// A copy that was restored, or whose part was away, may have missed the removal of keys that now come back.
 		returning := added.Intersect(old.editions.everCleared())
 		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved).Union(returning)

@@ -24,6 +24,8 @@ type edit struct {
 	passed keys.Set
 	// divided says that the keys were divided anew among the parts.
 	divided bool
+	// scansMoved says that every key which so changed parts is in scan.
+	scansMoved bool
 	// reassigns says that the parts are told which keys they have, although the division stays.
 	reassigns bool
 	// merged says that it stands for all the changes since the edit before it.
@@ -155,7 +157,7 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 		edits = append(edits, &fairfeedv1.Edit{
 			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Divided: edit.divided,
 			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(), Passed: edit.passed.Proto(),
-			Reassigns: edit.reassigns, Merged: edit.merged,
+			Reassigns: edit.reassigns, Merged: edit.merged, ScansMoved: edit.scansMoved,
 		})
 	}
 	return edits
@@ -183,7 +185,7 @@ func editionsFromProto(stored storedEditions) editions {
 		e = e.with(edit{
 			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
-			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(),
+			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(), scansMoved: wire.GetScansMoved(),
 		})
 	}
 	return e

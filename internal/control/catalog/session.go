@@ -80,13 +80,13 @@ func (s *Subscription) OutlastsDivision(part uint32, edition uint64) bool {
 	}
 	var moved keys.Set
 	for _, edit := range editions.edits {
-		if edit.edition <= edition || !edit.divided {
-			continue
-		}
-		if len(edit.scan.Subtract(edit.rescan)) == 0 { // It was for changes only.
+		switch {
+		case edit.edition <= edition:
+		case edit.scansMoved:
+			moved = moved.Union(edit.clear)
+		case edit.divided || edit.reassigns: // A merged edit may stand for a division.
 			return false
 		}
-		moved = moved.Union(edit.clear)
 	}
 	return len(s.Parts[part].Ranges.Subtract(moved)) > 0
 }

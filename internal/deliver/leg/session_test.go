@@ -39,7 +39,7 @@ func TestAStreamThatGoesBackToTheAcknowledgementFencesThoseOnTheirWay(t *testing
 }
 
 // afterChangeOfParts has one part store a position beyond its acknowledgement, and returns it with that part's next plan.
-func (f *fixture) afterChangeOfParts(changesOnly bool) (storedTS, resumeTS uint64, unscanned, own keys.Set) {
+func (f *fixture) afterChangeOfParts(parts int, changesOnly bool) (storedTS, resumeTS uint64, unscanned, own keys.Set) {
 	ctx := f.t.Context()
 	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
 	if err := f.catalog.Ack(ctx, "orders", token(old, f.sub.StartTS)); err != nil {
@@ -53,30 +53,34 @@ func (f *fixture) afterChangeOfParts(changesOnly bool) (storedTS, resumeTS uint6
 		}
 		return admission.NewCensus(runs), nil
 	}
-	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: 2, ChangesOnly: changesOnly}, manyShards))
+	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: parts, ChangesOnly: changesOnly}, manyShards))
 	plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(old, storedTS)})
 	own = keys.SetFromProto(plan.Ranges)
 	return storedTS, plan.ResumeTs, keys.SetFromProto(plan.Unscanned).Intersect(own), own
 }
 
 func TestKeysThatStayInTheirPartResumeFromItsStoredPosition(t *testing.T) {
-	storedTS, resumeTS, unscanned, own := newFixture(t).afterChangeOfParts(false)
-	if resumeTS != storedTS || len(own.Subtract(unscanned)) == 0 {
-		t.Errorf("a part that stored %d resumes at %d, and scans %v of %v", storedTS, resumeTS, unscanned, own)
+	for name, parts := range map[string]int{"some stay": 2, "all stay": 1} {
+		t.Run(name, func(t *testing.T) {
+			storedTS, resumeTS, unscanned, own := newFixture(t).afterChangeOfParts(parts, false)
+			if resumeTS != storedTS || len(own.Subtract(unscanned)) == 0 {
+				t.Errorf("a part that stored %d resumes at %d, and scans %v of %v", storedTS, resumeTS, unscanned, own)
+			}
+		})
 	}
 }
 
 // The part that had them may have come less far.
 func TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement(t *testing.T) {
 	f := newFixture(t)
-	if _, resumeTS, _, _ := f.afterChangeOfParts(true); resumeTS != f.sub.StartTS {
+	if _, resumeTS, _, _ := f.afterChangeOfParts(2, true); resumeTS != f.sub.StartTS {
 		t.Errorf("it resumes at %d, and %d is acknowledged", resumeTS, f.sub.StartTS)
 	}
 }
 
 func TestWatermarksAreWithheldAfterAChangeOfPartsHoweverOftenTheStreamOpens(t *testing.T) {
 	f := newFixture(t)
-	f.afterChangeOfParts(true)
+	f.afterChangeOfParts(2, true)
 	reached := catalogtest.Must(f.catalog.Now(t.Context())) // by an old part, just before it was fenced
 	request := &fairfeedv1.SubscribeRequest{LastWatermark: f.sub.StartTS}
 	for range 2 {
