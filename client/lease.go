@@ -20,7 +20,7 @@ import (
 const (
 	renewInterval = time.Second
 	// renewPatience is how long a puller has to answer. It leaves time to turn to another before the leases lapse.
-	renewPatience, maxTakePatience = 2 * time.Second, 30 * time.Second
+	renewPatience, maxTakePatience = 2 * time.Second, 8 * time.Second
 	// farewellPatience is how long a release waits for a puller to hear of it. If none does, the successor waits for the lease to lapse.
 	farewellPatience = 500 * time.Millisecond
 )
