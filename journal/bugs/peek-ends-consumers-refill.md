@@ -1,0 +1,11 @@
+# A peek ended the consumer's refill
+
+**Found by** a model's reading of the code, and then a test.
+
+**How it showed.** A peek that began further back than a consumer's catch-up had the store read that consumer's debt again.
+
+**Cause.** A reader has one refill, and was known by its subscription, part and slice alone.
+
+**Fix.** Peeks count as another reader than the consumer. They still count as one among themselves.
+
+**Test.** `leg.TestAPeekLeavesTheConsumersRefillAlone`.
