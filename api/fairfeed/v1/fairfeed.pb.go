@@ -2035,7 +2035,8 @@ type Export struct {
 	ClusterId     uint64                  `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Subscriptions []*ExportedSubscription `protobuf:"bytes,3,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// Set it in an import to say that no subscription was changed, sought or given another sink after
-	// the export. Otherwise every sink gets its rows again, unless the cluster can tell that there is no need.
+	// the export. Otherwise each that has had a snapshot sends its rows again, unless the cluster can tell that
+	// there is no need. A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
 	// A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
 	Current       bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -63,10 +63,12 @@ type Catalog struct {
 	writes  *writeQueue
 	returns returns
 	etcdTLS *tls.Config
+	// meta is as it was when the catalog was opened.
+	meta *catalogv1.Meta
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
 
-	// readable ends, with the reason, once a later release has moved the catalog to a format that this one cannot read.
+	// readable ends, with the reason, once a later release has moved the catalog to a format that this one cannot read, or etcd was restored.
 	readable   context.Context
 	unreadable context.CancelCauseFunc
 }
@@ -90,17 +92,21 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: c.logger, keep: keptHistory}
 	}
-	if err := c.claim(ctx); err != nil {
+	var err error
+	if c.meta, err = c.claim(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.Sync(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.mendRestored(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
 // Run keeps the cache fresh and commits acknowledgements. It outlasts every
-// outage, and returns nil when ctx ends. It fails if the catalog moves to a later format.
+// outage, and returns nil when ctx ends. It fails if the catalog moves to a later format, or etcd is restored.
 func (c *Catalog) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

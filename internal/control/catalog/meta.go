@@ -11,25 +11,30 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 )
 
-// claim binds a new catalog to the store, or checks an existing one and marks it as of the current format.
-func (c *Catalog) claim(ctx context.Context) error {
-	ours := &catalogv1.Meta{FormatVersion: formatVersion, ClusterId: c.store.ClusterID()}
+// claim binds a new catalog to the store, or checks an existing one, marks it as of the current format and notes a restore.
+func (c *Catalog) claim(ctx context.Context) (*catalogv1.Meta, error) {
 	for {
 		found, err := c.get(ctx, metaKey)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		var revision int64
+		meta, revision := &catalogv1.Meta{ClusterId: c.store.ClusterID()}, int64(0)
 		if len(found.Kvs) > 0 {
-			meta, err := c.parseMeta(found.Kvs[0].Value)
-			if err != nil || meta.FormatVersion == formatVersion {
-				return err
+			if meta, err = c.parseMeta(found.Kvs[0].Value); err != nil {
+				return nil, err
 			}
 			revision = found.Kvs[0].ModRevision
 		}
-		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, revision)), putOp(metaKey, ours))
+		next, err := c.withEtcdLead(ctx, meta, found.Header.Revision)
+		if err != nil {
+			return nil, err
+		}
+		if next.FormatVersion = formatVersion; proto.Equal(next, meta) {
+			return meta, nil
+		}
+		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, revision)), putOp(metaKey, next))
 		if err != nil || resp.Succeeded {
-			return err
+			return next, err
 		}
 	}
 }
@@ -53,7 +58,10 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 
 // recheckMeta ends Run if the catalog is no longer one that this puller may use. Its callers should try another.
 func (c *Catalog) recheckMeta(value []byte) error {
-	_, err := c.parseMeta(value)
+	meta, err := c.parseMeta(value)
+	if err == nil && meta.RestoredTs != c.meta.RestoredTs {
+		err = status.Error(codes.FailedPrecondition, "etcd was restored from a backup: restart the pullers")
+	}
 	if err == nil {
 		return nil
 	}

@@ -58,10 +58,14 @@ func (in *imported) mend(now uint64) {
 }
 
 // supersedes reports whether the export is of a later state than the catalog has, as after etcd was restored from a backup.
-func (in *imported) supersedes(sub *Subscription) bool {
+func (in *imported) supersedes(sub *Subscription, restoredTS uint64) bool {
+	if in.mendsRestore {
+		return sub.Epoch < restoredTS
+	}
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	epoch := max(in.epoch, in.shape.editions.current(), in.head.StartTs)
-	return epoch > sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
+	unmended := sub.Lost && sub.Epoch < restoredTS
+	return unmended || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.

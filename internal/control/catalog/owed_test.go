@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
@@ -321,10 +320,8 @@ func TestAnImportReplacesAnEarlierStateThatEtcdWasRestoredTo(t *testing.T) {
 		w := newWorld(t)
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 		w.settle("orders")
-		etcd := catalogtest.Etcd(t)
-		for _, record := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
-			must(etcd.Put(w.ctx, string(record.Key), string(record.Value)))
-		}
+		etcd := w.backUpEtcd()
+		must(etcd.Delete(w.ctx, metaKey)) // so that the import is the only one to tell
 		w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
 		latest, export := w.settle("orders"), must(w.Export(w.ctx))
 		if export.FormatVersion = format; format == 2 {

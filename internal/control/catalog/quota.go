@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -24,18 +22,16 @@ const (
 
 // followQuota tells the budget how much room etcd has, until ctx ends.
 func (c *Catalog) followQuota(ctx context.Context) {
-	maintenance := etcdserverpb.NewMaintenanceClient(c.etcd.ActiveConnection())
 	var (
 		published int64
 		readAt    time.Time
 	)
 	for ok := true; ok; ok = wait.Sleep(ctx, quotaInterval) {
-		state, err := call(ctx, "etcd", func(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
-			return maintenance.Status(ctx, &etcdserverpb.StatusRequest{})
-		})
+		state, err := c.etcdStatus(ctx)
 		if err != nil {
 			continue
 		}
+		c.watchForRestore(ctx, state)
 		if state.DbSizeQuota <= 0 && time.Since(readAt) > publishedQuotaInterval {
 			published, readAt = cmp.Or(c.publishedQuota(ctx), published), time.Now()
 		}

@@ -86,6 +86,8 @@ type imported struct {
 	deleted *catalogv1.Tombstone
 	// replaces is an earlier state of it that the catalog has, or nil.
 	replaces *Subscription
+	// mendsRestore says that it is the catalog's own state, as etcd was restored to it.
+	mendsRestore bool
 	// saidCurrent is the operator's word that the export is.
 	saidCurrent bool
 	// result is set once the subscription is known to be in the catalog.
@@ -198,7 +200,7 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 	case e.sub.ID != in.head.Id:
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
-	case in.supersedes(e.sub):
+	case in.supersedes(e.sub, c.meta.RestoredTs):
 		in.replaces, in.deleted = e.sub, e.tombstone()
 		return nil, nil
 	}

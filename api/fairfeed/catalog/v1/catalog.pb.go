@@ -29,6 +29,10 @@ type Meta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// How far etcd's Raft index was at least ahead of its revision. Only a restore lowers that.
+	EtcdLead *int64 `protobuf:"zigzag64,3,opt,name=etcd_lead,json=etcdLead,proto3,oneof" json:"etcd_lead,omitempty"`
+	// When a restore of etcd was last noticed.
+	RestoredTs    uint64 `protobuf:"varint,4,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +77,20 @@ func (x *Meta) GetFormatVersion() uint32 {
 func (x *Meta) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Meta) GetEtcdLead() int64 {
+	if x != nil && x.EtcdLead != nil {
+		return *x.EtcdLead
+	}
+	return 0
+}
+
+func (x *Meta) GetRestoredTs() uint64 {
+	if x != nil {
+		return x.RestoredTs
 	}
 	return 0
 }
@@ -163,6 +181,8 @@ type Head struct {
 	RenewedFrom map[uint32]uint64 `protobuf:"bytes,30,rep,name=renewed_from,json=renewedFrom,proto3" json:"renewed_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
+	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -372,6 +392,13 @@ func (x *Head) GetHadSnapshot() bool {
 		return x.HadSnapshot
 	}
 	return false
+}
+
+func (x *Head) GetRestoredEpoch() uint64 {
+	if x != nil {
+		return x.RestoredEpoch
+	}
+	return 0
 }
 
 func (x *Head) GetSinkIdentity() *v1.SinkIdentity {
@@ -1063,13 +1090,18 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"L\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x9d\x01\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"%\n" +
+	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12 \n" +
+	"\tetcd_lead\x18\x03 \x01(\x12H\x00R\betcdLead\x88\x01\x01\x12\x1f\n" +
+	"\vrestored_ts\x18\x04 \x01(\x04R\n" +
+	"restoredTsB\f\n" +
+	"\n" +
+	"_etcd_lead\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf1\b\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x98\t\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1098,7 +1130,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
-	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12>\n" +
+	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12%\n" +
+	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
@@ -1237,6 +1270,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 	if File_fairfeed_catalog_v1_catalog_proto != nil {
 		return
 	}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// A backup of etcd is an export that may be outdated: copies may have been told of later changes, under later epochs.
+//
+// A restore keeps the records, and perhaps the cluster's id, but it starts the Raft log again. An entry of that log raises
+// the revision by one at most, so the lead of its index over the revision never falls otherwise. Meta records that lead.
+// Whoever finds it fallen notes the time in Meta. That stops the running pullers, whose caches are ahead of etcd, and each
+// that starts imports every older subscription over itself.
+
+// secondLook lets an answer come from a member of etcd that was not in the midst of catching up.
+const secondLook = 200 * time.Millisecond
+
+func (c *Catalog) etcdStatus(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
+	return call(ctx, "etcd", func(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
+		return etcdserverpb.NewMaintenanceClient(c.etcd.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+	})
+}
+
+// leastLead returns a lower bound on the lead, since it reads the revision last.
+func (c *Catalog) leastLead(ctx context.Context) (*int64, error) {
+	state, err := c.etcdStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := c.get(ctx, metaKey)
+	if err != nil {
+		return nil, err
+	}
+	return new(int64(state.RaftIndex) - resp.Header.Revision), nil
+}
+
+// leadHasFallen takes a revision that was read with meta. Any member that has reached it gives an upper bound on the lead.
+func (c *Catalog) leadHasFallen(ctx context.Context, meta *catalogv1.Meta, revision int64) (bool, error) {
+	for looks := 0; looks < 2; {
+		state, err := c.etcdStatus(ctx)
+		if err != nil || int64(state.RaftIndex)-revision >= meta.GetEtcdLead() {
+			return false, err
+		}
+		if state.Header.Revision >= revision {
+			looks++
+		}
+		wait.Sleep(ctx, secondLook)
+	}
+	return true, nil
+}
+
+// withEtcdLead returns meta with the lead if it lacks that, and with the time of a restore if there has been one.
+func (c *Catalog) withEtcdLead(ctx context.Context, meta *catalogv1.Meta, revision int64) (next *catalogv1.Meta, err error) {
+	next = proto.CloneOf(meta)
+	if meta.EtcdLead != nil {
+		if fallen, err := c.leadHasFallen(ctx, meta, revision); err != nil || !fallen {
+			return next, err
+		}
+		c.logger.Warn("etcd was restored from a backup, so every copy gets its rows again")
+		if next.RestoredTs, err = c.Now(ctx); err != nil {
+			return nil, err
+		}
+	}
+	next.EtcdLead, err = c.leastLead(ctx)
+	return next, err
+}
+
+// watchForRestore takes a status that a running puller has read anyway.
+func (c *Catalog) watchForRestore(ctx context.Context, state *etcdserverpb.StatusResponse) {
+	if c.meta.EtcdLead == nil || int64(state.RaftIndex)-state.Header.Revision >= *c.meta.EtcdLead {
+		return
+	}
+	if found, err := c.get(ctx, metaKey); err != nil || len(found.Kvs) == 0 {
+		return // getCurrent reports an etcd that was wiped.
+	}
+	if meta, err := c.claim(ctx); err == nil {
+		_ = c.recheckMeta(marshal(meta)) // It ends Run with the reason.
+	}
+}
+
+// mendRestored gives each subscription from before a restore a new epoch, and its copy its rows again.
+func (c *Catalog) mendRestored(ctx context.Context) error {
+	restoredTS := c.meta.RestoredTs
+	older := slices.DeleteFunc(c.snapshot(), func(e entry) bool { return e.sub.Epoch >= restoredTS || e.sub.Lost })
+	return forEach(ctx, older, func(ctx context.Context, e entry) error {
+		err := c.importOverItself(ctx, e)
+		if err == nil || status.Code(err) == codes.Unavailable || ctx.Err() != nil {
+			return err
+		}
+		// Most often the backup is older than the store's history.
+		reason := "etcd was restored from a backup, and " + status.Convert(err).Message() + "; import a later export, or seek with a snapshot"
+		_, err = c.modify(ctx, e.sub.Name, func(sub *Subscription, head *catalogv1.Head) error {
+			if sub.Epoch < restoredTS {
+				head.Lost, head.Failure = true, reason
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+func (c *Catalog) importOverItself(ctx context.Context, e entry) error {
+	in, err := parseExported(e.export())
+	if err != nil {
+		return err
+	}
+	in.head.RestoredEpoch, in.mendsRestore = e.sub.stateEpoch(), true
+	if present, err := c.findImported(ctx, in); present != nil || in.replaces == nil {
+		return err // Another puller was first, or it has been deleted.
+	}
+	in.deleted.EverFollowed = nil // Nobody knows what it followed after the backup.
+	uncounted := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
+	return c.restore(ctx, []*imported{in}, uncounted)
+}
+
+// stateEpoch returns when s was last given its keys and parts, as far as an export can be later. Mending a restore does not count.
+func (s *Subscription) stateEpoch() uint64 {
+	if s.head.RestoredEpoch != 0 && s.head.ImportTs == s.Epoch {
+		return s.head.RestoredEpoch
+	}
+	return s.Epoch
+}

@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// newAgedWorld has an etcd whose log is well ahead of its revision. A real backup keeps its revision, which a copy of the records cannot.
+func newAgedWorld(t *testing.T) *world {
+	etcd := catalogtest.Etcd(t)
+	for range 200 {
+		must(etcd.Grant(t.Context(), 3600))
+	}
+	return newWorldOn(t, etcd)
+}
+
+// backUpEtcd returns another etcd with the catalog's records, and a Raft log of its own.
+func (w *world) backUpEtcd() *clientv3.Client {
+	etcd := catalogtest.Etcd(w.t)
+	for _, record := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
+		must(etcd.Put(w.ctx, string(record.Key), string(record.Value)))
+	}
+	return etcd
+}
+
+func TestAfterEtcdIsRestoredTheEpochRisesAndCopiesAreFilledAgain(t *testing.T) {
+	w := newAgedWorld(t)
+	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
+	w.createSink("changes", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
+	backedUp, etcd := w.settle("orders"), w.backUpEtcd()
+	w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
+	latest, export := w.settle("orders"), must(w.Export(w.ctx))
+	if restarted := w.openOn(w.etcd); restarted.Cached("orders").Epoch != latest.Epoch {
+		t.Fatal("a restart was taken for a restore")
+	}
+
+	restored := w.openOn(etcd)
+	sub, changes := restored.Cached("orders"), restored.Cached("changes")
+	if sub.Epoch <= latest.Epoch || !slices.Equal(sub.Ranges, backedUp.Ranges) || !sub.OwesRefill(restored.Progress(sub)[0]) {
+		t.Errorf("after the restore it is %+v", sub)
+	}
+	if changes.Epoch <= latest.Epoch || restored.Progress(changes).owesRows() {
+		t.Errorf("the sink that takes only changes is %+v", changes)
+	}
+	if w.openOn(etcd).Cached("orders").Epoch != sub.Epoch {
+		t.Error("the next puller has mended it again")
+	}
+	if must(restored.Import(w.ctx, must(restored.Export(w.ctx)), noCensus))[1].Epoch != sub.Epoch {
+		t.Error("its own export has replaced it")
+	}
+	if sub = must(restored.Import(w.ctx, export, noCensus))[1]; !slices.Equal(sub.Ranges, latest.Ranges) {
+		t.Errorf("after the import of a later export it follows %v", sub.Ranges)
+	}
+}
+
+func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
+	w := newAgedWorld(t)
+	w.consume("orders")
+	etcd := w.backUpEtcd()
+	w.fake.Advance(time.Hour)
+	acked := w.Progress(w.settle("orders"))[0].TS
+	export := must(w.Export(w.ctx))
+	w.fake.Collect(acked)
+
+	restored := w.openOn(etcd)
+	if sub := restored.Cached("orders"); !sub.Lost {
+		t.Fatalf("it goes on as %+v", sub)
+	}
+	if sub := must(restored.Import(w.ctx, export, noCensus))[0]; sub.Failure != "" || restored.Progress(sub)[0].TS != acked {
+		t.Errorf("after the import it is %+v", sub)
+	}
+}
+
+// The cache is ahead of etcd's records whatever etcd's revision, so none of its conditional writes could succeed again.
+func TestARunningPullerStopsWhenEtcdIsRestored(t *testing.T) {
+	w := newAgedWorld(t)
+	w.consume("orders")
+	etcd := w.backUpEtcd()
+	w.settle("orders")
+	running := w.openOn(w.etcd)
+	for revision := int64(0); revision <= running.Revision(); { // as --bump-revision does
+		revision = must(etcd.Put(w.ctx, "/other", "")).Header.Revision
+	}
+	running.etcd = etcd
+	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+	defer cancel()
+	wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
+}
