@@ -5,23 +5,34 @@ groups:
   - name: fairfeed-subscriptions
     rules:
       - alert: FairfeedPullersLag
-        expr: min without (instance) (fairfeed_resolved_lag_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 5
+        expr: min without (instance) (fairfeed_resolved_lag_seconds and ignoring (state) fairfeed_subscription_state{state=~"running|scanning"}) > 5
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: "The pullers lag on {{ $labels.subscription }}. `fairfeed subscription shards` says which shards hold it, and why."
 
       # What is not yet sent, plus what is sent and not acknowledged. The first stays small while a blocked consumer's buffers fill.
+      # A scan has no watermark, so only the second counts there.
       - alert: FairfeedConsumerLags
-        expr: min without (instance) ((fairfeed_watermark_lag_seconds - fairfeed_resolved_lag_seconds + fairfeed_consumer_delay_seconds unless fairfeed_sink_lag_seconds) and ignoring (state) fairfeed_subscription_state{state="running"}) > 30
+        expr: >
+          min without (instance) (
+            (fairfeed_watermark_lag_seconds - fairfeed_resolved_lag_seconds + fairfeed_consumer_delay_seconds or fairfeed_consumer_delay_seconds)
+            and ignoring (state) fairfeed_subscription_state{state=~"running|scanning"}
+            unless fairfeed_sink_lag_seconds unless fairfeed_scan_rolling == 0
+          ) > 30
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The consumer of {{ $labels.subscription }} is over 30 seconds behind the pullers. It is slow or blocked, or it does not acknowledge."
 
-      # By Prometheus's clock, so it fires even if the store's stands still.
+      # By Prometheus's clock, so it fires even if the store's stands still. A scan has no watermark,
+      # so there it goes by what the pullers have received.
       - alert: FairfeedWatermarkStuck
-        expr: time() - max without (instance) (fairfeed_watermark_timestamp_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 300
+        expr: >
+          time() - max without (instance) (
+            fairfeed_watermark_timestamp_seconds and ignoring (state) fairfeed_subscription_state{state=~"running|scanning"} unless fairfeed_scan_rolling == 0
+          ) > 300
+          or min without (instance) (fairfeed_resolved_lag_seconds and ignoring (state) fairfeed_subscription_state{state="scanning"}) > 300
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -35,7 +46,7 @@ groups:
           summary: "A consumer of {{ $labels.subscription }} is connected, but does not read or does not acknowledge."
 
       - alert: FairfeedNoConsumer
-        expr: min without (instance) ((fairfeed_parts - fairfeed_connected_consumers) unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}) > 0
+        expr: min without (instance) ((fairfeed_parts - fairfeed_connected_consumers) unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}) > 0 unless on (job) fairfeed_etcd_failing == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -48,15 +59,17 @@ groups:
         annotations:
           summary: "The sink of {{ $labels.subscription }} is not delivering. `fairfeed subscription describe` gives its last error."
 
+      # The position of an exact snapshot stays at its start, by design.
       - alert: FairfeedSinkLags
-        expr: min without (instance) (fairfeed_sink_lag_seconds and ignoring (state) fairfeed_subscription_state{state="running"}) > 60
+        expr: min without (instance) (fairfeed_sink_lag_seconds and ignoring (state) fairfeed_subscription_state{state=~"running|scanning"} unless fairfeed_scan_rolling == 0) > 60
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The destination of {{ $labels.subscription }} has been over a minute behind for five minutes."
 
+      # A stopped sink counts as failed too, but still has history to lose.
       - alert: FairfeedHoldExpiring
-        expr: max without (instance) (fairfeed_hold_expiry_timestamp_seconds unless ignoring (state) fairfeed_subscription_state{state="failed"}) - time() < 4 * 3600
+        expr: max without (instance) (fairfeed_hold_expiry_timestamp_seconds unless (fairfeed_hold_expiry_timestamp_seconds == 0 and ignoring (state) fairfeed_subscription_state{state="failed"})) - time() < 4 * 3600
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -76,6 +89,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+
+      - alert: FairfeedEtcdFailing
+        expr: max without (instance) (fairfeed_etcd_failing) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.puller }} can store no position, and its streams stop: etcd does not answer it, or is nearly full. `fairfeed cluster status` says which."
 
       - alert: FairfeedStatusUnknown
         expr: fairfeed_status_up == 0

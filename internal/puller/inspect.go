@@ -107,8 +107,8 @@ func (p *Puller) status() *fairfeedv1.PullerStatus {
 		}
 	}
 	status := &fairfeedv1.PullerStatus{
-		Headroom: headroom,
-		Address:  p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
+		Headroom: headroom, EtcdError: p.catalog.EtcdError(),
+		Address: p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
 		Shards: p.feed.Count(keys.Set{keys.Everything}), ResolvedTs: p.feed.Checkpoint(keys.Set{keys.Everything}), ChangesPerSecond: p.feed.ChangesPerSecond(),
 		LogMemoryBytes: uint64(log.MemoryBytes), LogDiskBytes: uint64(log.DiskBytes),
 	}

@@ -642,6 +642,8 @@ type Subscription struct {
 	// The pullers that own some of its keys and did not answer. Their shards and streams are missing from
 	// the counts. In resolved_ts and watermark_ts, their keys count as far as they are acknowledged.
 	SilentPullers []string `protobuf:"bytes,30,rep,name=silent_pullers,json=silentPullers,proto3" json:"silent_pullers,omitempty"`
+	// Set while a puller that serves it, or the one that answers, can store no position. No consumer is then called stalled.
+	EtcdError     string `protobuf:"bytes,36,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +816,13 @@ func (x *Subscription) GetSilentPullers() []string {
 		return x.SilentPullers
 	}
 	return nil
+}
+
+func (x *Subscription) GetEtcdError() string {
+	if x != nil {
+		return x.EtcdError
+	}
+	return ""
 }
 
 // One consumer's share of a subscription. A key stays in its part until the parts are divided again.
@@ -1994,7 +2003,10 @@ func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
 }
 
 type ExportSubscriptionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for one page: some of the subscriptions whose names come after this one. Begin with "", and go on with next_after.
+	// Without it the reply has them all, and is refused if that does not fit the puller's memory.
+	After         *string `protobuf:"bytes,1,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2029,6 +2041,13 @@ func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
+func (x *ExportSubscriptionsRequest) GetAfter() string {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return ""
+}
+
 type Export struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	FormatVersion uint32                  `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -2038,9 +2057,17 @@ type Export struct {
 	// the export. Otherwise each that has had a snapshot sends its rows again, unless the cluster can tell that
 	// there is no need. A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
 	// A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
-	Current       bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
+	// Set in a page that is not the last.
+	NextAfter *string `protobuf:"bytes,5,opt,name=next_after,json=nextAfter,proto3,oneof" json:"next_after,omitempty"`
+	// The cluster's scan cap, if it was set. An import restores it, unless one has been set there.
+	ScanCap *uint32 `protobuf:"varint,6,opt,name=scan_cap,json=scanCap,proto3,oneof" json:"scan_cap,omitempty"`
+	// The GC holds of the cluster that was exported. The placement server knows each as "fairfeed-" and its number.
+	Holds []uint64 `protobuf:"varint,7,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	// Set it in an import to say that the exported cluster will never run again. Its holds are then released.
+	OldClusterGone *bool `protobuf:"varint,8,opt,name=old_cluster_gone,json=oldClusterGone,proto3,oneof" json:"old_cluster_gone,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Export) Reset() {
@@ -2097,6 +2124,34 @@ func (x *Export) GetSubscriptions() []*ExportedSubscription {
 func (x *Export) GetCurrent() bool {
 	if x != nil {
 		return x.Current
+	}
+	return false
+}
+
+func (x *Export) GetNextAfter() string {
+	if x != nil && x.NextAfter != nil {
+		return *x.NextAfter
+	}
+	return ""
+}
+
+func (x *Export) GetScanCap() uint32 {
+	if x != nil && x.ScanCap != nil {
+		return *x.ScanCap
+	}
+	return 0
+}
+
+func (x *Export) GetHolds() []uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Export) GetOldClusterGone() bool {
+	if x != nil && x.OldClusterGone != nil {
+		return *x.OldClusterGone
 	}
 	return false
 }
@@ -3866,8 +3921,10 @@ type PullerStatus struct {
 	LogMemoryBytes   uint64       `protobuf:"varint,8,opt,name=log_memory_bytes,json=logMemoryBytes,proto3" json:"log_memory_bytes,omitempty"`
 	LogDiskBytes     uint64       `protobuf:"varint,9,opt,name=log_disk_bytes,json=logDiskBytes,proto3" json:"log_disk_bytes,omitempty"`
 	// Why its log cannot use the disk, if it cannot. Consumers that are behind then read from the store.
-	DiskError     string    `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	Headroom      *Headroom `protobuf:"bytes,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	DiskError string    `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	Headroom  *Headroom `protobuf:"bytes,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	// Why it can store no position, if it cannot: etcd does not answer it, or is nearly full.
+	EtcdError     string `protobuf:"bytes,12,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3977,6 +4034,13 @@ func (x *PullerStatus) GetHeadroom() *Headroom {
 		return x.Headroom
 	}
 	return nil
+}
+
+func (x *PullerStatus) GetEtcdError() string {
+	if x != nil {
+		return x.EtcdError
+	}
+	return ""
 }
 
 // How much room a puller has beside its live streams.
@@ -4387,7 +4451,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
 	"\tTIMESTAMP\x10\x02\x12\v\n" +
-	"\aROLLING\x10\x03\"\xdf\a\n" +
+	"\aROLLING\x10\x03\"\xfe\a\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -4414,7 +4478,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\rover_capacity\x18\x14 \x01(\tR\foverCapacity\x127\n" +
 	"\vpassed_keys\x18( \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12%\n" +
-	"\x0esilent_pullers\x18\x1e \x03(\tR\rsilentPullers\"^\n" +
+	"\x0esilent_pullers\x18\x1e \x03(\tR\rsilentPullers\x12\x1d\n" +
+	"\n" +
+	"etcd_error\x18$ \x01(\tR\tetcdError\"^\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -4534,14 +4600,24 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
 	"\t_if_epoch\"\x1c\n" +
-	"\x1aDeleteSubscriptionResponse\"\x1c\n" +
-	"\x1aExportSubscriptionsRequest\"\xb1\x01\n" +
+	"\x1aDeleteSubscriptionResponse\"A\n" +
+	"\x1aExportSubscriptionsRequest\x12\x19\n" +
+	"\x05after\x18\x01 \x01(\tH\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x06_after\"\xeb\x02\n" +
 	"\x06Export\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12G\n" +
 	"\rsubscriptions\x18\x03 \x03(\v2!.fairfeed.v1.ExportedSubscriptionR\rsubscriptions\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\x89\b\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\"\n" +
+	"\n" +
+	"next_after\x18\x05 \x01(\tH\x00R\tnextAfter\x88\x01\x01\x12\x1e\n" +
+	"\bscan_cap\x18\x06 \x01(\rH\x01R\ascanCap\x88\x01\x01\x12\x14\n" +
+	"\x05holds\x18\a \x03(\x04R\x05holds\x12-\n" +
+	"\x10old_cluster_gone\x18\b \x01(\bH\x02R\x0eoldClusterGone\x88\x01\x01B\r\n" +
+	"\v_next_afterB\v\n" +
+	"\t_scan_capB\x13\n" +
+	"\x11_old_cluster_gone\"\x89\b\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4706,7 +4782,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04FITS\x10\x01\x12\x10\n" +
-	"\fDOES_NOT_FIT\x10\x02\"\x97\x03\n" +
+	"\fDOES_NOT_FIT\x10\x02\"\xb6\x03\n" +
 	"\fPullerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
@@ -4721,7 +4797,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\n" +
 	" \x01(\tR\tdiskError\x121\n" +
-	"\bheadroom\x18\v \x01(\v2\x15.fairfeed.v1.HeadroomR\bheadroom\"\x85\x03\n" +
+	"\bheadroom\x18\v \x01(\v2\x15.fairfeed.v1.HeadroomR\bheadroom\x12\x1d\n" +
+	"\n" +
+	"etcd_error\x18\f \x01(\tR\tetcdError\"\x85\x03\n" +
 	"\bHeadroom\x12<\n" +
 	"\tresources\x18\x01 \x03(\v2\x1e.fairfeed.v1.Headroom.ResourceR\tresources\x12\x1f\n" +
 	"\vhot_standby\x18\n" +
@@ -4949,6 +5027,8 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	file_fairfeed_v1_fairfeed_proto_msgTypes[17].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{

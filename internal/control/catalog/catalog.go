@@ -62,6 +62,7 @@ type Catalog struct {
 	logger  *slog.Logger
 	writes  *writeQueue
 	returns returns
+	health  etcdHealth
 	etcdTLS *tls.Config
 	// meta is as it was when the catalog was opened.
 	meta *catalogv1.Meta
@@ -114,6 +115,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { c.follow(ctx) })
 	group.Go(func() { c.followQuota(ctx) })
+	group.Go(func() { c.probeEtcd(ctx) })
 	group.Go(func() { c.storeReturns(ctx) })
 	c.commitWrites(ctx)
 	group.Wait()

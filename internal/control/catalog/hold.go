@@ -19,7 +19,8 @@ import (
 // Hold returns until when the store holds the history that sub needs, if it does at the store's time now.
 func (c *Catalog) Hold(sub *Subscription, now uint64) (until time.Time, kept bool) {
 	placed, _ := c.placedHold()
-	expiry := c.holds.KeptUntil(entry{sub: sub, progress: c.Progress(sub)}.need(), placed)
+	standing := c.Standing(sub)
+	expiry := c.holds.KeptUntil(entry{sub: standing.Subscription, progress: standing.Progress}.need(), placed)
 	return tso.Time(expiry), expiry > now && sub.Failure == ""
 }
 

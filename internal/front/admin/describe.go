@@ -48,26 +48,29 @@ func (s *Service) list(ctx context.Context, subs []*catalog.Subscription) *fairf
 	if len(subs) == 0 {
 		return out
 	}
-	in := s.inspectSubscriptions(ctx, subs, 0)
-	for _, sub := range subs {
-		out.Subscriptions = append(out.Subscriptions, s.status(sub, in, 0))
+	standings, in := s.inspectSubscriptions(ctx, subs, 0)
+	for _, standing := range standings {
+		out.Subscriptions = append(out.Subscriptions, s.status(standing, in, 0))
 	}
 	return out
 }
 
 func (s *Service) describe(ctx context.Context, sub *catalog.Subscription, slowest uint32) *fairfeedv1.Subscription {
-	return withRanges(s.describeWithoutKeys(ctx, sub, slowest), sub)
+	standings, in := s.inspectSubscriptions(ctx, []*catalog.Subscription{sub}, slowest)
+	return withRanges(s.status(standings[0], in, slowest), standings[0].Subscription)
 }
 
 func (s *Service) describeWithoutKeys(ctx context.Context, sub *catalog.Subscription, slowest uint32) *fairfeedv1.Subscription {
-	return s.status(sub, s.inspectSubscriptions(ctx, []*catalog.Subscription{sub}, slowest), slowest)
+	standings, in := s.inspectSubscriptions(ctx, []*catalog.Subscription{sub}, slowest)
+	return s.status(standings[0], in, slowest)
 }
 
 // describeAccepted describes a generation that no consumer can have opened yet.
 func (s *Service) describeAccepted(ctx context.Context, sub *catalog.Subscription) *fairfeedv1.Subscription {
 	s.refreshReports(ctx, sub.Census)
 	in := &inspection{now: max(sub.StartTS, tso.FromTime(sub.StartTime)), members: s.reports.recent()}
-	return withRanges(s.status(sub, in, 0), sub)
+	standing := catalog.Standing{Subscription: sub, Progress: s.cfg.Catalog.Progress(sub)}
+	return withRanges(s.status(standing, in, 0), sub)
 }
 
 func withRanges(out *fairfeedv1.Subscription, sub *catalog.Subscription) *fairfeedv1.Subscription {

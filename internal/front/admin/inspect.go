@@ -61,14 +61,21 @@ func (s *Service) inspect(ctx context.Context, req *peerv1.InspectRequest) *insp
 	return in
 }
 
-// inspectSubscriptions asks about subs. It asks for the costs of scans only if one has a snapshot to forecast.
-func (s *Service) inspectSubscriptions(ctx context.Context, subs []*catalog.Subscription, slowest uint32) *inspection {
-	req := &peerv1.InspectRequest{Slowest: slowest}
-	for _, sub := range subs {
+// inspectSubscriptions asks about subs, and returns them as they stand once the answers are in. It asks for the costs of scans only if one has a snapshot to forecast.
+func (s *Service) inspectSubscriptions(ctx context.Context, subs []*catalog.Subscription, slowest uint32) ([]catalog.Standing, *inspection) {
+	req, standings := &peerv1.InspectRequest{Slowest: slowest}, make([]catalog.Standing, len(subs))
+	for i, sub := range subs {
+		standings[i] = s.cfg.Catalog.Standing(sub)
 		req.Subscriptions = append(req.Subscriptions, sub.Name)
-		req.ScanCosts = req.ScanCosts || len(s.cfg.Catalog.Progress(sub).Snapshot().Unscanned) > 0
+		req.ScanCosts = req.ScanCosts || len(standings[i].Progress.Snapshot().Unscanned) > 0
 	}
-	return s.inspect(ctx, req)
+	in := s.inspect(ctx, req)
+	for i, sub := range subs {
+		if latest, exists := s.cfg.Catalog.Latest(sub); exists {
+			standings[i] = latest
+		}
+	}
+	return standings, in
 }
 
 // listMembers lists the members, and any puller that is no longer one but still owns a slice, by address.

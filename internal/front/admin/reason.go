@@ -18,9 +18,12 @@ func (o *observation) runningReason() string {
 	}
 	var unacknowledged time.Duration
 	for part := range o.legs {
-		unacknowledged = max(unacknowledged, o.consumerDelay(part))
+		unacknowledged = max(unacknowledged, o.unacknowledged(part), o.consumerDelay(part))
 	}
-	// So short a delay may be the network's, or a sink's interval, so nobody is blamed for it.
+	if unacknowledged > monitor.PromisedLag && unacknowledged <= o.flushInterval {
+		return fmt.Sprintf("waiting for the sink's next flush, which comes every %s", o.flushInterval)
+	}
+	// So short a delay may be the network's, so nobody is blamed for it.
 	if unacknowledged > monitor.PromisedLag {
 		return fmt.Sprintf("waiting for an acknowledgement of the last %s that were sent", unacknowledged.Round(time.Second))
 	}
@@ -50,7 +53,10 @@ func (o *observation) consumerReason() string {
 	if len(missing) > 0 {
 		reasons = append(reasons, "waiting for a consumer to connect"+o.someParts(" to", missing))
 	}
-	if len(stalled) > 0 {
+	if uri, _ := o.sub.Sink(); uri != "" && len(stalled) > 0 {
+		reasons = append(reasons, fmt.Sprintf("waiting for its sink%s, which is %s late in making the stream durable at its destination",
+			o.someParts(" in", stalled), longest.Round(time.Second)))
+	} else if len(stalled) > 0 {
 		reasons = append(reasons, fmt.Sprintf("waiting for its consumer%s, which is connected but has left %s of the stream unacknowledged",
 			o.someParts(" of", stalled), longest.Round(time.Second)))
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,6 +25,8 @@ type Sinks interface {
 	CheckRoom(ctx context.Context, sub *catalog.Subscription) error
 	// WhyWaiting says why no process is running a part.
 	WhyWaiting(sub *catalog.Subscription, part int) string
+	// FlushInterval returns how long the sink at uri may keep rows before it acknowledges them.
+	FlushInterval(uri string) time.Duration
 	// Status has an element for each part.
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }

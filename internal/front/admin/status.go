@@ -33,6 +33,10 @@ type observation struct {
 	members  []member
 	// ackWait is how long acknowledgements may queue through no fault of their consumers.
 	ackWait time.Duration
+	// flushInterval is how long its sink, if it has one, means to keep rows before it acknowledges them.
+	flushInterval time.Duration
+	// etcdError is set while this puller, or one that serves it, can store no position. Its consumers then cannot be judged.
+	etcdError string
 	// legs is by part.
 	legs [][]*peerv1.LegReport
 	// consumerWait is how long the snapshot has waited for a consumer on any one leg, in seconds.
@@ -68,6 +72,9 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 		if owner || len(report.GetLegs()) > 0 {
 			exhausted = append(exhausted, m.exhausted())
 		}
+		if owner || len(report.GetLegs())+len(report.GetRelays()) > 0 {
+			o.etcdError = cmp.Or(o.etcdError, m.etcdError())
+		}
 		relays = append(relays, report.GetRelays()...)
 		counts := report.GetShards()
 		o.shards.Total += counts.GetTotal()
@@ -97,6 +104,13 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 	return o
 }
 
+func (m member) etcdError() string {
+	if failure := m.report.GetPuller().GetEtcdError(); failure != "" {
+		return fmt.Sprintf("%s, says puller %s", failure, m.Address)
+	}
+	return ""
+}
+
 // blameRelays corrects the legs of the streams that wait at a gateway, which take that for a slow consumer or do not notice.
 func (o *observation) blameRelays(relays []*peerv1.RelayReport) {
 	for _, relay := range relays {
@@ -110,13 +124,17 @@ func (o *observation) blameRelays(relays []*peerv1.RelayReport) {
 }
 
 // status leaves out the key ranges.
-func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint32) *fairfeedv1.Subscription {
-	o := observe(sub, s.cfg.Catalog.Progress(sub), in)
-	o.ackWait = s.cfg.Catalog.AckWait()
+func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint32) *fairfeedv1.Subscription {
+	sub := standing.Subscription
+	o := observe(sub, standing.Progress, in)
+	o.ackWait, o.etcdError = s.cfg.Catalog.AckWait(), cmp.Or(s.cfg.Catalog.EtcdError(), o.etcdError)
+	if uri, _ := sub.Sink(); uri != "" {
+		o.flushInterval = s.cfg.Sinks.FlushInterval(uri)
+	}
 	out := &fairfeedv1.Subscription{
 		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
-		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))], SilentPullers: o.silent,
+		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))], SilentPullers: o.silent, EtcdError: o.etcdError,
 	}
 	if until, kept := s.cfg.Catalog.Hold(sub, o.now); kept {
 		out.HoldExpireTime = timestamppb.New(until)
@@ -137,12 +155,14 @@ func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, sub.Failure
 	case sub.Paused:
 		out.State, out.StateReason = fairfeedv1.Subscription_PAUSED, "paused; waiting to be resumed"
+	case o.etcdError != "":
+		out.State, out.StateReason = o.activeState(out.Scan), "waiting for etcd, without which no position is stored and no stream lasts: "+o.etcdError
 	case out.Scan == nil:
-		out.State, out.StateReason = fairfeedv1.Subscription_RUNNING, o.runningReason()
+		out.State, out.StateReason = o.activeState(out.Scan), o.runningReason()
 	case o.unread():
-		out.State, out.StateReason = fairfeedv1.Subscription_PENDING, scanReason
+		out.State, out.StateReason = o.activeState(out.Scan), scanReason
 	default:
-		out.State, out.StateReason = fairfeedv1.Subscription_SCANNING, join(o.consumerReason(), scanReason)
+		out.State, out.StateReason = o.activeState(out.Scan), join(o.consumerReason(), scanReason)
 	}
 	s.addSinkStatus(out, sub)
 	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity)
@@ -154,6 +174,17 @@ func (s *Service) status(sub *catalog.Subscription, in *inspection, slowest uint
 		out.StateReason = join(out.StateReason, "no answer from "+catalog.Placement)
 	}
 	return out
+}
+
+// activeState is the state of a subscription that is neither paused nor failed.
+func (o *observation) activeState(scan *fairfeedv1.ScanStatus) fairfeedv1.Subscription_State {
+	switch {
+	case scan == nil:
+		return fairfeedv1.Subscription_RUNNING
+	case o.unread():
+		return fairfeedv1.Subscription_PENDING
+	}
+	return fairfeedv1.Subscription_SCANNING
 }
 
 func (o *observation) connected() bool {
@@ -180,14 +211,13 @@ func (o *observation) watermark() uint64 {
 // partWatermark is 0 unless all of the part's keys are past their snapshot, and have a leg or a silent puller.
 func (o *observation) partWatermark(part int) uint64 {
 	lowest, ranges := uint64(math.MaxUint64), o.sub.Parts[part].Ranges
-	var spans []keys.Range
 	for _, leg := range o.legs[part] {
 		if leg.Phase == peerv1.LegReport_SNAPSHOT {
 			return 0
 		}
-		lowest, spans = min(lowest, leg.SentTs), append(spans, keys.FromProto(leg.Span))
+		lowest = min(lowest, leg.SentTs)
 	}
-	withoutLeg, acked := keys.Set{keys.Everything}.Subtract(keys.NewSet(spans...)), o.progress[part]
+	withoutLeg, acked := o.withoutLeg(part), o.progress[part]
 	switch {
 	case !overlap(withoutLeg, ranges):
 		return lowest
@@ -197,19 +227,37 @@ func (o *observation) partWatermark(part int) uint64 {
 	return min(lowest, acked.TS)
 }
 
+// withoutLeg returns the keys for which no puller reports a leg of part.
+func (o *observation) withoutLeg(part int) keys.Set {
+	var spans []keys.Range
+	for _, leg := range o.legs[part] {
+		spans = append(spans, keys.FromProto(leg.Span))
+	}
+	return keys.Set{keys.Everything}.Subtract(keys.NewSet(spans...))
+}
+
 // consumerDelay returns how long a part's consumer has left what was sent unread or unacknowledged.
 // A stuck consumer shows in its acknowledgements first: buffers on the way take minutes of a quiet stream.
 func (o *observation) consumerDelay(part int) time.Duration {
-	legs := o.legs[part]
-	if len(legs) == 0 || o.sub.Paused {
+	if o.sub.Paused || o.etcdError != "" {
+		return 0
+	}
+	delay := max(o.unacknowledged(part)-o.flushInterval, 0)
+	for _, leg := range o.legs[part] {
+		delay = max(delay, admission.Seconds(leg.SecondsBlocked))
+	}
+	return delay
+}
+
+// unacknowledged returns how much more of its stream a part could have acknowledged.
+// That is nothing while some of its keys have no leg, however far the others have come.
+func (o *observation) unacknowledged(part int) time.Duration {
+	if len(o.legs[part]) == 0 || overlap(o.withoutLeg(part), o.sub.Parts[part].Ranges) {
 		return 0
 	}
 	delay := time.Duration(math.MaxInt64)
-	for _, leg := range legs {
+	for _, leg := range o.legs[part] {
 		delay = min(delay, tso.Sub(leg.SentTs, o.progress[part].TS)-admission.Seconds(leg.SecondsGained)-o.ackWait)
-	}
-	for _, leg := range legs {
-		delay = max(delay, admission.Seconds(leg.SecondsBlocked))
 	}
 	return max(delay, 0)
 }

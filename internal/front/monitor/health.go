@@ -43,6 +43,9 @@ func (s Subscription) Unread() bool {
 	if state := s.GetState(); state == fairfeedv1.Subscription_PAUSED || state == fairfeedv1.Subscription_FAILED || len(s.GetSilentPullers()) > 0 {
 		return false
 	}
+	if s.GetEtcdError() != "" { // No consumer can connect.
+		return false
+	}
 	for _, part := range s.GetParts() {
 		if !part.GetConnected() && Lag(s.GetNowTs(), part.GetCheckpointTs()) > unreadAfter.Seconds() {
 			return true
@@ -71,6 +74,8 @@ func (s Subscription) Late() bool {
 // Trouble names in a word or two what its state does not show, or returns "".
 func (s Subscription) Trouble() string {
 	switch {
+	case s.GetEtcdError() != "":
+		return "etcd failing"
 	case s.SinkFailing() && s.GetState() != fairfeedv1.Subscription_FAILED:
 		return "sink failing"
 	case s.Stalled():

@@ -23,6 +23,7 @@ var (
 	subscriptions = describe("subscriptions", "Subscriptions in the cluster.", "state")
 	lossFits      = describe("puller_loss_fits", "Whether live changes would fit 70% of each link and CPU after the loss of any one puller. Absent while a link's speed is not known.")
 	diskFailing   = describe("disk_failing", "1 while a puller's log cannot use its disk.", "puller")
+	etcdFailing   = describe("etcd_failing", "1 while a puller can store no position, since etcd does not answer it or is nearly full.", "puller")
 	resourceFull  = describe("over_capacity", "1 while a puller's live work alone does not fit in a resource.", "puller", "resource")
 	headroom      = describe("headroom_ratio", "The share of a resource that live work leaves free. Absent until its limit is known.", "puller", "resource")
 	unlabelled    = describe("subscriptions_unlabelled", "Subscriptions past the limit of those with series of their own.")
@@ -39,6 +40,7 @@ var (
 	holdExpiry         = describe("hold_expiry_timestamp_seconds", "When its history stops being held, unless it acknowledges. 0 once it is no longer held.", "subscription")
 	shards             = describe("shards", "The shards that it follows.", "subscription", "state")
 	scanShards         = describe("scan_shards", "The shards of its unfinished snapshot.", "subscription", "state")
+	scanRolling        = describe("scan_rolling", "1 if its unfinished snapshot is a rolling one, beside which its position should keep up.", "subscription")
 	scanDone           = describe("scan_done_ratio", "The acknowledged share of its unfinished snapshot.", "subscription")
 	scanRemaining      = describe("scan_remaining_seconds", "The estimated time until its snapshot is finished.", "subscription")
 )
@@ -128,6 +130,7 @@ func (g gauges) cluster(cluster *fairfeedv1.ClusterStatus) {
 
 func (g gauges) puller(p *fairfeedv1.PullerStatus) {
 	g.flag(diskFailing, p.GetDiskError() != "", p.GetAddress())
+	g.flag(etcdFailing, p.GetEtcdError() != "", p.GetAddress())
 	for _, resource := range p.GetHeadroom().GetResources() {
 		g.flag(resourceFull, resource.GetOverCapacity(), p.GetAddress(), resource.GetName())
 		if free, known := (Resource{resource}).Headroom(); known {
@@ -161,6 +164,7 @@ func (g gauges) subscription(s Subscription) {
 	g.set(shards, float64(s.GetShards().GetCatchingUp()), name, "catching_up")
 	g.set(shards, float64(s.GetShards().GetRetrying()), name, "retrying")
 	if scan := s.GetScan(); scan != nil {
+		g.flag(scanRolling, scan.GetRolling(), name)
 		g.set(scanShards, float64(scan.GetShardsDone()), name, "done")
 		g.set(scanShards, float64(scan.GetShardsTotal()-min(scan.GetShardsDone(), scan.GetShardsTotal())), name, "remaining")
 		if !scan.GetUnderestimated() {

@@ -44,6 +44,9 @@ func pullerTrouble(p *fairfeedv1.PullerStatus) string {
 	if failure := p.GetDiskError(); failure != "" {
 		clauses = append(clauses, "the log cannot use the disk: "+failure)
 	}
+	if failure := p.GetEtcdError(); failure != "" {
+		clauses = append(clauses, "no position can be stored, since "+failure)
+	}
 	return strings.Join(clauses, "; ")
 }
 

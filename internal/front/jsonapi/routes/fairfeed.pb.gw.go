@@ -325,6 +325,8 @@ func local_request_Fairfeed_DeleteSubscription_0(ctx context.Context, marshaler 
 	return msg, metadata, err
 }
 
+var filter_Fairfeed_ExportSubscriptions_0 = &utilities.DoubleArray{Encoding: map[string]int{}, Base: []int(nil), Check: []int(nil)}
+
 func request_Fairfeed_ExportSubscriptions_0(ctx context.Context, marshaler runtime.Marshaler, client extFairfeedv1.FairfeedClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq extFairfeedv1.ExportSubscriptionsRequest
@@ -332,6 +334,12 @@ func request_Fairfeed_ExportSubscriptions_0(ctx context.Context, marshaler runti
 	)
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Fairfeed_ExportSubscriptions_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := client.ExportSubscriptions(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
 	return msg, metadata, err
@@ -342,6 +350,12 @@ func local_request_Fairfeed_ExportSubscriptions_0(ctx context.Context, marshaler
 		protoReq extFairfeedv1.ExportSubscriptionsRequest
 		metadata runtime.ServerMetadata
 	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Fairfeed_ExportSubscriptions_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
 	msg, err := server.ExportSubscriptions(ctx, &protoReq)
 	return msg, metadata, err
 }

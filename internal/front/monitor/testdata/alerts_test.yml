@@ -143,3 +143,49 @@ tests:
           - { labels: '{alertname="FairfeedOverCapacity",puller="b"}', value: 1 }
           - { labels: '{alertname="FairfeedNoRoomForALoss"}', value: 1 }
           - { labels: '{alertname="FairfeedDiskFailing",puller="a"}', value: 1 }
+
+  - name: scans, and a sink that has stopped
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="stopped",state="failed"}', values: 1x10 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="stopped"}', values: 3600x10 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="held",state="scanning"}', values: 1x10 }
+      - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="held"}', values: 0+60x10 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="slow",state="scanning"}', values: 1x10 }
+      - { series: 'fairfeed_scan_rolling{instance="a",subscription="slow"}', values: 1x10 }
+      - { series: 'fairfeed_consumer_delay_seconds{instance="a",subscription="slow"}', values: 60x10 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="rescanned",state="scanning"}', values: 1x10 }
+      - { series: 'fairfeed_scan_rolling{instance="a",subscription="rescanned"}', values: 1x10 }
+      - { series: 'fairfeed_sink_lag_seconds{instance="a",subscription="rescanned"}', values: 0+60x10 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="exact",state="scanning"}', values: 1x10 }
+      - { series: 'fairfeed_scan_rolling{instance="a",subscription="exact"}', values: 0x10 }
+      - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="exact"}', values: 1x10 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="exact"}', values: 0x10 }
+      - { series: 'fairfeed_sink_lag_seconds{instance="a",subscription="exact"}', values: 0+60x10 }
+    promql_expr_test:
+      - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FairfeedSubscriptionFailed",subscription="stopped"}', value: 1 }
+          - { labels: '{alertname="FairfeedHoldExpiring",subscription="stopped"}', value: 1 }
+          - { labels: '{alertname="FairfeedPullersLag",subscription="held"}', value: 1 }
+          - { labels: '{alertname="FairfeedWatermarkStuck",subscription="held"}', value: 1 }
+          - { labels: '{alertname="FairfeedConsumerLags",subscription="slow"}', value: 1 }
+          - { labels: '{alertname="FairfeedSinkLags",subscription="rescanned"}', value: 1 }
+
+  - name: etcd is down, which is not the consumers' fault
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_etcd_failing{job="fairfeed",instance="a",puller="a"}', values: 0 1x9 }
+      - { series: 'fairfeed_etcd_failing{job="fairfeed",instance="b",puller="a"}', values: 0 1x9 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="s"}', values: 1x10 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="s"}', values: 1 1 0x8 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FairfeedEtcdFailing",severity="critical"}', value: 1 }

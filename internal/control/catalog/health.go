@@ -1,0 +1,41 @@
+package catalog
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const (
+	probeInterval = 2 * time.Second
+	// silentAfter allows for an election, and for one probe that a lost member swallows.
+	silentAfter = 2 * callTimeout
+)
+
+// etcdHealth is what this puller has lately seen of etcd.
+type etcdHealth struct{ silent atomic.Bool }
+
+// probeEtcd reads from etcd until ctx ends. The watch would not do: it is as quiet while etcd hangs as while nothing changes.
+func (c *Catalog) probeEtcd(ctx context.Context) {
+	for answered := time.Now(); wait.Sleep(ctx, probeInterval); {
+		if _, err := c.get(ctx, metaKey, clientv3.WithCountOnly()); err == nil {
+			answered = time.Now()
+		}
+		c.health.silent.Store(time.Since(answered) > silentAfter)
+	}
+}
+
+// EtcdError says why this puller can store no position, or returns "".
+func (c *Catalog) EtcdError() string {
+	switch {
+	case c.health.silent.Load():
+		return "etcd does not answer"
+	case c.budget.checkRoom(0) != nil:
+		return "etcd is nearly full"
+	}
+	return ""
+}

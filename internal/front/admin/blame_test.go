@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// leaveUnacknowledged makes puller a report that it has sent the first shards of a subscription so far past its position.
+func (w *world) leaveUnacknowledged(name string, count int, delay time.Duration) {
+	sent := tso.Add(w.show(name).CheckpointTs, delay)
+	w.Advance(delay)
+	leg := &peerv1.LegReport{Span: shards(0, count), Phase: peerv1.LegReport_LOG, SentTs: sent}
+	w.report("a", &peerv1.SubscriptionReport{Name: name, Legs: []*peerv1.LegReport{leg}})
+}
+
+func wantConsumerSpared(t *testing.T, sub *fairfeedv1.Subscription, reason string) {
+	t.Helper()
+	wantState(t, sub, fairfeedv1.Subscription_RUNNING, reason)
+	if (monitor.Subscription{Subscription: sub}).ConsumerInTrouble() || sub.Parts[0].ConsumerDelaySeconds > 0 || strings.Contains(sub.StateReason, "consumer") {
+		t.Errorf("the consumer is blamed: %v", sub)
+	}
+}
+
+func TestAnOutageOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
+	w.leaveUnacknowledged("orders", 10, time.Minute)
+	w.reports["b"].Puller = &fairfeedv1.PullerStatus{EtcdError: "etcd does not answer"}
+	wantState(t, w.show("orders"), fairfeedv1.Subscription_RUNNING, "waiting for its consumer") // b has none of its keys
+	w.reports["a"].Puller, w.reports["b"].Puller = w.reports["b"].Puller, nil
+	wantConsumerSpared(t, w.show("orders"), "etcd does not answer, says puller a")
+
+	w.reports["a"] = &peerv1.InspectResponse{}
+	_ = w.etcd.Close()
+	for deadline := time.Now().Add(time.Minute); w.cfg.Catalog.EtcdError() == "" && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	wantConsumerSpared(t, w.show("orders"), "etcd does not answer")
+}
+
+func TestAConsumerIsNotBlamedWhileSomeOfItsKeysAreNotSent(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders", must(w.create(snapshotOf("orders", 1000))).StartTs)
+	w.leaveUnacknowledged("orders", boundary, time.Minute)
+	wantConsumerSpared(t, w.show("orders"), "its stream to reach the pullers")
+	w.frozen = "b"
+	wantConsumerSpared(t, w.show("orders"), "no answer from puller b")
+}
+
+// patientSinks has every sink deliver, and flush every ten minutes.
+type patientSinks struct{ Sinks }
+
+func (patientSinks) FlushInterval(string) time.Duration { return 10 * time.Minute }
+
+func (patientSinks) Status(*catalog.Subscription) []*fairfeedv1.SinkStatus {
+	return []*fairfeedv1.SinkStatus{{State: fairfeedv1.SinkStatus_DELIVERING}}
+}
+
+func TestASinkIsNotStalledWithinItsFlushInterval(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.Sinks = patientSinks{}
+	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
+	must(w.cfg.Catalog.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
+	w.leaveUnacknowledged("orders", 10, 9*time.Minute)
+	wantConsumerSpared(t, w.show("orders"), "next flush, which comes every 10m")
+	w.leaveUnacknowledged("orders", 10, 13*time.Minute)
+	sub := w.show("orders")
+	wantState(t, sub, fairfeedv1.Subscription_RUNNING, "its sink, which is 3m0s late")
+	if !sub.Parts[0].Stalled {
+		t.Errorf("a sink that hangs is not stalled: %v", sub)
+	}
+}
+
+// interrupted does something once, while the pullers are being asked.
+type interrupted struct {
+	*world
+	meanwhile func()
+}
+
+func (i interrupted) Conn(addr string) grpc.ClientConnInterface {
+	i.meanwhile()
+	return i.world.Conn(addr)
+}
+
+func TestAStatusThatOverlapsAChangeOrADeleteKeepsThePosition(t *testing.T) {
+	for name, operate := range map[string]func(context.Context, *world) error{
+		"change": func(ctx context.Context, w *world) error {
+			_, err := w.cfg.Catalog.Change(ctx, catalog.Change{Name: "orders", Remove: keys.SetFromProto([]*fairfeedv1.KeyRange{shards(0, 1)}), Parts: 2, ChangesOnly: true}, w.takeCensus)
+			return err
+		},
+		"delete": func(ctx context.Context, w *world) error { return w.cfg.Catalog.Delete(ctx, "orders") },
+	} {
+		w := newWorld(t)
+		must(w.create(snapshotOf("orders", 10)))
+		acked := w.Advance(time.Hour)
+		w.consume("orders", acked)
+		w.Advance(time.Second)
+		w.cfg.Peers = interrupted{w, sync.OnceFunc(func() {
+			if err := operate(w.ctx, w); err != nil {
+				t.Error(err)
+			}
+		})}
+		if sub := w.show("orders"); sub.CheckpointTs != acked || sub.Scan != nil {
+			t.Errorf("during a %s, with %d acknowledged, the status is %v", name, acked, sub)
+		}
+	}
+}
