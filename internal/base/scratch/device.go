@@ -26,18 +26,22 @@ func (d *device) call(do func() error) error {
 	if d.hung.Load() > 0 {
 		return ErrHung
 	}
-	outcome := make(chan error, 1)
-	go func() { outcome <- do() }()
+	var err error
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		err = do()
+	}()
 	timeout := time.NewTimer(patience)
 	defer timeout.Stop()
 	select {
-	case err := <-outcome:
+	case <-returned:
 		return err
 	case <-timeout.C:
 	}
 	d.hung.Add(1)
 	go func() {
-		<-outcome
+		<-returned
 		d.hung.Add(-1)
 	}()
 	return ErrHung
