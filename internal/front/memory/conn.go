@@ -2,7 +2,6 @@ package memory
 
 import (
 	"context"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,9 @@ import (
 )
 
 const (
-	// smallBytes of a message, or of a request, are not counted: flow control bounds how many a stream has of those.
+	// smallBytes of a message are not counted: flow control bounds how many a stream has of those.
 	smallBytes = 16 << 10
-	// A read or write of under chatterBytes may be a mere ping, and is no progress.
+	// A write of under chatterBytes may be a mere ping, and is no progress.
 	chatterBytes = 1 << 10
 	// writeStep cuts a long write, so that its progress shows.
 	writeStep = 128 << 10
@@ -67,6 +66,7 @@ func (g *Guard) enrol(accepted net.Conn) *conn {
 	g.lastID++
 	c := &conn{Conn: accepted, guard: g, id: g.lastID, holders: make(map[*call]struct{})}
 	c.open, c.markClosed = context.WithCancel(context.Background())
+	c.usedAt.set()
 	g.conns[c.id] = c
 	return c
 }
@@ -79,9 +79,12 @@ type conn struct {
 	open       context.Context
 	markClosed context.CancelFunc
 
-	// movedAt is its last sizeable read or write, or when it began to hold anything. sentAt is when a send last began or ended.
+	// movedAt is its last sizeable write, or when it began to hold anything. sentAt is when a send last began or ended.
 	movedAt, sentAt moment
 	sending         atomic.Int64
+	// calls, which is under Guard.mu, counts those under way. usedAt is when the last ended.
+	calls  int
+	usedAt moment
 	// writeTime is how long its finished writes have taken.
 	writeTime atomic.Int64
 	// work is what its present JSON request has been promised.
@@ -91,8 +94,6 @@ type conn struct {
 	held int64
 	// holders is the calls whose messages have some of held.
 	holders map[*call]struct{}
-	// received is the bytes read since the last whole request, and receivedHeld what is held for them.
-	received, receivedHeld int64
 	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
 	relayed int64
 }
@@ -175,38 +176,6 @@ func (c *conn) heldByStalledStreams() (bytes int64) {
 		}
 	}
 	return bytes
-}
-
-// Read charges a request as it arrives, since neither gRPC nor HTTP need say beforehand how long it is.
-func (c *conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n < chatterBytes {
-		return n, err
-	}
-	c.movedAt.set()
-	c.mu.Lock()
-	c.received += int64(n)
-	due := c.received - c.receivedHeld - smallBytes
-	c.mu.Unlock()
-	if due <= 0 {
-		return n, err
-	}
-	taken, refusal := c.take(c.open, max(due, smallBytes), math.MaxInt64)
-	if refusal != nil {
-		return 0, net.ErrClosed
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.receivedHeld += taken
-	return n, err
-}
-
-// requestReceived gives back what Read has charged.
-func (c *conn) requestReceived() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.giveBackLocked(c.receivedHeld)
-	c.received, c.receivedHeld = 0, 0
 }
 
 func (c *conn) Write(p []byte) (written int, err error) {

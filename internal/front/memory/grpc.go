@@ -2,6 +2,8 @@ package memory
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"strconv"
 	"time"
@@ -16,52 +18,41 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 )
 
 // ServerOptions ration a gRPC server's streams. They must come before any option that looks at requests.
 func (g *Guard) ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}), grpc.ChainStreamInterceptor(g.rationStream)}
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}), grpc.ChainStreamInterceptor(g.rationStream), grpc.StaticStreamWindowSize(windowBytes),
+	}
 }
 
-func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if !info.IsClientStream { // Streams both ways carry slots and leases, without which no work ends.
-		defer g.streams.Add(-1)
-		if err := g.admitStream(stream.Context(), g.streams.Add(1)); err != nil {
-			return err
-		}
+func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
+	c, leave, err := g.newCall(stream.Context())
+	if err != nil {
+		return err
 	}
-	c := g.newCall(stream.Context())
-	defer c.end()
+	defer leave()
+	switch from := c.caller; info.FullMethod {
+	case peerv1.Slots_Borrow_FullMethodName: // Each other puller has one, and no scan ends without it.
+	case pullerv1.Leases_Hold_FullMethodName: // These are counted apart, since the streams that have been let in cannot go on without them.
+		defer g.leases.Add(-1)
+		defer from.leases.count.Add(-1)
+		surplus := from.leases.count.Add(1) - from.streams.count.Load()
+		err = g.admitStream(c.ctx, from, &from.leases, g.leases.Add(1), surplus)
+	default:
+		defer g.streams.Add(-1)
+		defer from.streams.count.Add(-1)
+		err = g.admitStream(c.ctx, from, &from.streams, g.streams.Add(1), from.streams.count.Add(1))
+	}
+	if err != nil {
+		return err
+	}
 	defer c.releaseIfReset()
 	return handle(server, rationedStream{stream, c})
-}
-
-// admitStream waits for room for the last of so many streams.
-func (g *Guard) admitStream(ctx context.Context, streams int64) error {
-	if streams <= assuredStreams {
-		return nil
-	}
-	// Only the first in line watches the heap. Thousands doing so would take the CPU from the collection that they wait for.
-	select {
-	case g.admitting <- struct{}{}:
-		defer func() { <-g.admitting }()
-	case <-time.After(requestPatience):
-		g.refusals.WithLabelValues(refusedRequest).Inc()
-		return status.Error(codes.Unavailable, "more streams wait for memory than this puller's --memory-limit allows; try again, or at another puller")
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
-	}
-	// Idle streams may not fill the heap: there must be room for the moment when all have something to send.
-	done, err := g.promise(ctx, streamBytes, min(streams*streamBytes, 2*g.transitBytes))
-	if status.Code(err) == codes.ResourceExhausted { // nothing is wrong with the call, and consumers take this code to another puller
-		return status.Error(codes.Unavailable, status.Convert(err).Message())
-	}
-	if err == nil {
-		// By then its goroutines have started, so that the next collection will count them.
-		time.AfterFunc(maxPatience, done)
-	}
-	return err
 }
 
 // Registrar returns one whose services' unary calls g rations. An interceptor
@@ -79,10 +70,23 @@ func (r registrar) RegisterService(plain *grpc.ServiceDesc, implementation any) 
 	service := *plain
 	service.Methods = slices.Clone(plain.Methods)
 	for i, method := range plain.Methods {
-		service.Methods[i].Handler = func(server any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-			c := r.guard.newCall(ctx)
-			defer c.end()
-			reply, err := method.Handler(server, ctx, func(request any) error { return c.receive(decode, request) }, intercept)
+		opensLegs := "/"+plain.ServiceName+"/"+method.MethodName == pullerv1.Puller_Open_FullMethodName
+		service.Methods[i].Handler = func(server any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+			g := r.guard
+			c, leave, err := g.newCall(ctx)
+			if err != nil {
+				return nil, err
+			}
+			defer leave()
+			done, err := g.admitCall(c.caller)
+			defer done()
+			if err == nil && opensLegs { // A consumer that has no room should hear so before it displaces another.
+				err = g.admitStream(ctx, c.caller, &c.caller.streams, g.streams.Load()+1, c.caller.streams.count.Load()+1)
+			}
+			if err != nil {
+				return nil, err
+			}
+			reply, err := method.Handler(server, ctx, c.receiveOnly, intercept)
 			if err != nil {
 				return nil, err
 			}
@@ -100,7 +104,10 @@ type rationedStream struct {
 func (s rationedStream) Context() context.Context { return s.call.ctx }
 
 func (s rationedStream) RecvMsg(request any) error {
-	return s.call.receive(s.ServerStream.RecvMsg, request)
+	if s.call.receiveErr == nil { // After a failure, the stream may be in the midst of a message.
+		s.call.receiveErr = s.call.receive(request)
+	}
+	return s.call.receiveErr
 }
 
 func (s rationedStream) SendMsg(message any) error {
@@ -121,50 +128,67 @@ type call struct {
 	// conn is the caller's, also if the JSON API relays the call.
 	conn    *conn
 	relayed bool
-	work    promises
-	waits   budget.Waits
+	caller  *caller
+	// receiveErr belongs to the goroutine that receives.
+	receiveErr error
+	work       promises
+	waits      budget.Waits
 
 	// These are under conn.mu. held is what its messages have of conn.held, and movedAt the connection's clock when they last moved.
 	held    int64
 	movedAt time.Duration
 }
 
-func (g *Guard) newCall(ctx context.Context) *call {
+func (g *Guard) newCall(ctx context.Context) (_ *call, leave func(), _ error) {
 	c := &call{guard: g}
 	c.ctx = budget.WithWaits(ctx, &c.waits)
-	caller, _ := peer.FromContext(ctx)
-	if local, direct := caller.LocalAddr.(localAddr); direct {
+	from, _ := peer.FromContext(ctx)
+	if local, direct := from.LocalAddr.(localAddr); direct {
 		c.conn = local.conn
-		return c
-	}
-	// The JSON API's value comes after any that a header has supplied.
-	if ids := metadata.ValueFromIncomingContext(ctx, connectionKey); len(ids) > 0 {
-		id, _ := strconv.ParseUint(ids[len(ids)-1], 10, 64) // No connection has the id 0.
-		g.mu.Lock()
-		c.conn, c.relayed = g.conns[id], true
-		g.mu.Unlock()
-	}
-	if c.conn != nil { // The puller finds a stream's socket by its peer, to learn whether the path to it is short.
+	} else if c.conn, c.relayed = g.relayedConn(ctx), true; c.conn == nil {
+		return nil, nil, errClosed
+	} else { // The puller finds a stream's socket by its peer, to learn whether the path to it is short.
 		c.ctx = peer.NewContext(c.ctx, &peer.Peer{Addr: c.conn.RemoteAddr()})
 	}
-	return c
+	authorization := append(metadata.ValueFromIncomingContext(ctx, "authorization"), "")[0]
+	var left func()
+	c.caller, left = g.enter(authorization, c.conn)
+	return c, func() { c.end(); left() }, nil
+}
+
+// relayedConn returns the connection for which the JSON API makes a call, unless that has closed.
+func (g *Guard) relayedConn(ctx context.Context) *conn {
+	ids := metadata.ValueFromIncomingContext(ctx, connectionKey)
+	if len(ids) == 0 {
+		return nil
+	}
+	// The JSON API's value comes after any that a header has supplied.
+	id, _ := strconv.ParseUint(ids[len(ids)-1], 10, 64) // No connection has the id 0.
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.conns[id]
 }
 
 func (c *call) end() { c.work.end() }
 
-// receive decodes a request, once there is room for it and for its answer.
-func (c *call) receive(decode func(any) error, request any) error {
-	if c.conn == nil {
-		return errClosed
+// receiveOnly is receive for a call that must have one request.
+func (c *call) receiveOnly(request any) error {
+	err := c.receive(request)
+	if errors.Is(err, io.EOF) {
+		return status.Error(codes.InvalidArgument, "the call has no request")
 	}
-	var raw undecoded
-	err := decode(&raw)
-	defer c.conn.requestReceived()
+	return err
+}
+
+// receive reads a request once there is room for it, and decodes it once there is room for that and for its answer.
+func (c *call) receive(request any) error {
+	u := upload{ctx: c.ctx, conn: c.conn, caller: c.caller, limit: min(maxRequestBytes, c.guard.MaxRequestBytes())}
+	defer u.end()
+	encoded, err := u.readMessage()
 	if err != nil {
 		return err
 	}
-	message, encoded := request.(proto.Message), raw.data.Materialize()
-	raw.data.Free()
+	message := request.(proto.Message)
 	size := Size{Elements: countElements(message.ProtoReflect().Descriptor(), encoded), Bytes: int64(len(encoded))}
 	c.end()
 	if c.relayed {
@@ -214,10 +238,7 @@ func (c *call) prepare(message any) (any, error) {
 	return m, nil
 }
 
-// undecoded stands in for a request whose size is not known yet.
-type undecoded struct{ data mem.BufferSlice }
-
-// codec is protobuf's, but for undecoded and outgoing.
+// codec is protobuf's, but for outgoing.
 type codec struct{ encoding.CodecV2 }
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
@@ -226,14 +247,4 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 		return c.CodecV2.Marshal(v)
 	}
 	return m.encode()
-}
-
-func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
-	raw, ours := v.(*undecoded)
-	if !ours {
-		return c.CodecV2.Unmarshal(data, v)
-	}
-	data.Ref()
-	raw.data = data
-	return nil
 }

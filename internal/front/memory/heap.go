@@ -54,6 +54,13 @@ func (h *heap) fullness() float64 {
 	return float64(h.measured) / float64(h.limit)
 }
 
+// unused returns what could be promised if no promise had been made.
+func (h *heap) unused() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return int64(usableShare*float64(h.limit)) - h.measured
+}
+
 func (h *heap) measureLocked() {
 	metrics.Read(h.samples)
 	h.measured = int64(h.samples[0].Value.Uint64() + h.samples[1].Value.Uint64())

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 // connectionKey tells the gRPC server which connection a call of the JSON API is for.
@@ -28,22 +29,32 @@ func Annotate(_ context.Context, r *http.Request) metadata.MD {
 func (g *Guard) ServeJSON(api http.Handler, w http.ResponseWriter, r *http.Request) error {
 	c := connOf(r)
 	defer c.writtenOut()
-	body, err := io.ReadAll(r.Body)
+	from, leave := g.enter(r.Header.Get("Authorization"), c)
+	defer leave()
+	body, err := g.readJSON(&upload{ctx: r.Context(), conn: c, caller: from, limit: g.MaxRequestBytes()}, r)
 	if err != nil {
-		c.requestReceived()
-		return fmt.Errorf("reading the request: %w", err)
+		return err
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	api.ServeHTTP(responseWriter{w, c}, r)
+	return nil
+}
+
+func (g *Guard) readJSON(u *upload, r *http.Request) ([]byte, error) {
+	defer u.end()
+	body, err := u.read(r.Body, r.ContentLength)
+	if _, isStatus := status.FromError(err); !isStatus {
+		return nil, fmt.Errorf("reading the request: %w", err)
+	} else if err != nil {
+		return nil, err
 	}
 	// Each element is an object, or else follows a comma.
 	elements := max(bytes.Count(body, []byte("{")), bytes.Count(body, []byte(","))/2)
 	done, err := g.promise(r.Context(), Size{Elements: int64(elements), Bytes: int64(len(body))}.times(jsonCost), 0)
-	c.requestReceived()
-	if err != nil {
-		return err
+	if err == nil {
+		u.conn.work.add(done)
 	}
-	c.work.add(done)
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	api.ServeHTTP(responseWriter{w, c}, r)
-	return nil
+	return body, err
 }
 
 // writtenOut ends what the JSON API was promised and charged for the lines that it has written.

@@ -1,9 +1,8 @@
 // Package memory keeps what callers can make a puller allocate within its limit.
 //
-// Two things are rationed. Bytes in transit, which are messages that a connection has yet to
-// take and requests that it has yet to finish, share a fixed budget. The work on a request, which
-// can be many times its size, is let in only while the heap has room for it. When either runs
-// short, the connections that hold memory and make no progress, or whose streams do, are closed. See journal/memory-limit.md.
+// Messages that a connection has yet to take share a fixed budget, and requests that are arriving another. Streams, and the
+// work on a request, which can be many times its size, are let in only while the heap has room for them. When memory runs
+// short, the connections that hold some and make no progress, or whose streams do, are closed. See journal/memory-limit.md.
 package memory
 
 import (
@@ -20,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -49,7 +49,9 @@ type Config struct {
 	// HeapBytes is the runtime's memory limit.
 	HeapBytes int64
 	// Copies returns how much of the puller's own data a request will be answered with.
-	Copies  func(request any) Size
+	Copies func(request any) Size
+	// Caller, if set, names the token in an Authorization header.
+	Caller  func(authorization string) string
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -62,16 +64,18 @@ type Guard struct {
 	transit      *semaphore.Weighted
 	transitBytes int64
 	// wanted is the bytes that wait for the transit budget.
-	wanted  atomic.Int64
-	streams atomic.Int64
-	// admitting is held by the stream whose turn it is to be given memory.
-	admitting chan struct{}
+	wanted atomic.Int64
+	// uploads is for requests that are arriving.
+	uploads         *budget.Bytes
+	uploadsWaiting  atomic.Int64
+	streams, leases atomic.Int64
 
 	refusals *prometheus.CounterVec
 
-	mu     sync.Mutex
-	conns  map[uint64]*conn
-	lastID uint64
+	mu      sync.Mutex
+	conns   map[uint64]*conn
+	callers map[string]*caller
+	lastID  uint64
 }
 
 // The reasons in the metric of refusals.
@@ -86,8 +90,8 @@ const (
 func New(config Config) *Guard {
 	transitBytes := max(config.HeapBytes/transitDivisor, minTransitBytes)
 	g := &Guard{
-		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{}, admitting: make(chan struct{}, 1),
-		transit: semaphore.NewWeighted(transitBytes), transitBytes: transitBytes,
+		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{}, callers: map[string]*caller{},
+		transit: semaphore.NewWeighted(transitBytes), transitBytes: transitBytes, uploads: budget.New(transitBytes),
 		refusals: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
 		}, []string{"reason"}),
@@ -103,7 +107,10 @@ func (g *Guard) MaxRequestBytes() int64 { return g.transitBytes * 7 / 8 }
 
 // Run closes stalled connections whenever memory is short, until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
-	for wait.Sleep(ctx, reviewInterval) {
+	for reviews := 1; wait.Sleep(ctx, reviewInterval); reviews++ {
+		if reviews%int(maxPatience/reviewInterval) == 0 {
+			g.closeUnused()
+		}
 		if patience, short := g.patience(); short {
 			g.closeStalled(patience)
 			g.closeStalledStreams()

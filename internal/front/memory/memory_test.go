@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
@@ -50,7 +51,12 @@ func (service) DescribeSubscription(context.Context, *fairfeedv1.DescribeSubscri
 
 // start returns a guard, and a way to open connections to the server behind it.
 func start(t *testing.T, heapBytes int64) (*Guard, func() fairfeedv1.FairfeedClient) {
-	guard := New(Config{HeapBytes: heapBytes, Logger: slog.New(slog.DiscardHandler), Copies: func(request any) Size {
+	guard, dial := startPort(t, heapBytes)
+	return guard, func() fairfeedv1.FairfeedClient { return fairfeedv1.NewFairfeedClient(dial()) }
+}
+
+func startPort(t *testing.T, heapBytes int64) (*Guard, func(...grpc.DialOption) *grpc.ClientConn) {
+	guard := New(Config{HeapBytes: heapBytes, Logger: slog.New(slog.DiscardHandler), Caller: strings.TrimSpace, Copies: func(request any) Size {
 		if describe, ok := request.(*fairfeedv1.DescribeSubscriptionRequest); ok && describe.Name == "vast" {
 			return Size{Elements: 2_000_000}
 		}
@@ -62,16 +68,18 @@ func start(t *testing.T, heapBytes int64) (*Guard, func() fairfeedv1.FairfeedCli
 	}
 	server := grpc.NewServer(guard.ServerOptions()...)
 	fairfeedv1.RegisterFairfeedServer(guard.Registrar(server), service{})
+	pullerv1.RegisterPullerServer(guard.Registrar(server), legs{})
 	go func() { _ = server.Serve(guard.Listener(listener)) }()
 	go guard.Run(t.Context())
 	t.Cleanup(server.Stop)
-	return guard, func() fairfeedv1.FairfeedClient {
-		conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+	return guard, func(options ...grpc.DialOption) *grpc.ClientConn {
+		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+		conn, err := grpc.NewClient(listener.Addr().String(), options...)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })
-		return fairfeedv1.NewFairfeedClient(conn)
+		return conn
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *call) moved(bytes int64) {
 // releaseIfReset follows a stream's handler. gRPC never frees a message that it is given just as the stream
 // is reset. Those of a stream that has not been reset are still queued, and are freed whatever happens next.
 func (c *call) releaseIfReset() {
-	if c.conn == nil || c.ctx.Err() == nil {
+	if c.ctx.Err() == nil {
 		return
 	}
 	c.conn.mu.Lock()

@@ -18,15 +18,10 @@ import (
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
 
-const (
-	// Room for a create or an import of a million ranges.
-	maxRequestBytes = 64 << 20
-	maxHeaderBytes  = 64 << 10
-)
+const maxHeaderBytes = 64 << 10
 
 var grpcOptions = []grpc.ServerOption{
 	grpc.MaxHeaderListSize(maxHeaderBytes),
-	grpc.InitialWindowSize(4 << 20),
 	grpc.InitialConnWindowSize(16 << 20),
 	// A watermark wakes every connection at once, and each then holds a write buffer.
 	grpc.WriteBufferSize(64 << 10),
@@ -39,10 +34,9 @@ var grpcOptions = []grpc.ServerOption{
 }
 
 func (s *Server) newGRPCServer(puller Puller, memoryGuard *memory.Guard) *grpc.Server {
-	requestLimit := grpc.MaxRecvMsgSize(int(min(maxRequestBytes, memoryGuard.MaxRequestBytes())))
 	cluster, _ := puller.(protocol.Cluster)
 	server := grpc.NewServer(slices.Concat(
-		memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), protocol.ServerOptions(version.Protocol, cluster), grpcOptions, []grpc.ServerOption{requestLimit},
+		memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), protocol.ServerOptions(version.Protocol, cluster), grpcOptions,
 	)...)
 	puller.Register(memoryGuard.Registrar(server))
 	reflection.Register(server)

@@ -106,7 +106,9 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 		return err
 	}
 	defer self.Close()
-	memoryGuard := memory.New(memory.Config{HeapBytes: puller.HeapBytes(), Copies: puller.Copies, Logger: s.config.Logger, Metrics: s.config.Metrics})
+	memoryGuard := memory.New(memory.Config{
+		HeapBytes: puller.HeapBytes(), Copies: puller.Copies, Caller: s.config.Guard.Caller, Logger: s.config.Logger, Metrics: s.config.Metrics,
+	})
 	httpServer, err := s.newHTTPServer(puller, memoryGuard, fairfeedv1.NewFairfeedClient(self))
 	if err != nil {
 		return err

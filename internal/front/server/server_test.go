@@ -131,7 +131,7 @@ func TestRequestSizeLimit(t *testing.T) {
 	}
 	_, err := client.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
 	check(t, err)
-	_, err = client.Ack(t.Context(), &fairfeedv1.AckRequest{Position: make([]byte, maxRequestBytes)})
+	_, err = client.Ack(t.Context(), &fairfeedv1.AckRequest{Position: make([]byte, 64<<20)})
 	wantCode(t, "a request over the limit", err, codes.ResourceExhausted)
 }
 

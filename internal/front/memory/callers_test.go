@@ -1,0 +1,111 @@
+package memory
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// legs sends each leg as many bytes as its min_page_ts says, and then keeps it open.
+type legs struct {
+	pullerv1.UnimplementedPullerServer
+}
+
+func (legs) Open(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+	return new(pullerv1.Plan), nil
+}
+
+func (legs) Read(stream pullerv1.Puller_ReadServer) error {
+	request, err := stream.Recv()
+	if err == nil {
+		err = stream.Send(&pullerv1.ReadResponse{Changes: make([]byte, request.MinPageTs)})
+	}
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	return err
+}
+
+func readLeg(ctx context.Context, client pullerv1.PullerClient, bytes uint64) (*pullerv1.ReadResponse, error) {
+	stream, err := client.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_ = stream.Send(&pullerv1.ReadRequest{MinPageTs: bytes}) // Recv has the reason for any failure
+	return stream.Recv()
+}
+
+func TestLegsAreRationedLikeOtherStreams(t *testing.T) {
+	_, dial := startPort(t, 1<<20)
+	client := pullerv1.NewPullerClient(dial())
+	for range assuredStreams {
+		if _, err := readLeg(t.Context(), client, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := readLeg(t.Context(), client, 0); status.Code(err) != codes.Unavailable {
+		t.Errorf("one leg more got: %v", err)
+	}
+	if _, err := client.Open(t.Context(), new(fairfeedv1.SubscribeRequest)); status.Code(err) != codes.Unavailable {
+		t.Errorf("one consumer more got: %v", err)
+	}
+}
+
+func TestATokenWithFewStreamsIsLetInAfterOneWithManyIsRefused(t *testing.T) {
+	guard, dial := startPort(t, 4*heapBytes)
+	client := pullerv1.NewPullerClient(dial())
+	greedy, modest := metadata.AppendToOutgoingContext(t.Context(), "authorization", "a"), metadata.AppendToOutgoingContext(t.Context(), "authorization", "b")
+	if _, err := readLeg(greedy, client, 0); err != nil {
+		t.Fatal(err)
+	}
+	guard.mu.Lock()
+	guard.streams.Add(10_000)
+	guard.callers["a"].streams.count.Add(10_000)
+	guard.callers["a"].calls.Add(10_000)
+	guard.mu.Unlock()
+	// Twice, since a pool keeps what earlier tests have left through one collection.
+	runtime.GC()
+	runtime.GC()
+	guard.heap.fullness()
+	ballast := make([]byte, guard.heap.unused()-guard.transitBytes*3/2)
+	defer runtime.KeepAlive(ballast)
+	runtime.GC()
+	guard.heap.fullness()
+
+	if _, err := readLeg(greedy, client, 0); status.Code(err) != codes.Unavailable {
+		t.Errorf("the token with many got: %v", err)
+	}
+	if _, err := readLeg(modest, client, 0); err != nil {
+		t.Errorf("the token with none got: %v", err)
+	}
+}
+
+func TestUnusedConnectionsMakeWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := New(Config{HeapBytes: heapBytes, Logger: slog.New(slog.DiscardHandler)})
+		connect := func() *conn {
+			pipe, _ := net.Pipe()
+			return guard.enrol(pipe)
+		}
+		busy := connect()
+		guard.enter("", busy)
+		for connect() != nil {
+		}
+		time.Sleep(2 * maxPatience)
+		guard.closeUnused()
+		if connect() == nil || busy.open.Err() != nil {
+			t.Errorf("there are %d connections, and the one with a call has: %v", len(guard.conns), busy.open.Err())
+		}
+	})
+}
