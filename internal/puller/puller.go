@@ -38,6 +38,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -145,7 +146,7 @@ func keepConnecting(ctx context.Context, config Config, connect func(*Puller) er
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
 		p := &Puller{config: config}
 		p.peers = peers.New(slices.Concat(config.PeerOptions, []grpc.DialOption{
-			grpc.WithContextDialer(p.sockets.Dial), peers.RelayWindow(config.MemoryLimit),
+			grpc.WithContextDialer(p.sockets.Dial), peers.RelayWindow(config.MemoryLimit), memory.RationLegs(),
 		})...)
 		err := connect(p)
 		if err == nil {

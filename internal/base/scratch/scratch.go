@@ -103,6 +103,9 @@ type Extent struct {
 	checksum uint32
 }
 
+// Size returns how many bytes a read of it gives.
+func (e Extent) Size() int { return int(e.size) }
+
 // Create makes an empty file.
 func (d *Disk) Create() (*File, error) {
 	var file *os.File

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -21,6 +22,8 @@ const blocksPerLock = 8
 type Cursor struct {
 	// AwaitTurn must wait until granted is closed, or fail. A read calls it when other cursors are using the disk.
 	AwaitTurn func(granted <-chan struct{}) error
+	// MayHold says whether a batch may grow to so many bytes. It is asked before they are copied.
+	MayHold func(bytes int) bool
 
 	log    *Log
 	ranges keys.Set
@@ -48,6 +51,8 @@ type Batch struct {
 	Resolved uint64
 	// More says that the cursor has not reached the end.
 	More bool
+	// Refused is the size that MayHold refused, or 0.
+	Refused int
 
 	buffers  [][]byte
 	borrowed []*atomic.Int32
@@ -83,6 +88,7 @@ func (l *Log) Pin(ts uint64) *Cursor {
 
 func (l *Log) seekLocked(ranges keys.Set, ts uint64) *Cursor {
 	c := &Cursor{log: l, ranges: ranges, AwaitTurn: func(granted <-chan struct{}) error { <-granted; return nil }}
+	c.MayHold = func(int) bool { return true }
 	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
 	l.mu.cursors[c] = struct{}{}
 	return c
@@ -136,6 +142,10 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, _ error) {
 		if b.lost {
 			return batch, ErrTruncated
 		}
+		if bytes, allowed := c.pickOrWeigh(b); !allowed {
+			batch.More, batch.Refused = true, bytes
+			return batch, nil
+		}
 		if b.file != nil {
 			if !hasTurn {
 				if err := c.takeTurn(); err != nil {
@@ -143,13 +153,10 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, _ error) {
 				}
 			}
 			turnBytes, hasTurn = turnBytes+b.size, true
-		}
-		if b.file == nil {
-			c.takeFromDisk()
-			b.rows.pick(c.ranges, c.take)
-		} else if err := c.readChunks(b); err != nil {
-			c.log.lose(c.next.Load(), "disk_error", err) // unless its file has just been freed
-			return batch, ErrTruncated
+			if err := c.readChunks(b); err != nil {
+				c.log.lose(c.next.Load(), "disk_error", err) // unless its file has just been freed
+				return batch, ErrTruncated
+			}
 		}
 		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
@@ -157,6 +164,27 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, _ error) {
 	}
 	batch.More = true
 	return batch, nil
+}
+
+// pickOrWeigh returns the most that the batch comes to with b. If that is allowed, and b is in memory, it takes b's runs.
+func (c *Cursor) pickOrWeigh(b *block) (bytes int, allowed bool) {
+	if b.file != nil {
+		bytes = c.runBytes + len(c.fromDisk)
+		for i := range b.chunks {
+			if c.ranges.Overlaps(b.chunkSpan(i)) {
+				bytes += b.chunks[i].extent.Size()
+			}
+		}
+		return bytes, c.MayHold(bytes)
+	}
+	c.takeFromDisk()
+	runs, runBytes := len(c.runs), c.runBytes
+	b.rows.pick(c.ranges, c.take)
+	if bytes = c.runBytes; bytes == runBytes || c.MayHold(bytes) {
+		return bytes, true
+	}
+	c.runs, c.runBytes = slices.Delete(c.runs, runs, len(c.runs)), runBytes
+	return bytes, false
 }
 
 func (c *Cursor) stampOf(b *block) uint64 {

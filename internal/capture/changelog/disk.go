@@ -58,14 +58,18 @@ func (k *chunk) sharedRows() *rows {
 }
 
 // readChunks adds the cursor's changes in b to fromDisk.
+// chunkSpan includes the next chunk's first key, which may have earlier changes in this one.
+func (b *block) chunkSpan(i int) keys.Range {
+	span := keys.Range{Start: b.chunks[i].firstKey, End: keys.Infinity}
+	if i+1 < len(b.chunks) {
+		span.End = keys.Next(b.chunks[i+1].firstKey)
+	}
+	return span
+}
+
 func (c *Cursor) readChunks(b *block) error {
 	for i := range b.chunks {
-		chunk := &b.chunks[i]
-		// The next chunk's first key may have earlier changes in this one.
-		span := keys.Range{Start: chunk.firstKey, End: keys.Infinity}
-		if i+1 < len(b.chunks) {
-			span.End = keys.Next(b.chunks[i+1].firstKey)
-		}
+		chunk, span := &b.chunks[i], b.chunkSpan(i)
 		wanted := c.ranges.Meeting(span)
 		if len(wanted) == 0 {
 			continue

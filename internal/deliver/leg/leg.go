@@ -49,6 +49,8 @@ type leg struct {
 	window *window
 	guard  *headroom.Guard
 	port   *budget.Waits
+	// claim is the memory for the batch of the log that is being sent.
+	claim budget.Claim
 
 	out struct {
 		// free has a token, which is held for a send. It goes in order of asking, so changes and pages alternate on a busy stream.
@@ -64,6 +66,7 @@ type leg struct {
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), guard: new(headroom.Guard)}
 	l.out.send, l.out.free = send, make(chan struct{}, 1)
+	l.claim = budget.NewClaim(context.Background())
 	l.unlockOut()
 	l.sub.Store(sub)
 	l.sent.Store(new(keys.ProgressOf(request.Leg)))

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -208,7 +209,11 @@ func (r *repair) sendRefill(ctx context.Context) (err error) {
 // sendStep sends the changes of a period up to end, and then that progress.
 func (r *repair) sendStep(ctx context.Context, source *refill.Refill, period *refill.Period, end uint64) error {
 	progress, previousValues, length := r.progress(), r.sub.Load().PreviousValues, tso.Sub(end, r.from())
-	err := source.Read(period, func(changes []byte, share float64) error {
+	claim := budget.NewClaim(ctx)
+	defer claim.Release()
+	reserve := func(bytes int) error { return r.awaitMemory(ctx, claim, bytes) }
+	err := source.Read(period, reserve, func(changes []byte, share float64) error {
+		defer claim.Release()
 		changes = change.Filter(changes, func(c *change.Change) bool {
 			if !previousValues {
 				c.PreviousValue = nil

@@ -170,7 +170,7 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 	if len(l.ranges) == 0 {
 		return status.Errorf(codes.InvalidArgument, "subscription %q has no keys in %s", sub.Name, keys.FromProto(request.Leg.Span))
 	}
-	l.guard, l.port = s.config.Sockets.Guard(ctx), budget.WaitsOf(ctx)
+	l.guard, l.port, l.claim = s.config.Sockets.Guard(ctx), budget.WaitsOf(ctx), budget.NewClaim(ctx)
 	defer l.guard.Close()
 	open, leave := s.enrol(sub.Name, l)
 	defer leave()

@@ -28,6 +28,7 @@ const (
 	atSendGate
 	overScanRate
 	atLogDisk
+	atPort
 	hindranceKinds
 )
 
@@ -176,6 +177,8 @@ func (l *leg) obstacle() (what string, heldBack bool) {
 		return shortage, true
 	case hindrances[overScanRate] > 0:
 		return "its scan rate limit", false
+	case hindrances[atPort] > 0:
+		return l.service.portShortage(), false
 	case hindrances[atLogDisk] > 0:
 		return "its turn to read old changes from the disk of puller " + l.service.config.Self, false
 	case job != nil:

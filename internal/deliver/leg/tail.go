@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -165,6 +166,7 @@ func (t *tail) mend(ctx context.Context) {
 func (t *tail) seek(ctx context.Context, ranges keys.Set, ts uint64) (*changelog.Cursor, error) {
 	cursor, err := t.service.config.Log.Seek(ranges, ts)
 	if err == nil {
+		cursor.MayHold = t.claim.Cover
 		cursor.AwaitTurn = func(granted <-chan struct{}) error {
 			defer t.status.hinder(atLogDisk)()
 			_, _, err := await(ctx, t.leg, granted)
@@ -182,7 +184,8 @@ func (t *tail) sendAttached(ctx context.Context) error {
 	}
 	t.cursor.SkipTo(t.watch.Skip(t.cursor.Passed()))
 	from := t.cursor.Passed()
-	batch, err := t.cursor.Read()
+	defer t.claim.Release()
+	batch, err := t.read(ctx, t.cursor, math.MaxUint64)
 	defer batch.Recycle()
 	if err := t.detachLost(ctx, t.ranges, err); err != nil || t.cursor == nil {
 		return err
@@ -205,7 +208,8 @@ func (t *tail) sendAttached(ctx context.Context) error {
 // sendRejoining sends the second cursor's next batch. The first stands still meanwhile, so the two must meet.
 func (t *tail) sendRejoining(ctx context.Context) error {
 	from, end := t.behind.Passed(), t.cursor.Passed()
-	batch, err := t.behind.ReadTo(end)
+	defer t.claim.Release()
+	batch, err := t.read(ctx, t.behind, end)
 	defer batch.Recycle()
 	if err := t.detachLost(ctx, t.rejoining, err); err != nil || t.behind == nil {
 		return err
@@ -216,6 +220,20 @@ func (t *tail) sendRejoining(ctx context.Context) error {
 		replace(&t.behind, nil)
 	}
 	return t.sendBatch(ctx, message, blocks, batch.More)
+}
+
+// read waits for memory if the cursor can get nowhere without it. All the legs of a large row wake at once, and each may copy it.
+func (t *tail) read(ctx context.Context, cursor *changelog.Cursor, end uint64) (changelog.Batch, error) {
+	for from := cursor.Passed(); ; {
+		batch, err := cursor.ReadTo(end)
+		if err != nil || batch.Refused == 0 || cursor.Passed() > from {
+			return batch, err
+		}
+		batch.Recycle()
+		if err := t.awaitMemory(ctx, t.claim, batch.Refused); err != nil {
+			return changelog.Batch{}, err
+		}
+	}
 }
 
 // detachLost detaches all the keys that were read if the log has dropped their changes, and else those with a gap.

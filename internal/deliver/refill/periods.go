@@ -155,11 +155,18 @@ func (r *Refill) After(ts uint64) *Period {
 
 // Read calls visit with one batch of a period's changes after another, and with about what share of the period each is.
 // visit may keep them. A damaged period fails the refill.
-func (r *Refill) Read(p *Period, visit func(changes []byte, share float64) error) (err error) {
+// It calls reserve with the size of what it is about to read for one visit.
+func (r *Refill) Read(p *Period, reserve func(bytes int) error, visit func(changes []byte, share float64) error) (err error) {
 	for extents := p.extents; len(extents) > 0 && err == nil; {
+		unread, count, bytes := len(extents), 0, 0
+		for ; count < unread && bytes < extentBytes; count++ {
+			bytes += extents[count].Size()
+		}
+		if err := reserve(bytes); err != nil {
+			return err
+		}
 		var changes []byte
-		unread := len(extents)
-		for ; len(extents) > 0 && len(changes) < extentBytes && err == nil; extents = extents[1:] {
+		for ; len(extents) > unread-count && err == nil; extents = extents[1:] {
 			changes, err = p.file.Read(changes, extents[0])
 		}
 		if err != nil {

@@ -112,6 +112,7 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 	g := c.guard
 	bytes = min(bytes, g.transitBytes)
 	if !g.transit.TryAcquire(bytes) {
+		defer g.grant()
 		defer g.wanted.Add(-bytes)
 		if g.wanted.Add(bytes)-bytes > queueBytes {
 			g.refusals.WithLabelValues(endedStream).Inc()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -51,8 +52,14 @@ func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.St
 	if err != nil {
 		return err
 	}
-	defer c.releaseIfReset()
-	return handle(server, rationedStream{stream, c})
+	defer c.releaseIfReset(stream.Context())
+	c.announces = info.FullMethod == pullerv1.Puller_Read_FullMethodName && len(metadata.ValueFromIncomingContext(c.ctx, announceKey)) > 0
+	c.ctx, c.cancel = context.WithCancelCause(budget.WithClaims(context.WithValue(c.ctx, callKey{}, c), c.newClaim))
+	defer c.cancel(nil)
+	if err = handle(server, rationedStream{stream, c}); errors.Is(context.Cause(c.ctx), errCrowded) {
+		return errCrowded
+	}
+	return err
 }
 
 // Registrar returns one whose services' unary calls g rations. An interceptor
@@ -118,6 +125,11 @@ func (s rationedStream) SendMsg(message any) error {
 	}
 	s.call.conn.send()
 	defer s.call.conn.sent()
+	s.call.sending.Store(true)
+	defer s.call.sending.Store(false)
+	if err := s.announce(prepared); err != nil {
+		return err
+	}
 	return s.ServerStream.SendMsg(prepared)
 }
 
@@ -133,6 +145,13 @@ type call struct {
 	receiveErr error
 	work       promises
 	waits      budget.Waits
+
+	// These are a stream's. progressedAt is when it last moved or gave up a claim, and excused counts its waits that are others' doing.
+	cancel       context.CancelCauseFunc
+	announces    bool
+	sending      atomic.Bool
+	progressedAt moment
+	excused      atomic.Int32
 
 	// These are under conn.mu. held is what its messages have of conn.held, and movedAt the connection's clock when they last moved.
 	held    int64
@@ -223,12 +242,13 @@ func (c *call) prepare(message any) (any, error) {
 	if m.size <= smallBytes {
 		return message, nil
 	}
-	charge, queueBytes := int64(m.size), c.guard.transitBytes
+	charge, queueBytes := int64(m.size), c.guard.room.limit.Load()
 	if c.relayed { // The JSON API is for light consumers, and is turned away first.
 		charge, queueBytes = charge*jsonCost.Bytes, queueBytes/2
 	}
 	c.waits.Begin()
 	defer c.waits.End()
+	defer c.excuse()()
 	held, err := c.conn.take(c.ctx, charge, queueBytes)
 	if err != nil {
 		return nil, err

@@ -65,6 +65,7 @@ type Guard struct {
 	transitBytes int64
 	// wanted is the bytes that wait for the transit budget.
 	wanted atomic.Int64
+	room   workroom
 	// uploads is for requests that are arriving.
 	uploads         *budget.Bytes
 	uploadsWaiting  atomic.Int64
@@ -96,6 +97,8 @@ func New(config Config) *Guard {
 			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
 		}, []string{"reason"}),
 	}
+	g.room.holders = make(map[*call]int64)
+	g.resizeRoom()
 	for _, reason := range []string{refusedConnection, refusedRequest, endedStream, closedStalled} {
 		g.refusals.WithLabelValues(reason)
 	}
@@ -114,14 +117,16 @@ func (g *Guard) Run(ctx context.Context) {
 		if patience, short := g.patience(); short {
 			g.closeStalled(patience)
 			g.closeStalledStreams()
+			g.endStalledHolders()
 		}
+		g.resizeRoom()
 	}
 }
 
 // patience returns how long a connection may stall, if memory is short. It falls with the
 // shortage, so that many stalled readers keep others waiting hardly longer than a few.
 func (g *Guard) patience() (_ time.Duration, short bool) {
-	share := float64(g.transitBytes) / float64(g.transitBytes+g.wanted.Load())
+	share := float64(g.transitBytes) / float64(g.transitBytes+g.wanted.Load()+g.room.asked.Load())
 	fullness := g.heap.fullness()
 	if g.streams.Load() > assuredStreams {
 		share = min(share, (1-fullness)/(1-crowdedShare))

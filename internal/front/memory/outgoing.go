@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
@@ -64,6 +65,7 @@ func (c *call) moved(bytes int64) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	c.movedAt = c.conn.clock()
+	c.progressedAt.set()
 	if bytes = c.dropLocked(bytes); c.relayed {
 		c.conn.relayed += bytes
 	} else {
@@ -73,8 +75,8 @@ func (c *call) moved(bytes int64) {
 
 // releaseIfReset follows a stream's handler. gRPC never frees a message that it is given just as the stream
 // is reset. Those of a stream that has not been reset are still queued, and are freed whatever happens next.
-func (c *call) releaseIfReset() {
-	if c.ctx.Err() == nil {
+func (c *call) releaseIfReset(stream context.Context) {
+	if stream.Err() == nil {
 		return
 	}
 	c.conn.mu.Lock()

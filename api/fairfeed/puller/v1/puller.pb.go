@@ -686,7 +686,9 @@ type ReadResponse struct {
 	// The changes are old, and should wait for the stream's other legs. Those sent ahead would fill the consumer's buffers, and move no watermark.
 	InStep bool `protobuf:"varint,12,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
 	// The least time between two rounds of probes for this leg. It grows with the puller's legs, so that their probes do not.
-	ProbeRestMs   uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
+	ProbeRestMs uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
+	// If not 0, this message only gives the size of the next, to a reader that sent the header fairfeed-announce.
+	NextBytes     uint64 `protobuf:"varint,40,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *ReadResponse) GetInStep() bool {
 func (x *ReadResponse) GetProbeRestMs() uint32 {
 	if x != nil {
 		return x.ProbeRestMs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetNextBytes() uint64 {
+	if x != nil {
+		return x.NextBytes
 	}
 	return 0
 }
@@ -970,7 +979,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
-	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xcb\x03\n" +
+	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xea\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -986,7 +995,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vestablished\x18\n" +
 	" \x01(\bR\vestablished\x12\x17\n" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
-	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMsJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\x83\x02\n" +
+	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
+	"\n" +
+	"next_bytes\x18( \x01(\x04R\tnextBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\x83\x02\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +

@@ -1,0 +1,40 @@
+package budget
+
+import "context"
+
+// Claim is memory for one message at a time, which is taken before that is copied or received. It belongs to one goroutine.
+// A call whose claims keep others waiting while it makes no progress is ended.
+type Claim interface {
+	// Cover makes it enough for a message of so many bytes, unless that would mean waiting.
+	Cover(bytes int) bool
+	// Ask gives up what it has, and waits in line for so many bytes. The channel is closed once they are covered.
+	Ask(bytes int) <-chan struct{}
+	// Release gives up what it has, or has asked for.
+	Release()
+}
+
+type claimsKey struct{}
+
+// WithClaims returns a context for which NewClaim calls newClaim.
+func WithClaims(ctx context.Context, newClaim func() Claim) context.Context {
+	return context.WithValue(ctx, claimsKey{}, newClaim)
+}
+
+// NewClaim returns an empty claim for the call that ctx belongs to. Outside a call, it covers anything.
+func NewClaim(ctx context.Context) Claim {
+	if newClaim, ok := ctx.Value(claimsKey{}).(func() Claim); ok {
+		return newClaim()
+	}
+	return unlimited{}
+}
+
+type unlimited struct{}
+
+func (unlimited) Cover(int) bool { return true }
+func (unlimited) Release()       {}
+
+func (unlimited) Ask(int) <-chan struct{} {
+	granted := make(chan struct{})
+	close(granted)
+	return granted
+}
