@@ -1,0 +1,67 @@
+package verify_test
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/lab/history/record"
+	"github.com/fairfeed/fairfeed/lab/history/verify"
+)
+
+// follow adds a generation of one stream that begins at ts, after a seek with no snapshot at 400.
+func (p *play) follow(ts uint64, events ...record.Event) *record.Generation {
+	last := p.Generations[len(p.Generations)-1]
+	began := record.Time(400 * len(p.Generations))
+	last.Superseded, last.Replaced = began, began+10
+	g := &record.Generation{
+		Subscription: "s", Keys: p.g.Keys, PreviousValues: true, EarliestTS: ts, LatestTS: ts, Number: last.Number + 1, StartTS: ts, Parts: p.g.Parts,
+		Streams: []*record.Stream{{Consumer: 1 + len(p.Generations), Via: record.Direct, Began: began + 100, Ended: began + 190, Events: events}},
+	}
+	p.Generations = append(p.Generations, g)
+	return g
+}
+
+func rollingRows(from, ts uint64, list ...record.Row) []record.Event {
+	return []record.Event{{Kind: record.Opened, TS: from, Snapshot: true}, rows(list...), {Kind: record.SnapshotFinished, TS: ts}, watermark(50)}
+}
+
+func TestASeekCarriesAnUnfinishedSnapshotOn(t *testing.T) {
+	row := record.Row{Key: "idle", TS: 46, Op: record.Snapshot, Value: "row"}
+	sought := func() *play {
+		p := newPlay()
+		p.Initial, p.Final, p.Accounts, p.Transactions = values{"idle": "row"}, values{"idle": "row"}, nil, nil
+		p.first.Events, p.first.Code = p.first.Events[:1], codes.OK
+		p.g.Streams, p.g.Acks = p.g.Streams[:1], nil
+		p.follow(45, rollingRows(45, 45, row)...)
+		return p
+	}
+	checkVariations(t, sought, []variation{
+		{"the row comes", "", func(*play) {}},
+		{"it is dropped", verify.Snapshot, func(p *play) {
+			p.Generations[1].Streams[0].Events = []record.Event{{Kind: record.Opened, TS: 45}, watermark(50)}
+		}},
+		{"it comes though the snapshot was acknowledged", verify.Snapshot, func(p *play) {
+			p.first.Events = rollingRows(10, 10, record.Row{Key: "idle", TS: 10, Op: record.Snapshot, Value: "row"})
+			p.g.Acks = []record.Ack{{Place: record.Place{Event: 3}, Began: 150, Ended: 160, Confirmed: true}}
+		}},
+	})
+}
+
+func TestAnOutdatedImportBringsEveryRow(t *testing.T) {
+	changes := func(p *play) []record.Row { return p.second.Events[1].Rows }
+	imported := func() *play {
+		p := newPlay()
+		p.follow(45, record.Event{Kind: record.Opened, TS: 45}, watermark(50)).Deleted = true
+		accounts := []record.Row{{Key: "alice", TS: 46, Op: record.Snapshot, Value: "-5"}, {Key: "bob", TS: 46, Op: record.Snapshot, Value: "5"}}
+		g := p.follow(10, rollingRows(25, 10, append(accounts, changes(p)...)...)...)
+		g.Number, g.Snapshot, g.Restores = 1, true, &record.Export{Period: record.Period{Began: 170, Ended: 180}}
+		return p
+	}
+	checkVariations(t, imported, []variation{
+		{"they come", "", func(*play) {}},
+		{"it only goes on", verify.Replica, func(p *play) {
+			p.Generations[2].Streams[0].Events = []record.Event{{Kind: record.Opened, TS: 25}, rows(changes(p)...), watermark(50)}
+		}},
+	})
+}
