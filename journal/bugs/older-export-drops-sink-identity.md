@@ -1,0 +1,11 @@
+# An earlier release's `export` dropped fields in silence
+
+**Found by** an independent model-run test of the streams.
+
+**How it showed.** The `fairfeed` of `c298870` saved an export with no `sink_identity`. After its import, 81 of 100 keys were in two partitions of a topic that had grown.
+
+**Cause.** The command writes JSON from its own schema, and so leaves out the fields that it does not know.
+
+**Fix.** Refusing earlier programs was built first, and taken out. They send nothing with that call that tells them from any other Go program, and the first to be refused was the history check. Now a caller that does not name the present protocol gets the newer fields twice, the second time packed behind `created_digest`, which every program since `c298870` keeps. An import unpacks them. Exports have format 3, and one of that format that lacks its epoch all the same is refused.
+
+**Test.** `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole`, `admin.TestOnlyAnExportForAProgramOfAnotherReleaseIsPacked`.
