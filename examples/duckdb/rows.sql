@@ -2,6 +2,7 @@
 --
 --   duckdb -c "SET VARIABLE place = 'files/stock'" -c ".read rows.sql" -c "FROM rows"
 --
+-- The view "left_out" has the keys that it lacks because their rows were refused.
 -- It follows the readers' rule of docs/sinks.md. With key-format=base64, write from_base64 for encode below.
 CREATE OR REPLACE TEMP MACRO key_bytes(key) AS if(typeof(key) = 'BLOB', key::BLOB, encode(key::VARCHAR));
 
@@ -19,7 +20,8 @@ CREATE OR REPLACE TEMP TABLE markers AS
 SELECT * REPLACE (coalesce(epoch, rank() OVER (ORDER BY epoch NULLS FIRST, generation, session, sequence)::UBIGINT) AS epoch)
 FROM read_json(getvariable('marker_paths'), maximum_object_size = getvariable('marker_bytes'), columns = {
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'UBIGINT', epoch: 'UBIGINT',
-    files: 'STRUCT(path VARCHAR)[]', clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]'});
+    files: 'STRUCT(path VARCHAR)[]', clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
+    left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]'});
 
 -- Lists are unnested in the SELECT. In a FROM, DuckDB would copy the whole list for each of its elements.
 CREATE OR REPLACE TEMP VIEW files AS
@@ -37,12 +39,20 @@ FROM query(if(getvariable('paths') IS NULL,
     $$SELECT '' AS filename, '' AS op, '' AS key, '' AS value, 0::BIGINT AS commit_ts LIMIT 0$$,
     $$FROM read_parquet(getvariable('paths'), filename = true)$$));
 
-CREATE OR REPLACE TEMP VIEW rows AS
-WITH newest AS (
-    SELECT key, op, value, {epoch: epoch, ts: commit_ts} AS version FROM changes JOIN files USING (filename)
-    QUALIFY row_number() OVER (PARTITION BY key ORDER BY epoch DESC, commit_ts DESC) = 1)
-SELECT key, value FROM newest
+-- A change that was left out counts as one with no value. A row of the same version is one that a later try did deliver.
+CREATE OR REPLACE TEMP VIEW latest AS
+WITH versions AS (
+    SELECT key_bytes(key) AS bytes, key, op, value, epoch, commit_ts FROM changes JOIN files USING (filename)
+    UNION ALL
+    SELECT from_base64(c.key), NULL, 'left out', NULL, epoch, c.commit_ts FROM (SELECT epoch, unnest(left_out) AS c FROM markers)),
+newest AS (
+    SELECT bytes, key, op, value, {epoch: epoch, ts: commit_ts} AS version FROM versions
+    QUALIFY row_number() OVER (PARTITION BY bytes ORDER BY epoch DESC, commit_ts DESC, op = 'left out') = 1)
+SELECT bytes, key, op, value FROM newest
 WHERE op != 'delete' AND NOT EXISTS (
     FROM clears WHERE clears.version > newest.version
-        AND key_bytes(key) >= start_key AND (end_key = ''::BLOB OR key_bytes(key) < end_key)
-        AND (NOT hashed OR crc32(key_bytes(key)) % parts = part));
+        AND bytes >= start_key AND (end_key = ''::BLOB OR bytes < end_key)
+        AND (NOT hashed OR crc32(bytes) % parts = part));
+
+CREATE OR REPLACE TEMP VIEW rows AS SELECT key, value FROM latest WHERE op != 'left out';
+CREATE OR REPLACE TEMP VIEW left_out AS SELECT bytes AS key FROM latest WHERE op = 'left out';

@@ -125,6 +125,14 @@ func (c sinkCatalog) Strays(s sink.Sink, part int, session uint64) (client.Keys,
 	return c.Catalog.Strays(sub, part), nil
 }
 
+func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.Scope, error) {
+	sub := c.Cached(s.Name)
+	if err := stillOwns(sub, s, part, session); err != nil {
+		return destination.Scope{}, err
+	}
+	return destination.Scope{Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows()}, nil
+}
+
 func (c sinkCatalog) Followed(ctx context.Context, s sink.Sink) (own, others keys.Set, _ error) {
 	sub, err := c.Refresh(ctx, s.Name)
 	if err != nil {

@@ -106,6 +106,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		},
 
 		Followed: func(ctx context.Context) (own, others keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
+		Scope:    func() (destination.Scope, error) { return d.host.Catalog.Scope(d.Sink, d.part, turn.Session) },
 		Disk:     d.host.Disk,
 	})
 	if err != nil {

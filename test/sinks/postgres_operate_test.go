@@ -22,6 +22,7 @@ func TestOperatingPostgres(t *testing.T) {
 		"a restored table catches up, or stops the sink": restoredTableCatchesUpOrStops,
 		"a refused row is passed":                        refusedRowLeavesNoOlderValue,
 		"the sink moves to another table":                sinkMovesToAnotherTable,
+		"a table that lacks rows has no watermark":       tableThatLacksRowsHasNoWatermark,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -157,4 +158,34 @@ func sinkMovesToAnotherTable(r *rig, db *database) {
 	r.run("subscription", "update", "roving", "--sink", db.uri("here", ""))
 	r.awaitDelivery("roving")
 	r.expect(db, "here", "roving/2=b")
+}
+
+func tableThatLacksRowsHasNoWatermark(r *rig, db *database) {
+	expectWhole := func(want bool, after string) {
+		r.Helper()
+		r.awaitDelivery("gappy")
+		if watermarks := must(db.tryRead(r.Context(), "gappy", func(record) {})); (watermarks[0] != 0) != want {
+			r.Errorf("after %s the watermark is %d", after, watermarks[0])
+		}
+	}
+	refill := func() {
+		r.run("subscription", "seek", "gappy", "--to", "now", "--snapshot=rolling", "--force")
+		expectWhole(true, "a snapshot")
+	}
+	r.put("gappy/1", "a")
+	r.create("gappy", db.uri("gappy", "value-format=text&dead-letter=file:gappy"), "--snapshot=no")
+	expectWhole(false, "a create with no snapshot")
+	r.run("subscription", "change", "gappy", "--add-prefix", "gappy-scanned/")
+	expectWhole(false, "a scan of other keys")
+	refill()
+	r.run("subscription", "change", "gappy", "--add-prefix", "gappy-unscanned/", "--changes-only")
+	expectWhole(false, "keys were added with no scan")
+	refill()
+	r.run("subscription", "seek", "gappy", "--to", "now", "--force")
+	expectWhole(false, "a seek forward")
+	refill()
+	r.put("gappy/1", "NUL \x00")
+	expectWhole(false, "a dead letter")
+	r.put("gappy/1", "b")
+	expectWhole(true, "the row was mended")
 }

@@ -2192,6 +2192,8 @@ type ExportedSubscription struct {
 	Epoch uint64 `protobuf:"varint,18,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,19,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	// Whether it has had a snapshot, but has since been asked to do without some rows or changes.
+	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
 	// Covers the keys that have left a part, where edits no longer tell of that.
 	FormerKeys []*KeyRange `protobuf:"bytes,20,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// Set if the spec's rate is no longer the one that it was created with.
@@ -2375,6 +2377,13 @@ func (x *ExportedSubscription) GetEpoch() uint64 {
 func (x *ExportedSubscription) GetHadSnapshot() bool {
 	if x != nil {
 		return x.HadSnapshot
+	}
+	return false
+}
+
+func (x *ExportedSubscription) GetSkippedRows() bool {
+	if x != nil {
+		return x.SkippedRows
 	}
 	return false
 }
@@ -4617,7 +4626,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10old_cluster_gone\x18\b \x01(\bH\x02R\x0eoldClusterGone\x88\x01\x01B\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\x89\b\n" +
+	"\x11_old_cluster_gone\"\xac\b\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4645,7 +4654,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vleft_topics\x18+ \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x14\n" +
 	"\x05epoch\x18\x12 \x01(\x04R\x05epoch\x12!\n" +
-	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x126\n" +
+	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x12!\n" +
+	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x126\n" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
 	"formerKeys\x12C\n" +
 	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12>\n" +

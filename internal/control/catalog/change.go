@@ -251,6 +251,7 @@ func (s *Subscription) partsMeeting(set keys.Set) []int {
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
 	head := e.sub.reaccept(staged, shape)
 	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
+	head.SkippedRows = e.sub.SkippedRows() || len(edit.unscannedAdds) > 0
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))
 	}

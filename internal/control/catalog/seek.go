@@ -173,6 +173,7 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 			head.Sessions[part]++
 		}
 	}
+	head.SkippedRows = s.leavesSkipped(e)
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false

@@ -114,6 +114,8 @@ type Part struct {
 	Confirm func(context.Context) error
 	// Followed asks etcd for the keys that the subscription follows, and those that other sinks deliver to the same destination.
 	Followed func(context.Context) (own, others keys.Set, err error)
+	// Scope says, from a cache, what the part now stands for. It fails if Session is no longer the owner.
+	Scope func() (Scope, error)
 	// Disk takes what outgrows a writer's memory.
 	Disk *scratch.Disk
 	// Vouch must be asked before a Ledger replaces its parts' positions. It fails
@@ -127,6 +129,14 @@ type Part struct {
 	// Identity is that of the destination so far. It is zero until a writer has opened it.
 	Identity Identity
 	Pace     *Pace
+}
+
+// Scope is the rows that a part stands for: those in both its territory and the followed keys.
+type Scope struct {
+	Territory keys.Share
+	Followed  keys.Set
+	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
+	Skipped bool
 }
 
 // Environment is what the operator has given a process for its sinks.

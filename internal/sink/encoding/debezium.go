@@ -118,6 +118,7 @@ func schemas(options Options, name string) (key, envelope schema) {
 	}
 	row := []schema{required("key", connectType[options.Keys]), optional("value", connectType[options.Values])}
 	cleared := record("", "fairfeed.Range", required("start", "bytes"), required("end", "bytes"), optional("hashed", "boolean"), required("before_ts", "string"))
+	leftOut := record("", "fairfeed.LeftOut", required("key", "bytes"), required("commit_ts", "string"))
 	return schema{Type: "struct", Name: name + ".Key", Fields: row[:1]}, schema{Type: "struct", Name: name + ".Envelope", Fields: []schema{
 		record("before", name+".Value", row...),
 		record("after", name+".Value", row...),
@@ -127,7 +128,8 @@ func schemas(options Options, name string) (key, envelope schema) {
 		record("message", "fairfeed.Notice",
 			required("subscription", "string"), required("part", "int32"), required("parts", "int32"), required("generation", "int64"),
 			required("session", "int64"), optional("epoch", "string"), optional("watermark", "string"),
-			schema{Type: "array", Field: "clear", Optional: true, Items: &cleared}),
+			schema{Type: "array", Field: "clear", Optional: true, Items: &cleared},
+			schema{Type: "array", Field: "left_out", Optional: true, Items: &leftOut}),
 		required("op", "string"),
 		optional("ts_ms", "int64"),
 	}}

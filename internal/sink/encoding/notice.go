@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -23,6 +24,20 @@ type Notice struct {
 	Clear []Range `json:"clear,omitempty"`
 	// ClearOwn is the same, for just the rows that came from this subscription.
 	ClearOwn []Range `json:"clear_own,omitempty"`
+	// LeftOut lists changes that were refused, and that the sink has gone on without.
+	LeftOut []LeftOut `json:"left_out,omitempty"`
+}
+
+// LeftOut names a change. Its key is in base64 whatever the keys' format, which it may not fit.
+type LeftOut struct {
+	Key      []byte `json:"key"`
+	CommitTS uint64 `json:"commit_ts,string"`
+}
+
+// LeavingOut returns the notice that stands in for c. It shortens a long key, for which c may have been refused.
+func (n Notice) LeavingOut(c *change.Change) Notice {
+	n.LeftOut = []LeftOut{{Key: change.NamedKey(c.Key), CommitTS: c.CommitTS}}
+	return n
 }
 
 // Range is in base64 whatever the keys' format, since a bound need not be text. An empty End is unbounded.

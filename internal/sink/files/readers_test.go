@@ -76,3 +76,16 @@ func TestDuckDBReadsPastAClearOfVeryManyRanges(t *testing.T) {
 	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(ranges...)}, 0), w.Flush(at("2")))
 	f.expectFromDuckDB("SELECT key FROM rows", "kept")
 }
+
+func TestAReaderLearnsWhichKeysWereLeftOut(t *testing.T) {
+	f, part := parquetFixture(t, "key-format=text&value-format=json"), sinktest.Part(1)
+	sinktest.PassRefused(&part)
+	w := sinktest.Open(t, f.sink, f.env, part)
+	w.Begin(1)
+	must(t, w.Write(sinktest.Changes("a=1", "b=1", "c=1", "a={", "b={", "b=2", "d={", "d")), w.Flush(at("1")))
+	const query = "SELECT key || '=' || value::VARCHAR FROM rows ORDER BY key; FROM left_out; SELECT DISTINCT typeof(value) FROM rows"
+	f.expectFromDuckDB(query, "b=2 c=1 a JSON")
+	w.Begin(2)
+	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte("a")))}, 0), w.Flush(at("2")))
+	f.expectFromDuckDB(query, "b=2 c=1 JSON")
+}

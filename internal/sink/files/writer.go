@@ -123,6 +123,7 @@ func (w *writer) write(c *change.Change) (err error) {
 	}
 	err = w.rows.write(c)
 	if misfit, refused := errors.AsType[misfitError](err); refused {
+		w.next.LeftOut = append(w.next.LeftOut, encoding.LeftOut{Key: append([]byte{}, c.Key...), CommitTS: c.CommitTS})
 		return w.part.Refuse(new(*c), misfit.error)
 	}
 	w.next.Files[len(w.next.Files)-1].Rows++

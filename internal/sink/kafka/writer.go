@@ -211,8 +211,13 @@ func (w *writer) refuse(c *change.Change, reason error) error {
 		return err
 	}
 	w.deadline.Stop()
-	defer w.deadline.Reset(w.timeout)
-	return w.part.Refuse(new(*c), reason)
+	err := w.part.Refuse(new(*c), reason)
+	w.deadline.Reset(w.timeout)
+	if err != nil || !w.watermarks {
+		return err
+	}
+	// Later watermarks would otherwise say that the copy has this change.
+	return w.addToAll(clearOp, w.notice.LeavingOut(c))
 }
 
 // add produces records in one transaction, and commits that if it is then full.
@@ -251,9 +256,13 @@ func (w *writer) produce(record *kgo.Record) error {
 func (w *writer) addWatermark() error {
 	notice := w.notice
 	notice.Watermark = w.watermark
+	return w.addToAll(watermarkOp, notice)
+}
+
+func (w *writer) addToAll(op string, notice encoding.Notice) error {
 	w.records.setTime(time.Now())
 	for partition := range w.partitionCount.Load() {
-		record, err := w.records.ofNotice(watermarkOp, notice, partition)
+		record, err := w.records.ofNotice(op, notice, partition)
 		if err == nil {
 			err = w.add(record)
 		}

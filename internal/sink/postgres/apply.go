@@ -10,6 +10,7 @@ import (
 
 // apply writes changes, which are sorted by key and each to a different one.
 func (w *writer) apply(changes []*change.Change) error {
+	w.gaps.overwrite(changes)
 	if refusal, err := w.try(changes, w.table.load); refusal == nil {
 		return err
 	}
@@ -48,6 +49,7 @@ func (w *writer) refuse(c *change.Change) error {
 	if err := w.part.Refuse(c, refusal); err != nil {
 		return err
 	}
+	w.gaps.leaveOut(append([]byte{}, c.Key...))
 	// The table must show no value that the store has replaced.
 	return w.applyByHalves([]*change.Change{{Key: c.Key, CommitTS: c.CommitTS, Op: fairfeedv1.Change_DELETE}})
 }

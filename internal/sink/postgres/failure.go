@@ -18,10 +18,13 @@ var (
 	// those the code of an index row that is too large, and its messages may be translated.
 	serverLimits = []string{"varsup.c", "multixact.c", "xact.c", "md.c", "bufmgr.c"}
 	// serverCodes are those whose messages speak of the server, the session or privileges, and never of data.
-	serverCodes = []string{"08", "25", "40", "42501", "53", "55", "57", "58"}
+	serverCodes = []string{"08", "25", "40", codeNoPrivilege, "53", "55", "57", "58"}
 )
 
-const codeSequenceExhausted = "2200H"
+const (
+	codeSequenceExhausted = "2200H"
+	codeNoPrivilege       = "42501"
+)
 
 // meanings stands in for the messages that are withheld. A code comes before its class.
 var meanings = []struct{ code, meaning string }{

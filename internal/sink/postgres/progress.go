@@ -116,7 +116,7 @@ func (p *postgres) findOrCreate(ctx context.Context, conn *pgx.Conn) (*shape, er
 	}
 	exists, err := p.table.hasProgress(ctx, conn)
 	if err == nil && !exists {
-		_, err = conn.Exec(ctx, fmt.Sprintf(createProgress, p.table.progress()))
+		_, err = conn.Exec(ctx, fmt.Sprintf(createProgress+"; "+addGapColumns, p.table.progress(), p.table.progress()))
 	}
 	return found, err
 }
@@ -188,12 +188,12 @@ func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.P
 	if err := p.table.evict(ctx, conn, part); err != nil {
 		return nil, err
 	}
-	if err := p.table.renewGuard(ctx, conn); err != nil {
+	if err := cmp.Or(p.table.renewGuard(ctx, conn), p.table.widenProgress(ctx, conn)); err != nil {
 		return nil, err
 	}
 	parts, err := p.prepare(ctx, conn, part.Source)
 	if err == nil && (len(parts) == 0 || !parts[0].sharesKeysAs(part)) {
-		err = p.table.divide(ctx, conn, part)
+		err = p.table.carryGaps(ctx, conn, func() error { return p.table.divide(ctx, conn, part) })
 	}
 	if err == nil {
 		err = p.table.noteHome(ctx, conn)

@@ -33,6 +33,7 @@ type writer struct {
 	conn          *pgx.Conn
 	inTransaction bool
 	committed     destination.Checkpoint
+	gaps          *gaps
 }
 
 // Open fences the part's former owners.
@@ -44,7 +45,9 @@ func (p *postgres) Open(ctx context.Context, env destination.Environment, part d
 	w := &writer{postgres: p, part: part, env: env, conn: conn, filling: new(chunk), sent: new(chunk)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	err = w.watch(func() (err error) {
-		w.found, err = p.claim(w.ctx, conn, part)
+		if w.found, err = p.claim(w.ctx, conn, part); err == nil {
+			w.gaps, err = p.table.loadGaps(w.ctx, conn, part)
+		}
 		return err
 	})
 	if err != nil {
@@ -110,6 +113,11 @@ func (w *writer) Begin(uint64) {}
 
 func (w *writer) Clear(cleared keys.Share, _ uint64) error {
 	return w.start(func() error {
+		scope, err := w.part.Scope()
+		if err != nil {
+			return err
+		}
+		w.gaps.clear(cleared, scope)
 		for _, r := range cleared.Bounds() {
 			if err := w.clearRange(cleared, r); err != nil {
 				return err
@@ -123,8 +131,11 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.sendChunk(); err != nil {
 		return err
 	}
-	err := w.start(func() error {
+	err := w.start(func() (err error) {
 		w.inTransaction, w.committed = false, checkpoint
+		if checkpoint.Watermark, err = w.storeGaps(checkpoint.Watermark); err != nil {
+			return err
+		}
 		return w.table.commit(w.ctx, w.conn, w.part, checkpoint)
 	})
 	if err != nil {

@@ -30,7 +30,10 @@ func Part(session uint64) destination.Part {
 		Confirm: func(context.Context) error { return nil }, Report: func(error) {},
 		Pace:     new(destination.Pace),
 		Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
-		Vouch:    func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
+		Scope: func() (destination.Scope, error) {
+			return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
+		},
+		Vouch: func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		Refuse: func(c *change.Change, reason error) error {
 			return destination.Permanentf("key %.200q at %d: %w", c.Key, c.CommitTS, reason)
 		},

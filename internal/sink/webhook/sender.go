@@ -68,5 +68,9 @@ func (s *sender) sendWithoutPrevious(rows []byte, refused error) error {
 func (s *sender) refuseFirst(rows []byte, reason error) ([]byte, error) {
 	var c change.Change
 	size := change.Next(rows, &c)
-	return rows[size:], s.part.Refuse(&c, reason)
+	if err := s.part.Refuse(&c, reason); err != nil || !s.watermarks {
+		return rows[size:], err
+	}
+	// Later watermarks would otherwise say that the copy has this change.
+	return rows[size:], s.send(emptyBatch(s.notice.LeavingOut(&c)))
 }

@@ -18,7 +18,8 @@ import (
 const readGap = 100 * time.Millisecond
 
 const (
-	progressQuery = `SELECT part, coalesce(watermark, 0), generation, division FROM %s ORDER BY part`
+	// progressQuery takes a withheld watermark too, since the check knows which rows a table was asked to skip. Earlier releases lack that column.
+	progressQuery = `SELECT part, coalesce(watermark, (to_jsonb(p)->>'partial_watermark')::bigint, 0), generation, division FROM %s AS p ORDER BY part`
 	// rowsQuery shortens a long value as record.ValueOf does, so that megabytes are not sent with every read.
 	rowsQuery = `SELECT key, commit_ts, CASE WHEN length(value) <= 32 THEN value
 		ELSE convert_to(length(value) || ' bytes ' || left(encode(sha256(value), 'hex'), 20), 'UTF8') END FROM %s`

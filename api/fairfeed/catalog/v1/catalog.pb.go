@@ -181,6 +181,8 @@ type Head struct {
 	RenewedFrom map[uint32]uint64 `protobuf:"bytes,30,rep,name=renewed_from,json=renewedFrom,proto3" json:"renewed_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	// Whether it was asked to do without some rows or changes, and has not been asked for all its rows since.
+	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
 	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -390,6 +392,13 @@ func (x *Head) GetRenewedFrom() map[uint32]uint64 {
 func (x *Head) GetHadSnapshot() bool {
 	if x != nil {
 		return x.HadSnapshot
+	}
+	return false
+}
+
+func (x *Head) GetSkippedRows() bool {
+	if x != nil {
+		return x.SkippedRows
 	}
 	return false
 }
@@ -1101,7 +1110,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"_etcd_lead\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x98\t\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbb\t\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1130,7 +1139,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
-	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12%\n" +
+	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12!\n" +
+	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x12%\n" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +

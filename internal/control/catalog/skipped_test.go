@@ -1,0 +1,44 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+)
+
+func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
+	var none admission.Census
+	for name, c := range map[string]struct {
+		step    func(*world, *Subscription) (*Subscription, error)
+		skipped bool
+	}{
+		"a seek forward": {func(w *world, s *Subscription) (*Subscription, error) { return w.Seek(w.ctx, s, 0, false, none) }, true},
+		"a seek back": {func(w *world, s *Subscription) (*Subscription, error) {
+			return w.Seek(w.ctx, s, s.StartTS, false, none)
+		}, false},
+		"a bare move": {func(w *world, s *Subscription) (*Subscription, error) {
+			return w.MoveSink(w.ctx, s, hook+"2", false, false, none)
+		}, true},
+		"a full move": {func(w *world, s *Subscription) (*Subscription, error) {
+			return w.MoveSink(w.ctx, s, hook+"2", true, true, none)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createSink("s", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
+			sub := w.settle("s")
+			w.fake.Advance(time.Second)
+			if sub = must(c.step(w, sub)); sub.SkippedRows() != c.skipped {
+				t.Errorf("SkippedRows is %t", !c.skipped)
+			}
+			if sub = must(w.Seek(w.ctx, sub, sub.StartTS, false, none)); sub.SkippedRows() != c.skipped {
+				t.Errorf("after a seek to the same time, SkippedRows is %t", !c.skipped)
+			}
+			if must(w.SeekRolling(w.ctx, sub, 0, none)).SkippedRows() {
+				t.Error("rows are skipped after a snapshot")
+			}
+		})
+	}
+}
