@@ -58,6 +58,10 @@ func TestStoredFormat(t *testing.T) {
 	old := w.openOn(etcd)
 	want := must(w.Export(w.ctx))
 	want.Subscriptions[0].Parts[1].Session = 1 // format 1 numbered sessions from there
+	if !want.Subscriptions[1].SkippedRows {
+		t.Error("the export has forgotten the seek forward")
+	}
+	want.Subscriptions[1].SkippedRows = false // nor did it record that
 	if got := must(old.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)
 	}
