@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 )
@@ -47,7 +49,9 @@ func (in *invocation) confirmFor(name, action string) error {
 		return nil
 	}
 	sub, err := in.describe(name)
-	if err != nil {
+	if status.Code(err) == codes.DataLoss {
+		return confirm(in.cmd, fmt.Sprintf("%s subscription %s, whose record is damaged?", action, name))
+	} else if err != nil {
 		return err
 	}
 	return confirm(in.cmd, fmt.Sprintf("%s subscription %s, acknowledged up to %s?", action, name, notation.Timestamp(sub.GetCheckpointTs())))

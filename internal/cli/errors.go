@@ -53,8 +53,12 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 	switch code {
 	case codes.Unavailable, codes.DeadlineExceeded:
 		servers, _ := cmd.Flags().GetStringSlice("server")
-		return fmt.Sprintf("check that `fairfeed serve` runs at %s and can reach the store; "+
+		advice := fmt.Sprintf("check that `fairfeed serve` runs at %s and can reach the store; "+
 			"name another puller with --server, and give --ca if it uses TLS", strings.Join(servers, ", "))
+		if code == codes.DeadlineExceeded {
+			advice += "; if it is only slow, give a longer --timeout"
+		}
+		return advice
 	case codes.Unauthenticated, codes.PermissionDenied:
 		return "a token that allows this, with --token-file or FAIRFEED_TOKEN"
 	case codes.Unimplemented:

@@ -13,8 +13,12 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// maxImportBytes leaves a request under the pullers' limit of 64 MiB.
-const maxImportBytes = 60 << 20
+const (
+	// maxImportBytes leaves a request under the pullers' limit of 64 MiB.
+	maxImportBytes = 60 << 20
+	// maxImportRanges is as many as one create may have. Each takes a puller far more memory than its bytes.
+	maxImportRanges = 1_000_000
+)
 
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -25,7 +29,7 @@ func newExportCommand() *cobra.Command {
 		Args:    takes(1),
 	}
 	return remote(cmd, func(in *invocation, args []string) error {
-		export, err := call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{})
+		export, err := in.exportAll()
 		if err != nil {
 			return err
 		}
@@ -42,6 +46,21 @@ func newExportCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// exportAll joins the pages of an export.
+func (in *invocation) exportAll() (*fairfeedv1.Export, error) {
+	var earlier []*fairfeedv1.ExportedSubscription
+	for after := new(""); ; {
+		export, err := call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{After: after})
+		if err != nil {
+			return nil, err
+		}
+		export.Subscriptions = append(earlier, export.Subscriptions...)
+		if earlier, after = export.Subscriptions, export.NextAfter; after == nil {
+			return export, nil
+		}
+	}
 }
 
 // writeNewFile never replaces a file, which may be the only backup, and leaves no partial one.
@@ -71,8 +90,9 @@ That is left out with --current, or if a delete within the last day shows that t
 		Args:    takes(0, "the FILE to import"),
 	}
 	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought or given another sink after the export, so only Kafka and webhook sinks need a new snapshot")
+	gone := cmd.Flags().Bool("old-cluster-gone", false, "the cluster that was exported will never run again, as after a move to --etcd or the loss of etcd, so release its GC hold")
 	return remote(cmd, func(in *invocation, args []string) error {
-		text, err := readText(cmd, args[0])
+		text, err := readAtMost(cmd, args[0], maxExportBytes)
 		if err != nil {
 			return err
 		}
@@ -80,7 +100,7 @@ That is left out with --current, or if a delete within the last day shows that t
 		if err := protojson.Unmarshal(text, export); err != nil {
 			return fmt.Errorf("%s is not an export that this version can read: %w", args[0], err)
 		}
-		export.Current = *current
+		export.Current, export.OldClusterGone = *current, gone
 		list := &fairfeedv1.ListSubscriptionsResponse{}
 		for _, request := range splitExport(export, maxImportBytes) {
 			restored, err := call(in, in.api.ImportSubscriptions, request)
@@ -100,14 +120,17 @@ func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
 	empty := func() *fairfeedv1.Export {
 		return &fairfeedv1.Export{FormatVersion: export.GetFormatVersion(), ClusterId: export.GetClusterId(), Current: export.GetCurrent()}
 	}
-	exports, used := []*fairfeedv1.Export{empty()}, 0
+	exports, used, ranges := []*fairfeedv1.Export{empty()}, 0, 0
 	for _, sub := range export.GetSubscriptions() {
-		size := proto.Size(sub)
-		if used > 0 && used+size > maxBytes {
-			exports, used = append(exports, empty()), 0
+		size, count := proto.Size(sub), len(sub.GetSpec().GetRanges())
+		if used > 0 && (used+size > maxBytes || ranges+count > maxImportRanges) {
+			exports, used, ranges = append(exports, empty()), 0, 0
 		}
 		last := exports[len(exports)-1]
-		last.Subscriptions, used = append(last.Subscriptions, sub), used+size
+		last.Subscriptions, used, ranges = append(last.Subscriptions, sub), used+size, ranges+count
 	}
+	// The old hold must stand until every subscription is restored.
+	last := exports[len(exports)-1]
+	last.ScanCap, last.Holds, last.OldClusterGone = export.ScanCap, export.Holds, export.OldClusterGone
 	return exports
 }

@@ -10,13 +10,21 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/textfile"
 )
 
-const defaultServer = "127.0.0.1:7480"
+const (
+	defaultServer = "127.0.0.1:7480"
+
+	// requestBytesPerSecond is a slow pace for a request, which in an import is about a hundred subscriptions a second.
+	requestBytesPerSecond = 16 << 10
+	// storedKeysPatience is for a short request that may have a million stored ranges counted, stored again or sent.
+	storedKeysPatience = 2 * time.Minute
+)
 
 // invocation is one run of a command that talks to a cluster.
 type invocation struct {
@@ -41,7 +49,7 @@ func remote(cmd *cobra.Command, run func(in *invocation, args []string) error) *
 	flags.StringVar(&in.key, "key", "", "PEM `FILE` of that certificate's key")
 	flags.StringVar(&in.token, "token", "", "bearer `TOKEN`; other users can see arguments, so prefer --token-file")
 	flags.StringVar(&in.tokenFile, "token-file", "", "`FILE` that holds the bearer token; overrides --token")
-	flags.DurationVar(&in.timeout, "timeout", 15*time.Second, "how long to wait for each answer")
+	flags.DurationVar(&in.timeout, "timeout", 15*time.Second, "how long to wait for each answer; if not given, longer for large work")
 	flags.BoolVar(&in.json, "json", false, "print JSON")
 
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -125,9 +133,22 @@ func loadKeyPair(certPath, keyPath string) (tls.Certificate, error) {
 	return tls.X509KeyPair(cert, key)
 }
 
-// call makes one API call, within --timeout.
-func call[Request, Reply, Option any](in *invocation, method func(context.Context, Request, ...Option) (Reply, error), request Request) (Reply, error) {
-	ctx, cancel := context.WithTimeout(in.cmd.Context(), in.timeout)
+// patience returns --timeout if that was given. The default grows with the work that request asks for.
+func (in *invocation) patience(request proto.Message) time.Duration {
+	if in.cmd.Flags().Changed("timeout") {
+		return in.timeout
+	}
+	patience := in.timeout + time.Duration(proto.Size(request)/requestBytesPerSecond)*time.Second
+	switch request.(type) {
+	case *fairfeedv1.ExportSubscriptionsRequest, *fairfeedv1.Export, *fairfeedv1.SeekSubscriptionRequest, *fairfeedv1.ChangeSubscriptionRequest:
+		patience += storedKeysPatience
+	}
+	return patience
+}
+
+// call makes one API call, within its patience.
+func call[Request proto.Message, Reply, Option any](in *invocation, method func(context.Context, Request, ...Option) (Reply, error), request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(in.cmd.Context(), in.patience(request))
 	defer cancel()
 	return method(ctx, request)
 }

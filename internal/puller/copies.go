@@ -26,7 +26,8 @@ func (p *Puller) Copies(request any) (size memory.Size) {
 	case *fairfeedv1.ListSubscriptionsRequest:
 		add(0, p.catalog.All()...)
 	case *fairfeedv1.ExportSubscriptionsRequest:
-		add(1, p.catalog.All()...)
+		page, _ := p.catalog.Page(r.After)
+		add(1, page...)
 	case *fairfeedv1.SubscribeRequest:
 		add(2, p.catalog.Cached(r.Name)) // in the plan, and in its legs
 	case *fairfeedv1.DescribeSubscriptionRequest:

@@ -8,4 +8,6 @@
 
 **Fix.** What is stored leaves out the gaps that only other parts' spans make, and they are put back on reading. An earlier puller reads such a position rightly, since it takes only the part's own keys from it.
 
-**Test.** `catalog.TestAPositionIsSmallHoweverManySpansItsPartHas`.
+A change also leaves the division alone if its spans would pass 256 KiB, since they go into exports too, and could make one too large to import. Such keys go to the parts whose spans they lie in.
+
+**Test.** `TestKeysAddedAmongOthersCanBeExportedAndImported`, and `catalog.TestAPositionIsSmallHoweverManySpansItsPartHas`.

@@ -33,6 +33,8 @@ type acceptance struct {
 	prepare func(now uint64) error
 	// upload is the revision of the marker by which the hold and the chunks are swept, unless a is published.
 	upload int64
+	// sharedHold, if set, stands in for a hold of its own.
+	sharedHold *sharedHold
 	// also is written with it.
 	also []clientv3.Op
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
@@ -119,6 +121,9 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	acceptTS := a.head.AcceptTs
 	ops := append(slices.Concat(putHeadOps(a.name, a.head), a.also), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
+	if hold := a.sharedHold; hold != nil {
+		when = append(when, revisionIs(uploadKey(hold.head.AcceptTs), hold.upload))
+	}
 	if previous == nil {
 		when = append(when, revisionIs(headKey(a.name), 0), revisionIs(tombstoneKey(a.name), a.tombstone))
 	} else {

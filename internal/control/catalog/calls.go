@@ -73,10 +73,6 @@ func notFound(name string) error {
 	return status.Errorf(codes.NotFound, "no subscription is named %q", name)
 }
 
-func damaged(key string) error {
-	return status.Errorf(codes.DataLoss, "the catalog's record %q in etcd is damaged", key)
-}
-
 // about says which subscription err concerns, and keeps its code.
 func about(name string, err error) error {
 	if err == nil {

@@ -17,6 +17,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
+// maxDivisionBytes bounds the spans that added keys bring, which an export must have room for beside the keys.
+const maxDivisionBytes = 256 << 10
+
 // Change is a valid request to change a subscription in place.
 type Change struct {
 	Name                string
@@ -194,7 +197,15 @@ func (change Change) divide(ctx context.Context, e entry, ranges, added keys.Set
 		return old.division, nil
 	}
 	division, err := divide(fresh, len(old.division))
-	return old.division.Overlay(division, old.ranges.Union(cleared).Union(fresh).Outline(fresh)), err
+	if err != nil {
+		return nil, err
+	}
+	spread := old.division.Overlay(division, old.ranges.Union(cleared).Union(fresh).Outline(fresh))
+	// Keys that lie among the old ones would each get a span. So many are spread well enough by the spans that there are.
+	if keyBytes(slices.Concat(spread...)) > maxDivisionBytes {
+		return old.division, nil
+	}
+	return spread, nil
 }
 
 // carryPositions returns the positions of next's parts. Under a new

@@ -162,8 +162,7 @@ func (c *Catalog) decode(ctx context.Context, kv *mvccpb.KeyValue) (update, erro
 		u.settings = &catalogv1.Settings{}
 		err = proto.Unmarshal(kv.Value, u.settings)
 	case key == holdKey:
-		u.hold = &catalogv1.Hold{}
-		err = proto.Unmarshal(kv.Value, u.hold)
+		u.hold = decodeHold(kv.Value)
 	case leaf == "head":
 		u.sub, err = c.decodeHead(ctx, name, kv)
 		return u, err

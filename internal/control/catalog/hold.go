@@ -33,25 +33,31 @@ func (c *Catalog) CollectorLifetime() time.Duration {
 func (c *Catalog) LongestHold() time.Duration { return c.holds.Longest(holdLedger{c}.Placed()) }
 
 // placeHold places an acceptance's provisional hold, and checks that it came in time: the store does not say so itself.
-// The hold lasts as long as the reply will promise, since no keeper may run after it. So it is marked for sweeping first.
 func (c *Catalog) placeHold(ctx context.Context, a *acceptance, ts uint64) error {
-	marked, err := c.commit(ctx, nil, clientv3.OpPut(uploadKey(a.head.AcceptTs), ""))
-	if err != nil {
-		return err
-	}
-	a.upload = marked.Header.Revision
-	lowest, err := c.holds.Place(ctx, a.head.AcceptTs, ts, c.holds.TTL())
-	if err != nil {
-		return err
-	}
-	safepoint, err := c.safepoint(ctx)
-	if err != nil {
-		return err
-	}
-	if oldest := max(lowest, safepoint); ts < oldest {
+	oldest, err := c.markAndHold(ctx, a, ts)
+	if err == nil && ts < oldest {
 		return status.Error(codes.OutOfRange, historyGone(ts, oldest))
 	}
-	return nil
+	return err
+}
+
+// markAndHold returns the oldest usable timestamp. The hold lasts as long as the reply
+// will promise, since no keeper may run after it. So it is marked for sweeping first.
+func (c *Catalog) markAndHold(ctx context.Context, a *acceptance, ts uint64) (oldest uint64, _ error) {
+	marked, err := c.commit(ctx, nil, clientv3.OpPut(uploadKey(a.head.AcceptTs), ""))
+	if err != nil {
+		return 0, err
+	}
+	a.upload = marked.Header.Revision
+	if a.sharedHold != nil {
+		return a.sharedHold.oldest, nil
+	}
+	lowest, err := c.holds.Place(ctx, a.head.AcceptTs, ts, c.holds.TTL())
+	if err != nil {
+		return 0, err
+	}
+	safepoint, err := c.safepoint(ctx)
+	return max(lowest, safepoint), err
 }
 
 // tryRelease releases a hold that will be swept anyway.
@@ -99,7 +105,11 @@ func (l holdLedger) Placed() *catalogv1.Hold {
 func (l holdLedger) Record(ctx context.Context, previous, next *catalogv1.Hold, now uint64) (bool, error) {
 	unchanged := clientv3.Compare(clientv3.Value(holdKey), "=", string(marshal(previous)))
 	if previous.TermTs == 0 {
-		unchanged = revisionIs(holdKey, 0)
+		cached, revision := l.catalog.placedHold() // There is no record, or a damaged one.
+		if cached.TermTs != 0 {
+			return false, nil
+		}
+		unchanged = revisionIs(holdKey, revision)
 	}
 	ops := []clientv3.Op{putOp(holdKey, next)}
 	for _, term := range previous.EarlierTerms {

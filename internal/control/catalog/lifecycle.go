@@ -90,6 +90,12 @@ func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*S
 func (c *Catalog) Delete(ctx context.Context, name string) error {
 	for {
 		e, err := c.refreshEntry(ctx, name)
+		if status.Code(err) == codes.DataLoss {
+			if deleted, err := c.deleteDamaged(ctx, name); deleted || err != nil {
+				return err
+			}
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -105,7 +111,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		tombstone, err := c.tombstoneOp(ctx, e)
+		tombstone, err := c.tombstoneOp(ctx, name, e.tombstone())
 		if err != nil {
 			return err
 		}

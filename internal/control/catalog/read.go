@@ -120,10 +120,12 @@ func (c *Catalog) sync(ctx context.Context, onDamage func(error) error) error {
 // decodeOrSkip is decode for bulk reads, where one record must not stop the rest.
 func (c *Catalog) decodeOrSkip(ctx context.Context, kv *mvccpb.KeyValue, onDamage func(error) error) (update, error) {
 	u, err := c.decode(ctx, kv)
-	switch {
-	case errors.Is(err, errShapeGone): // A later revision replaces this head.
-		return u, nil
-	case status.Code(err) == codes.DataLoss:
+	if errors.Is(err, errShapeGone) { // A later revision replaces this head, or else it is damaged.
+		if _, err = c.Refresh(ctx, u.name); status.Code(err) == codes.NotFound {
+			err = nil
+		}
+	}
+	if status.Code(err) == codes.DataLoss {
 		return u, onDamage(err)
 	}
 	return u, err

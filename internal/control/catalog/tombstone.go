@@ -45,14 +45,14 @@ func (e entry) tombstone() *catalogv1.Tombstone {
 	return tombstone
 }
 
-func (c *Catalog) tombstoneOp(ctx context.Context, e entry) (clientv3.Op, error) {
+func (c *Catalog) tombstoneOp(ctx context.Context, name string, tombstone *catalogv1.Tombstone) (clientv3.Op, error) {
 	lease, err := call(ctx, "etcd", func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
 		return c.etcd.Grant(ctx, int64(tombstoneTTL.Seconds()))
 	})
 	if err != nil {
 		return clientv3.Op{}, err
 	}
-	return clientv3.OpPut(tombstoneKey(e.sub.Name), string(marshal(e.tombstone())), clientv3.WithLease(lease.ID)), nil
+	return clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease.ID)), nil
 }
 
 func leftKey(kind, name string) string {
@@ -126,7 +126,7 @@ func (c *Catalog) readTombstone(ctx context.Context, a *acceptance) (*catalogv1.
 	}
 	a.tombstone, a.head.HasPredecessor = resp.Kvs[0].ModRevision, true
 	if proto.Unmarshal(resp.Kvs[0].Value, tombstone) != nil {
-		return nil, damaged(tombstoneKey(a.name))
+		return unknownPredecessor(), nil
 	}
 	return tombstone, nil
 }

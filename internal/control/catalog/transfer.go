@@ -26,21 +26,6 @@ func SortByName(subs []*Subscription) []*Subscription {
 	return subs
 }
 
-// Export returns every subscription, with every position acknowledged before the call.
-func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {
-	// A backup that lacks a subscription, or has an old state of it, must not pass for whole.
-	if err := c.sync(ctx, func(damage error) error { return damage }); err != nil {
-		return nil, err
-	}
-	export := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: c.store.ClusterID()}
-	for _, listed := range SortByName(c.All()) {
-		if e := c.entry(listed.Name); e.sub != nil {
-			export.Subscriptions = append(export.Subscriptions, e.export())
-		}
-	}
-	return export, nil
-}
-
 // export lists the ranges once, in the spec, or a large subscription could not be imported.
 func (e entry) export() *fairfeedv1.ExportedSubscription {
 	sub := e.sub
@@ -123,6 +108,9 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		})
 		return nil, err
 	}
+	if err := c.importClusterState(ctx, export); err != nil {
+		return nil, err
+	}
 	subs := make([]*Subscription, len(all))
 	for i, in := range all {
 		subs[i] = in.result
@@ -130,7 +118,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 	return subs, nil
 }
 
-// restore publishes nothing until every hold is in place.
+// restore publishes nothing until the history of all is held.
 func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
 	added, size := len(missing), 0
 	for _, in := range missing {
@@ -142,6 +130,12 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	if err := c.checkRoom(added, size); err != nil {
 		return err
 	}
+	hold, err := c.shareHold(ctx, missing)
+	if err != nil {
+		return err
+	}
+	publishing := false
+	defer func() { c.endSharedHold(ctx, hold, publishing) }()
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		if in.replaces == nil {
 			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
@@ -159,6 +153,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	}); err != nil {
 		return err
 	}
+	publishing = true
 	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		in.staged = false
 		in.result, err = c.publishImported(ctx, in)
@@ -216,6 +211,10 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 			"the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, c.store.ClusterID())
 	case len(export.Subscriptions) > MaxSubscriptions:
 		return nil, overLimit("subscriptions", len(export.Subscriptions), MaxSubscriptions)
+	case export.GetScanCap() > MaxScanCap:
+		return nil, invalid("a scan cap of %d is over the limit of %d", export.GetScanCap(), MaxScanCap)
+	case len(export.Holds) > maxExportedHolds:
+		return nil, overLimit("holds", len(export.Holds), maxExportedHolds)
 	}
 	var all []*imported
 	names, ids := map[string]bool{}, map[uint64]bool{}

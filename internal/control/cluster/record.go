@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -70,15 +71,12 @@ func decodeState(data []byte) (state, error) {
 	if record.Format > format {
 		return state{}, fmt.Errorf("it has format %d and this release reads format %d: upgrade fairfeed", record.Format, format)
 	}
-	if err != nil {
-		return state{}, err
+	plan, planErr := decodeLayout(record.Plan)
+	live, liveErr := decodeLayout(record.Live)
+	if err := cmp.Or(err, planErr, liveErr); err != nil {
+		return state{}, fmt.Errorf("%w; delete that key with etcdctl, and the pullers cut a new layout", err)
 	}
-	plan, err := decodeLayout(record.Plan)
-	if err != nil {
-		return state{}, err
-	}
-	live, err := decodeLayout(record.Live)
-	return state{seats: record.Seats, plan: plan, live: live, shares: record.Shares}, err
+	return state{seats: record.Seats, plan: plan, live: live, shares: record.Shares}, nil
 }
 
 func decodeLayout(records []sliceRecord) (layout.Layout, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -118,8 +119,8 @@ func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfee
 }
 
 // ExportSubscriptions includes every position acknowledged before the call.
-func (s *Service) ExportSubscriptions(ctx context.Context, _ *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	export, err := s.cfg.Catalog.Export(ctx)
+func (s *Service) ExportSubscriptions(ctx context.Context, req *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
+	export, err := s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
 	if err == nil && !protocol.CallerSpeaks(ctx, version.Protocol) {
 		catalog.PackNewerFields(export)
 	}

@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/gchold"
+)
+
+// maxExportedHolds is far more than a cluster has at once.
+const maxExportedHolds = 100
+
+// sharedHold is one provisional hold for all the subscriptions of an import. The placement server
+// reads every hold whenever one is written, so a hold for each would take time by the square of their number.
+type sharedHold struct {
+	// The acceptance is never published. It gives the hold its name, and the marker by which it is swept.
+	acceptance
+	// oldest is the oldest timestamp that was usable once the hold was placed.
+	oldest uint64
+}
+
+// shareHold places one hold for all. It returns nil if they are too few to share one.
+func (c *Catalog) shareHold(ctx context.Context, all []*imported) (*sharedHold, error) {
+	if len(all) < 2 {
+		return nil, nil
+	}
+	now, err := c.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hold, lowest := &sharedHold{acceptance: acceptance{head: &catalogv1.Head{AcceptTs: now}}}, uint64(math.MaxUint64)
+	for _, in := range all {
+		in.sharedHold, lowest = hold, min(lowest, in.positions.Slowest().TS)
+	}
+	if hold.oldest, err = c.markAndHold(ctx, &hold.acceptance, lowest); err != nil {
+		c.abandon(ctx, &hold.acceptance)
+		return nil, err
+	}
+	return hold, nil
+}
+
+// endSharedHold releases hold at once if nothing can have been published under it. Otherwise the keeper does so.
+func (c *Catalog) endSharedHold(ctx context.Context, hold *sharedHold, mayBeInUse bool) {
+	switch {
+	case hold == nil:
+	case !mayBeInUse:
+		c.abandon(ctx, &hold.acceptance)
+	default:
+		id := hold.head.AcceptTs
+		if err := c.handToKeeper(context.WithoutCancel(ctx), []uint64{id}, clientv3.OpDelete(uploadKey(id))); err != nil {
+			c.logger.Warn("cannot release a GC hold yet", "hold", gchold.Name(id), "error", err)
+		}
+	}
+}
+
+// handToKeeper lists holds among the earlier terms, and runs ops. The keeper then
+// releases them, once its own hold covers every subscription that was stored before.
+func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clientv3.Op) error {
+	for {
+		found, err := c.getCurrent(ctx, holdKey)
+		if err != nil {
+			return err
+		}
+		record, revision := &catalogv1.Hold{}, int64(0)
+		for _, kv := range found.Kvs {
+			record, revision = decodeHold(kv.Value), kv.ModRevision
+		}
+		if record.TermTs == 0 { // No keeper has led yet, and the first replaces this term.
+			if record.TermTs, err = c.Now(ctx); err != nil {
+				return err
+			}
+		}
+		for _, id := range holds {
+			if id != record.TermTs && !slices.Contains(record.EarlierTerms, id) {
+				record.EarlierTerms = append(record.EarlierTerms, id)
+			}
+		}
+		resp, err := c.commit(ctx, conditions(revisionIs(holdKey, revision)), append(ops, putOp(holdKey, record))...)
+		if err != nil {
+			return err
+		}
+		if resp.Succeeded {
+			return nil // The watch brings it to the cache, after all that came before.
+		}
+	}
+}
+
+// decodeHold takes a damaged record for an empty one, which the keeper replaces. The hold that it named expires by itself.
+func decodeHold(value []byte) *catalogv1.Hold {
+	record := &catalogv1.Hold{}
+	if proto.Unmarshal(value, record) != nil {
+		return &catalogv1.Hold{}
+	}
+	return record
+}

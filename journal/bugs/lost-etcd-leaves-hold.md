@@ -1,0 +1,15 @@
+# A move to another etcd left a GC hold that stopped the store's collection for a day
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it showed** After an export, a restart with `--etcd` and an import, the safepoint stood still, also once every subscription was deleted.
+
+**Cause** The hold is named by its keeper's term, which only the old etcd knew.
+
+**Fix** Exports name their cluster's holds. `import --old-cluster-gone` hands them to the new keeper, which releases them once its own hold covers the imported positions. The manual's steps for a move and for a lost etcd now use it.
+
+It cannot be the default. A cluster that is only stopped leaves the same traces as one that is gone, and it has been promised its history. Nor is the pullers' address evidence: a trial of the move on the same machines reuses it, and may be rolled back. A hold that stays costs the store disk for `--hold-ttl`, while one that goes costs every copy a rebuild. So a plain `import` still leaves it.
+
+If another puller took charge after the export, the hold has a name that no export knows. The manual gives the `pd-ctl` command for that.
+
+**Test** `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord`.
