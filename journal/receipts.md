@@ -22,8 +22,10 @@ A seek back lowers the timestamps that are due, so a replay from before the back
 - **Acknowledging only what a marker holds** would have shown an idle sink as a minute behind.
 - **Repairing the hole without an operator** is possible in principle, by a rescan. A stop loses nothing, and does not start a scan of any size unasked.
 
+Sixteen seeded runs of random changes, seeks, imports, backups and restores, some 3,000 steps in all, gave no wrong copy, and no stop without a restore. They played no crashes.
+
 ## Formats and costs
 
-No format has a new number. The receipt is a new field of the position, which older programs skip, and of the catalog's records. A position with no receipt, as `9d9df55` acknowledged it, is due as itself: generation, edition and timestamp, with the old allowance for idleness. That lasts until the part's first flush after the upgrade, which always stores a marker. It cannot see a restore to the middle of a snapshot.
+No format has a new number. The receipt is a new field of the position, which older programs skip, and of the catalog's records. A position with no receipt, as `9d9df55` acknowledged it, is due as itself: generation, edition and timestamp, with the old allowance for idleness. That lasts until the part's first flush after the upgrade, which always stores a marker. It cannot see a restore to the middle of a snapshot. And if a puller of that release divides a table while one of this release runs another of its parts, that part may stop for no good reason.
 
 A position grows by about 35 bytes, and a head by as much for each part. A takeover reads etcd once more. A file sink's part reads the newest marker of every chain when it first opens in an epoch.

@@ -9,8 +9,10 @@
 **Fix.** S3 can make a write depend only on its own key, so nothing can refuse that request. The marker is removed instead, from both sides. Its writer withdraws it on waking, even if the reply was lost.
 And the successor, whose first number is the only one that a former owner can still write, looks there with each marker that it adds.
 
-A reader can see the marker until then. It stays only if its writer is dead and the successor has been replaced as well before the request lands. Its rows are repeats, which the readers' rule allows for.
+A reader can see the marker until then. Its rows are repeats, which the readers' rule allows for.
 
 The first rerun of the reproduction seemed to hang. That was the minute for which a successor waits when the only other puller is frozen, as it did before.
+
+**Open.** The marker stays if its writer is dead, and the successor has been replaced as well before the request lands. A third writer could tell it from an old marker whose files a reader has deleted only by a list of all takeovers. `TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor` is expected to fail.
 
 **Test.** `files.TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival`.

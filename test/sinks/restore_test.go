@@ -124,6 +124,18 @@ var restoreCases = map[string]func(s *restoring, backedUpAt string){
 		s.do("update", "--sink", s.to.uri(s.name, restoreParams(s.to)))
 		s.expectStop()
 	},
+	"a consumer that took a removal": func(s *restoring, _ string) {
+		s.restore()
+		s.do("update", "--sink", "")
+		s.do("resume")
+		s.do("change", "--remove-prefix", s.name+"/gone", "--force")
+		for _, part := range []string{"0", "1"} {
+			s.run("consume", s.name, "--part", part, "--ack", "--take-over", "--until", "now")
+		}
+		s.do("seek", "--to", "now", "--snapshot=rolling", "--force")
+		s.do("update", "--sink", s.to.uri(s.name, restoreParams(s.to)))
+		s.expectRows()
+	},
 	"an import": func(s *restoring, _ string) {
 		s.restore()
 		s.reimport()

@@ -84,7 +84,7 @@ func (p Progress) owesRows() bool {
 
 // hasDestination reports whether a subscription has a sink, or has had one that may come back.
 func hasDestination(head *catalogv1.Head) bool {
-	return head.Spec.Sink != "" || head.SinkIdentity != nil
+	return head.Spec.Sink != "" || head.SinkIdentity != nil || head.SinkReceipts != nil
 }
 
 func wantsRows(head *catalogv1.Head) bool {

@@ -151,10 +151,10 @@ func (e entry) exportedReceipts() *fairfeedv1.SinkReceipts {
 // importedReceipts returns an export's receipts for the import at epoch.
 func importedReceipts(exported *fairfeedv1.SinkReceipts, epoch uint64, refills bool) *fairfeedv1.SinkReceipts {
 	switch {
-	case refills:
-		return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.GetMovedAt()}
 	case exported == nil:
 		return nil
+	case refills:
+		return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt}
 	}
 	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt, Parts: exported.Parts[:min(len(exported.Parts), MaxParts)]}
 }

@@ -3,11 +3,13 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -104,6 +106,42 @@ func TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival(t *testing.T) {
 			f.expectFiles(kept...)
 		}
 	}
+}
+
+func TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor(t *testing.T) {
+	f := newFixture(t, "")
+	dead := f.open(1)
+	must(t, deliver(dead, "1"))
+	dead.chain.place = intercepted{dead.chain.place, func(create func() error) error {
+		must(t, deliver(f.open(2), "2"), deliver(f.open(3), "3"))
+		f.deleteThrough(2)
+		return errors.Join(create(), errors.New("the writer is dead"))
+	}}
+	sinktest.Fails(t, deliver(dead, "late"), "dead")
+	must(t, deliver(f.open(4), "4"))
+	testtool.KnownIssue(t, "late-marker", f.unwanted(2))
+}
+
+func TestAMarkerOnItsWayDoesNotStayInAPlaceThatIsRestoredToBeforeItsFirst(t *testing.T) {
+	f := newFixture(t, "")
+	w := f.open(1)
+	restore := f.backUp()
+	must(t, deliver(w, "1"))
+	w.chain.place = intercepted{w.chain.place, func(create func() error) error {
+		restore()
+		return create()
+	}}
+	_ = deliver(w, "2")
+	w.Close()
+	testtool.KnownIssue(t, "bucket-restored-under-sink", f.unwanted(2))
+}
+
+// unwanted fails if a marker exists.
+func (f fixture) unwanted(sequence uint64) error {
+	if _, err := os.Stat(f.path(chain{}.name(sequence))); err != nil {
+		return nil
+	}
+	return fmt.Errorf("marker %d lists a file that is gone", sequence)
 }
 
 func TestAMarkerStaysWhateverOlderOnesAReaderDeletes(t *testing.T) {
