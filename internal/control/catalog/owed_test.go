@@ -189,11 +189,11 @@ func TestASinkThatComesBackAfterASnapshotDeletesItsStrays(t *testing.T) {
 	}
 }
 
-func (w *world) addTenants(name string, count int, acknowledge bool) {
+func (w *world) addTenants(count int, acknowledge bool) {
 	for i := range count {
-		w.change(Change{Name: name, Add: keys.Set{keys.Prefix([]byte(fmt.Sprintf("~%d/%03d/", w.revision(), i)))}})
+		w.change(Change{Name: "orders", Add: keys.Set{keys.Prefix([]byte(fmt.Sprintf("~%d/%03d/", w.revision(), i)))}})
 		if acknowledge {
-			w.settle(name)
+			w.settle("orders")
 		}
 	}
 }
@@ -201,11 +201,11 @@ func (w *world) addTenants(name string, count int, acknowledge bool) {
 func TestAPositionOutlastsAnyNumberOfChanges(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
-	w.addTenants("orders", 3, true)
+	w.addTenants(3, true)
 	backup := w.Cached("orders")
 	at := w.Acked(backup, 0)
 	w.change(Change{Name: "orders", Remove: keys.Set{span("m", "z")}})
-	w.addTenants("orders", MaxEdits+20, true)
+	w.addTenants(MaxEdits+20, true)
 	other := w.deaf()
 	sub := other.Cached("orders")
 	start := must(other.Resume(sub, 0, &at, backup.Edition))
@@ -214,7 +214,7 @@ func TestAPositionOutlastsAnyNumberOfChanges(t *testing.T) {
 		t.Errorf("the backup resumes with %+v", start)
 	}
 
-	w.addTenants("orders", MaxEdits, false)
+	w.addTenants(MaxEdits, false)
 	_, err := w.Change(w.ctx, Change{Name: "orders", Add: keys.Set{span("0", "1")}}, noCensus)
 	wantError(t, err, codes.ResourceExhausted, "101 changes")
 }
@@ -223,7 +223,7 @@ func TestASinkWithAsManyChangesAsAreAllowedIsImported(t *testing.T) {
 	for _, acknowledged := range []bool{true, false} {
 		w := newWorld(t)
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
-		w.addTenants("orders", MaxEdits, acknowledged)
+		w.addTenants(MaxEdits, acknowledged)
 		export, empty := must(w.Export(w.ctx)), w.openOn(catalogtest.Etcd(t))
 		if sub := must(empty.Import(w.ctx, export, noCensus))[0]; !sub.OwesRefill(empty.Progress(sub)[0]) {
 			t.Error("it is not filled again")

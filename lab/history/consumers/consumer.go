@@ -173,7 +173,7 @@ func (c *consumer) open(ctx context.Context, request *fairfeedv1.SubscribeReques
 	case record.GRPC:
 		return openPlain(ctx, c.fleet.plain, c.random, request)
 	case record.Batched:
-		opened := record.Event{Kind: record.Opened, TS: max(c.latest.ts, c.generation.StartTS), Snapshot: c.generation.Snapshot}
+		opened := record.Event{Kind: record.Opened, Edition: c.generation.Edition, TS: max(c.latest.ts, c.generation.StartTS), Snapshot: c.generation.Snapshot}
 		return openBatches(ctx, c.fleet.client, c.random, request, opened)
 	default:
 		return openClient(ctx, c.fleet.client, request, c.via == record.Gateway, c.slow())

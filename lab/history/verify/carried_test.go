@@ -38,6 +38,10 @@ func TestASeekCarriesAnUnfinishedSnapshotOn(t *testing.T) {
 	}
 	checkVariations(t, sought, []variation{
 		{"the row comes", "", func(*play) {}},
+		{"it comes in a batch", "", func(p *play) {
+			s := p.Generations[1].Streams[0]
+			s.Via, s.Events = record.Batched, []record.Event{{Kind: record.Opened, TS: 45}, rows(row), watermark(50)}
+		}},
 		{"it is dropped", verify.Snapshot, func(p *play) {
 			p.Generations[1].Streams[0].Events = []record.Event{{Kind: record.Opened, TS: 45}, watermark(50)}
 		}},

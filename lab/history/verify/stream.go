@@ -111,7 +111,8 @@ func (s *stream) open(e *record.Event) {
 			s.balances[key] = balance(s.g.truth.at(key, e.TS).value)
 		}
 	}
-	if !e.Snapshot {
+	// Batches hide this event, so their consumer makes it up from what was asked for, which leaves out what a seek carries over.
+	if carried := s.edition.snapshot && !s.g.Snapshot; !e.Snapshot && (s.Via != record.Batched || !carried) {
 		s.endSnapshot("a stream without snapshot rows")
 	}
 }
