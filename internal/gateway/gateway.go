@@ -28,7 +28,9 @@ import (
 )
 
 const (
-	// The runtime gets heapShare of the memory limit, and the streams' records of what they delivered get recordShare.
+	// programBytes is the program's own code, which is resident but outside the runtime's limit.
+	programBytes = 32 << 20
+	// The runtime gets heapShare of the rest, and the streams' records of what they delivered get recordShare of the limit.
 	heapShare, recordShare = 0.75, 0.25
 	// gcPercent makes collections rare: nearly all that a gateway allocates is garbage as soon as it is sent.
 	gcPercent    = 400
@@ -64,7 +66,7 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{
-		heapBytes: int64(heapShare * float64(config.MemoryLimit)),
+		heapBytes: int64(heapShare * float64(config.MemoryLimit-programBytes)),
 		records:   budget.New(int64(recordShare * float64(config.MemoryLimit))),
 		clients:   clients,
 		streams: promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{

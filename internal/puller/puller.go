@@ -54,6 +54,8 @@ const (
 	backfillShare = 2
 	gatewayShare  = 1
 	heapShare     = 13
+	// catalogShare is the most that subscriptions may take, out of the others, while the largest is loaded.
+	catalogShare = 10
 	// History from the store and file sinks may take so many sixteenths of the disk from the log. Refills leave some of that to very hot keys.
 	historyDiskShare, refillDiskShare = 14, 10
 	// A longer memory tail would only save reading the disk.
@@ -127,6 +129,7 @@ type Puller struct {
 // Start connects to the store and joins the cluster. The caller then serves the
 // services of Register and calls Run.
 func Start(ctx context.Context, config Config) (*Puller, error) {
+	debug.SetMemoryLimit(shareOf(config.MemoryLimit, heapShare)) // before the catalog is loaded
 	var now uint64
 	p, err := keepConnecting(ctx, config, func(p *Puller) (err error) {
 		now, err = p.connect(ctx)
@@ -136,7 +139,6 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 		return nil, err
 	}
 	p.hugePages = preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
-	debug.SetMemoryLimit(p.memoryShare(heapShare))
 	debug.SetGCPercent(gcPercent)
 	p.assemble(now)
 	return p, nil
@@ -161,17 +163,6 @@ func keepConnecting(ctx context.Context, config Config, connect func(*Puller) er
 	}
 }
 
-const (
-	// programBytes is the program's own code, which is resident but outside the runtime's limit.
-	programBytes = 32 << 20
-	// With less than minWorkingBytes, a few large rows crowd out everything else and nothing catches up.
-	minWorkingBytes = 64 << 20
-)
-
-func (p *Puller) memoryShare(sixteenths int64) int64 {
-	return max(p.config.MemoryLimit-programBytes, minWorkingBytes) / 16 * sixteenths
-}
-
 func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
 	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial}); err != nil {
@@ -192,8 +183,12 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	}
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcd.TLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
+		Smallest: p.smallestMember,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return p.checkCatalogFits()
 }
 
 func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
@@ -205,7 +200,7 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 		return 0, err
 	}
 	p.member, err = cluster.Join(ctx, cluster.Config{
-		Etcd: p.etcd, Self: config.Advertise, Version: config.Version, Store: p.store, Peers: p.peers, Logger: config.Logger,
+		Etcd: p.etcd, Self: config.Advertise, Version: config.Version, MemoryLimit: config.MemoryLimit, Store: p.store, Peers: p.peers, Logger: config.Logger,
 	})
 	return now, err
 }

@@ -18,11 +18,11 @@ type SinkProcess struct{ p *Puller }
 
 // StartSinks is Start for a process that runs only sinks.
 func StartSinks(ctx context.Context, config Config) (SinkProcess, error) {
+	debug.SetMemoryLimit(shareOf(config.MemoryLimit, heapShare))
 	p, err := keepConnecting(ctx, config, func(p *Puller) error { return p.openCatalog(ctx) })
 	if err != nil {
 		return SinkProcess{}, err
 	}
-	debug.SetMemoryLimit(p.memoryShare(heapShare))
 	p.sinks = p.newSinkHost(sinkOnlyShare, scratch.Open(config.DataDir, config.DiskLimit))
 	return SinkProcess{p}, nil
 }

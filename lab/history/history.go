@@ -79,7 +79,7 @@ func (o Options) setting() rig.Config {
 	}
 	config.PullerFlags = []string{"--scan-cap=4"}
 	if o.Seed%2 == 0 {
-		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=64MiB", "--disk-limit=16MiB"}
+		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=128MiB", "--disk-limit=16MiB"}
 	}
 	if o.HotStandby {
 		config.PullerFlags = append(config.PullerFlags, "--hot-standby")

@@ -93,6 +93,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 	if err := c.budget.checkRoom(len(compressed)); err != nil {
 		return err
 	}
+	c.chargeShape(a.name, len(compressed))
 	marker := uploadKey(a.head.AcceptTs)
 	for chunk := range slices.Chunk(compressed, chunkBytes) {
 		resp, err := c.commit(ctx, conditions(revisionIs(marker, a.upload)),

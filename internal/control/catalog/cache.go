@@ -32,12 +32,14 @@ type cache struct {
 
 	// keyBytes sums over entries, so that admitting one subscription does not visit them all.
 	keyBytes, parts int
+	heldBytes       int64
 }
 
 type entry struct {
 	sub *Subscription
 	// progress is replaced, never modified, so it may be shared.
 	progress Progress
+	share    *share
 }
 
 // update is one record's state at a revision. At most one of its cases is set.
@@ -225,9 +227,15 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 			next.progress = e.progress
 		}
 	}
+	if e != nil && e.sub.ID == sub.ID {
+		next.share = e.share
+	} else {
+		next.share = newShare()
+	}
 	c.entries[sub.Name] = next
 	c.latestHead = max(c.latestHead, sub.revision)
 	c.keyBytes += sub.shape.keyBytes
+	c.heldBytes += sub.shape.heldBytes()
 	c.parts += len(sub.Parts)
 	return true
 }
@@ -247,6 +255,7 @@ func (c *cache) deleteLocked(name string, revision int64) {
 func (c *cache) removeLocked(e *entry) {
 	delete(c.entries, e.sub.Name)
 	c.keyBytes -= e.sub.shape.keyBytes
+	c.heldBytes -= e.sub.shape.heldBytes()
 	c.parts -= len(e.sub.Parts)
 	close(e.sub.outdated)
 }

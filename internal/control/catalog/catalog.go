@@ -48,22 +48,25 @@ type Config struct {
 	Store       Store
 	// HoldTTL is DefaultHoldTTL if 0.
 	HoldTTL time.Duration
-	Logger  *slog.Logger
+	// Smallest, if set, returns the puller with the least memory for subscriptions, and how much that is.
+	Smallest func() (puller string, room int64)
+	Logger   *slog.Logger
 }
 
 // Catalog is safe for concurrent use. Its cached reads (All, Cached, Progress,
 // ScanCap and a Get that hits) work while etcd is unreachable.
 type Catalog struct {
 	*cache
-	line    snapshotLine
-	etcd    *clientv3.Client
-	store   Store
-	holds   *gchold.Holds
-	logger  *slog.Logger
-	writes  *writeQueue
-	returns returns
-	health  etcdHealth
-	etcdTLS *tls.Config
+	line     snapshotLine
+	etcd     *clientv3.Client
+	store    Store
+	holds    *gchold.Holds
+	logger   *slog.Logger
+	writes   *writeQueue
+	returns  returns
+	health   etcdHealth
+	etcdTLS  *tls.Config
+	smallest func() (puller string, room int64)
 	// meta is as it was when the catalog was opened.
 	meta *catalogv1.Meta
 	// compactor is nil unless Config.CompactEtcd is set.
@@ -81,13 +84,14 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
 	}
 	c := &Catalog{
-		cache:   newCache(),
-		etcd:    cfg.Etcd,
-		store:   cfg.Store,
-		holds:   gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
-		logger:  cmp.Or(cfg.Logger, slog.Default()),
-		writes:  newWriteQueue(),
-		etcdTLS: cfg.EtcdTLS,
+		cache:    newCache(),
+		etcd:     cfg.Etcd,
+		store:    cfg.Store,
+		holds:    gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
+		logger:   cmp.Or(cfg.Logger, slog.Default()),
+		writes:   newWriteQueue(),
+		etcdTLS:  cfg.EtcdTLS,
+		smallest: cfg.Smallest,
 	}
 	c.readable, c.unreadable = context.WithCancelCause(context.Background())
 	if cfg.CompactEtcd {

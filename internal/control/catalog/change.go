@@ -65,6 +65,9 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
 		return nil, err
 	}
+	if err := c.checkWeight(shapes{shape}, shapes{e.sub.shape}); err != nil {
+		return nil, err
+	}
 	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
 	a := &acceptance{name: change.Name, shape: shape, head: staged, replaces: e.progress}
 	a.prepare = func(now uint64) error {

@@ -54,7 +54,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
-	if err := c.checkRoom(1, a.shape.keyBytes); err != nil {
+	if err := cmp.Or(c.checkRoom(1, a.shape.keyBytes), c.checkWeight(shapes{a.shape}, nil)); err != nil {
 		return nil, err
 	}
 	predecessor, err := c.readPredecessor(ctx, a, spec.SinkPlace)
@@ -156,7 +156,7 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 		}
 		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)
 		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
-		return nil
+		return c.admitTakeover(sub)
 	})
 }
 

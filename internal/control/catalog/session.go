@@ -24,7 +24,7 @@ func (c *Catalog) Renew(ctx context.Context, reader *pullerv1.Reader) (*Subscrip
 		}
 		head.RenewedFrom[reader.Part] = reader.Session
 		head.Sessions[reader.Part]++
-		return nil
+		return c.admitTakeover(sub)
 	})
 }
 

@@ -121,13 +121,18 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 // restore publishes nothing until the history of all is held.
 func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
 	added, size := len(missing), 0
+	var loaded, replaced shapes
 	for _, in := range missing {
-		size += in.shape.keyBytes
+		size, loaded = size+in.shape.keyBytes, append(loaded, in.shape)
 		if in.replaces != nil {
 			added, size = added-1, size-in.replaces.KeyBytes()
+			replaced = append(replaced, in.replaces.shape)
 		}
 	}
 	if err := c.checkRoom(added, size); err != nil {
+		return err
+	}
+	if err := c.checkWeight(loaded, replaced); err != nil {
 		return err
 	}
 	hold, err := c.shareHold(ctx, missing)

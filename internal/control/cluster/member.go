@@ -33,8 +33,10 @@ type Config struct {
 	// Self is the address at which others reach this puller, and its identity.
 	Self    string
 	Version string
-	Store   census.Store
-	Peers   *peers.Pool
+	// MemoryLimit is only passed on to the other members.
+	MemoryLimit int64
+	Store       census.Store
+	Peers       *peers.Pool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

@@ -22,10 +22,11 @@ const (
 // format for the sake of later releases; fields may only be added, so that
 // members of different releases always see each other.
 type memberRecord struct {
-	Format   int    `json:"format"`
-	Version  string `json:"version"`
-	Draining bool   `json:"draining,omitempty"`
-	Protocol int    `json:"protocol,omitempty"`
+	Format      int    `json:"format"`
+	Version     string `json:"version"`
+	Draining    bool   `json:"draining,omitempty"`
+	Protocol    int    `json:"protocol,omitempty"`
+	MemoryLimit int64  `json:"memory_limit,omitempty"`
 	// Process tells apart the processes that advertise one address. Evicts names one that this one found in its place.
 	Process string `json:"process,omitempty"`
 	Evicts  string `json:"evicts,omitempty"`

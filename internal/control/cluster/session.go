@@ -89,6 +89,7 @@ func (m *Member) announce(ctx context.Context) error {
 	m.mu.Lock()
 	record := memberRecord{
 		Format: format, Version: m.cfg.Version, Draining: m.draining.Load(), Protocol: version.Protocol, Process: m.process, Evicts: m.mu.evicts,
+		MemoryLimit: m.cfg.MemoryLimit,
 	}
 	m.mu.Unlock()
 	return m.list.Put(ctx, m.lease, record)
@@ -147,7 +148,9 @@ func membersOf(stored membership.Stored) (members []Info) {
 	slices.SortFunc(entries, func(a, b membership.Entry[memberRecord]) int { return cmp.Compare(a.Joined, b.Joined) })
 	for _, entry := range entries {
 		if record := entry.Record; entry.Readable {
-			members = append(members, Info{Address: entry.Address, Version: record.Version, Draining: record.Draining, Protocol: record.Protocol})
+			members = append(members, Info{
+				Address: entry.Address, Version: record.Version, Draining: record.Draining, Protocol: record.Protocol, MemoryLimit: record.MemoryLimit,
+			})
 		}
 	}
 	return members

@@ -16,6 +16,8 @@ type Info struct {
 	Draining bool
 	// Protocol is its version.Protocol.
 	Protocol int
+	// MemoryLimit is 0 if it gives none.
+	MemoryLimit int64
 }
 
 // View is the cluster as one member last saw it. It must not be changed.

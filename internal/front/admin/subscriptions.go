@@ -57,6 +57,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	if err == nil && security.CallerIs(ctx, security.Consumer) && sub.Options().Sink != "" {
 		return nil, status.Errorf(codes.PermissionDenied, "subscription %q is delivered to a sink, so only an administrator may seek it", sub.Name)
 	}
+	if err == nil && security.CallerIs(ctx, security.Consumer) {
+		err = s.cfg.Catalog.AdmitConsumerSeek(sub)
+	}
 	// A seek lets the sink of a failed subscription run again.
 	if err == nil && sub.Options().Sink != "" && sub.Failure != "" && !sub.Paused {
 		err = s.cfg.Sinks.CheckRoom(ctx, sub)

@@ -1,0 +1,41 @@
+package puller
+
+import (
+	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// programBytes is the program's own code, which is resident but outside the runtime's limit.
+const programBytes = 32 << 20
+
+func shareOf(memoryLimit, sixteenths int64) int64 {
+	return (memoryLimit - programBytes) / 16 * sixteenths
+}
+
+func (p *Puller) memoryShare(sixteenths int64) int64 {
+	return shareOf(p.config.MemoryLimit, sixteenths)
+}
+
+// smallestMember returns the puller with the least memory, and how much of that the subscriptions may take. A member of an earlier release names no limit.
+func (p *Puller) smallestMember() (address string, room int64) {
+	address, limit := p.config.Advertise, p.config.MemoryLimit
+	if p.member != nil {
+		for _, member := range p.member.View().Members {
+			if 0 < member.MemoryLimit && member.MemoryLimit < limit && !member.Draining {
+				address, limit = member.Address, member.MemoryLimit
+			}
+		}
+	}
+	return address, shareOf(limit, catalogShare)
+}
+
+// checkCatalogFits keeps a process from starting with a limit that the subscriptions alone would pass.
+func (p *Puller) checkCatalogFits() error {
+	need := p.catalog.PeakBytes()
+	if need <= p.memoryShare(heapShare) {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "the cluster's subscriptions do not fit in this --memory-limit; raise it to %s or more",
+		humanize.IBytes(uint64(need*16/catalogShare+programBytes)))
+}
