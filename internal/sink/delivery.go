@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -95,7 +96,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	p := &pump{interval: target.FlushInterval(), report: d.retrying}
+	p := newPump(target.FlushInterval(), tso.Time(turn.AckedTS), d.retrying)
 	writer, err := target.Open(ctx, d.host.Environment, destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
 		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,

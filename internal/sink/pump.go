@@ -16,6 +16,8 @@ import (
 type pump struct {
 	writer   destination.Writer
 	interval time.Duration
+	// hurry, unless it is 0, stands in for interval, and doubles until it is as long.
+	hurry time.Duration
 	// flushed is told what has become durable. The checkpoint is zero before the stream's first.
 	flushed func(checkpoint destination.Checkpoint, changes int)
 	// report is told what keeps a flush from coming.
@@ -40,6 +42,24 @@ var (
 	errDiskFull    = errors.New("the changes that wait for their watermark have filled --disk-limit, so they go ahead " +
 		"to the destination, where they count once the watermark has passed them; if this goes on, raise --disk-limit")
 )
+
+// newPump hurries a part that is overdue, whose owners might otherwise each end before their first flush.
+func newPump(interval time.Duration, acked time.Time, report func(error)) *pump {
+	p := &pump{interval: interval, report: report}
+	if time.Since(acked) > 2*interval {
+		p.hurry = 250 * time.Millisecond
+	}
+	return p
+}
+
+// nextInterval returns the time until the next flush.
+func (p *pump) nextInterval() time.Duration {
+	if p.hurry == 0 || p.hurry >= p.interval {
+		return p.interval
+	}
+	p.hurry *= 2
+	return p.hurry / 2
+}
 
 func (p *pump) run(ctx context.Context, next step) error {
 	for {
@@ -110,7 +130,7 @@ func (p *pump) clear(beforeTS uint64, all ...client.Keys) error {
 // fill returns once the interval has passed and there is something to flush.
 // That need not be a checkpoint: rows are not kept from readers because a watermark is held up.
 func (p *pump) fill(ctx context.Context, next step) (err error) {
-	interval, cancel := context.WithTimeout(ctx, p.interval)
+	interval, cancel := context.WithTimeout(ctx, p.nextInterval())
 	defer cancel()
 	for err == nil {
 		err = next(interval)

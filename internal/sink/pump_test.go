@@ -84,3 +84,22 @@ func TestOnlyWhatIsFlushedIsAcknowledged(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartWhoseOwnersEachEndWithinAnIntervalStillMakesProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, life = time.Minute, 10 * time.Second
+		acked := time.Now()
+		for range 100 {
+			events := make(eventQueue, 1)
+			events <- client.Event{Kind: client.Checkpoint, Position: []byte("1")}
+			p := newPump(interval, acked, nil)
+			p.writer, p.flushed = &diary{calls: make(chan string, 10)}, func(destination.Checkpoint, int) { acked = time.Now() }
+			ctx, cancel := context.WithTimeout(t.Context(), life)
+			_ = p.run(ctx, p.events(events))
+			cancel()
+			if behind := time.Since(acked); behind > 3*interval {
+				t.Fatalf("nothing has been flushed for %s", behind)
+			}
+		}
+	})
+}
