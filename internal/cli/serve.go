@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fairfeed/fairfeed/internal/base/size"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/front/server"
 	"github.com/fairfeed/fairfeed/internal/puller"
@@ -125,14 +126,14 @@ func (o *serveOptions) start(ctx context.Context, advertise string) (server.Pull
 	return puller.Start(ctx, config)
 }
 
-// byteSize is a flag such as 2GiB or 500MB.
+// byteSize is a flag such as 2GiB, 1.5GiB or 500MB.
 type byteSize int64
 
 func (s *byteSize) Type() string   { return "size" }
 func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
 
 func (s *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
+	n, err := size.Parse(text)
 	if err != nil || n > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 2GiB or 500MB", text)
 	}

@@ -61,7 +61,7 @@ func sinkOf(sub *catalog.Subscription) sink.Sink {
 	uri, version := sub.Sink()
 	return sink.Sink{
 		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.PreviousValues},
-		URI:    uri, Generation: sub.Generation, Version: version, Parts: len(sub.Parts),
+		URI:    uri, Generation: sub.Generation, Version: version, Parts: len(sub.Parts), Imported: sub.ImportTS(),
 	}
 }
 

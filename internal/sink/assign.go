@@ -19,6 +19,8 @@ type Sink struct {
 	// Version rises whenever the sink is set.
 	Version uint64
 	Parts   int
+	// Imported is when its subscription was last imported, or 0.
+	Imported uint64
 }
 
 // task is one part of a sink.
@@ -31,12 +33,14 @@ func (t task) id() roster.PartID {
 	return roster.PartID{Subscription: t.ID, Generation: t.Generation, Version: t.Version, Number: t.part}
 }
 
+func byArrival(a, b Sink) int { return cmp.Compare(max(a.ID, a.Imported), max(b.ID, b.Imported)) }
+
 // assign gives each part the address of a runner, while any has room. Every process computes the same.
 // A part goes to a runner that has the fewest of its sink's parts, and among those by rendezvous hashing.
-// Older sinks choose first, so a new one moves nothing and can crowd nobody out.
+// Sinks choose in the order of their arrival, so one that is created or imported moves nothing and crowds nobody out.
 func assign(sinks []Sink, runners []roster.Runner) map[task]string {
 	owners, load := map[task]string{}, make([]int, len(runners))
-	for _, sink := range slices.SortedFunc(slices.Values(sinks), func(a, b Sink) int { return cmp.Compare(a.ID, b.ID) }) {
+	for _, sink := range slices.SortedFunc(slices.Values(sinks), byArrival) {
 		siblings := make([]int, len(runners))
 		for part := range sink.Parts {
 			best, bestDraw := -1, uint64(0)

@@ -50,3 +50,14 @@ func TestAssignmentFillsRoomEvenlyAndSparesOlderSinks(t *testing.T) {
 		}
 	})
 }
+
+func TestAnImportedSinkCrowdsNobodyOut(t *testing.T) {
+	running := Sink{Source: destination.Source{ID: 20}, Parts: 8}
+	restored := Sink{Source: destination.Source{ID: 10}, Parts: 10, Imported: 30}
+	owners := assign([]Sink{restored, running}, []roster.Runner{{Address: "host", Capacity: 16}})
+	for part := range running.Parts {
+		if owners[task{running, part}] == "" {
+			t.Errorf("part %d of the running sink has lost its room", part)
+		}
+	}
+}

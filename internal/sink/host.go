@@ -135,6 +135,9 @@ func (h *Host) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := h.roster.View()
 		owners := assign(h.Catalog.Sinks(), view.Runners)
+		if view.Superseded {
+			clear(owners)
+		}
 		for t, d := range running {
 			if owners[t] != h.Self {
 				d.stop()

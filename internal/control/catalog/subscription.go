@@ -89,6 +89,9 @@ func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 	return spec
 }
 
+// ImportTS returns when s was last imported, or 0.
+func (s *Subscription) ImportTS() uint64 { return s.head.ImportTs }
+
 // KeyBytes returns the size of the keys that delimit s.
 func (s *Subscription) KeyBytes() int { return s.shape.keyBytes }
 

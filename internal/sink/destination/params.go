@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/fairfeed/fairfeed/internal/base/size"
 )
 
 // Params reads a URI's parameters. A bad one yields its default, and Err then reports it.
@@ -81,7 +83,7 @@ func (p *Params) Int(name string, fallback, most int) int {
 // Size reads a number of bytes, with or without a unit, from 1 KiB to most.
 func (p *Params) Size(name string, fallback, most int) int {
 	wanted := "a size from 1 KiB to " + humanize.IBytes(uint64(most))
-	return int(bounded(p, name, uint64(fallback), 1<<10, uint64(most), humanize.ParseBytes, wanted))
+	return int(bounded(p, name, uint64(fallback), 1<<10, uint64(most), size.Parse, wanted))
 }
 
 // Duration reads a time from 10 ms to most.

@@ -4,6 +4,7 @@ package roster
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -33,6 +34,8 @@ type Runner struct {
 	// Capacity is how many parts it may run.
 	Capacity int    `json:"capacity"`
 	Parts    []Part `json:"parts,omitempty"`
+	// Process tells apart the processes that advertise one address.
+	Process string `json:"process,omitempty"`
 }
 
 // PartID names a part under one setting of its sink.
@@ -58,6 +61,8 @@ type Part struct {
 type View struct {
 	// Known is false while etcd is out of reach. The view is then empty, whatever runs elsewhere.
 	Known bool
+	// Superseded says that a later process is listed at this one's address. This one then runs and writes nothing, until that is gone.
+	Superseded bool
 	// Runners is sorted by address.
 	Runners []Runner
 	Parts   map[PartID]Part
@@ -76,6 +81,8 @@ type Roster struct {
 	view *View
 	// listed says that some view has had this process.
 	listed bool
+	// hasHeld says that some view has had its own record, so that another's is no longer a dead predecessor's.
+	hasHeld bool
 }
 
 // New returns a roster that lists this process at address, unless its capacity is 0.
@@ -83,7 +90,7 @@ func New(etcd *clientv3.Client, address string, capacity int, logger *slog.Logge
 	return &Roster{
 		list:   membership.List{Etcd: etcd, Prefix: prefix, Key: prefix + address, Lifetime: lease, Timeout: lease},
 		logger: logger, dirty: wait.NewSignal(),
-		self: Runner{Address: address, Capacity: capacity}, view: &View{Replaced: make(chan struct{})},
+		self: Runner{Address: address, Capacity: capacity, Process: rand.Text()}, view: &View{Replaced: make(chan struct{})},
 	}
 }
 
@@ -170,6 +177,9 @@ func (r *Roster) stayListed(ctx context.Context) error {
 		if self.Capacity == 0 {
 			return errLeft
 		}
+		if r.View().Superseded {
+			return nil
+		}
 		defer wait.Sleep(ctx, pace)
 		return r.list.Put(ctx, id, self)
 	})
@@ -186,10 +196,17 @@ func (r *Roster) publish(stored membership.Stored) {
 	view := viewOf(stored)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	close(r.view.Replaced)
-	r.view = view
-	if slices.ContainsFunc(view.Runners, func(other Runner) bool { return other.Address == r.self.Address }) {
-		r.listed = true
+	defer close(r.view.Replaced)
+	wasSuperseded := r.view.Superseded
+	r.view, view.Superseded = view, wasSuperseded && !view.Known
+	if i := slices.IndexFunc(view.Runners, func(other Runner) bool { return other.Address == r.self.Address }); i >= 0 {
+		own := view.Runners[i].Process == r.self.Process
+		r.listed, r.hasHeld = true, r.hasHeld || own
+		if view.Superseded = r.hasHeld && !own; view.Superseded && !wasSuperseded {
+			r.logger.Error("another process advertises this one's address, and runs its sinks; give each an --advertise-addr of its own", "address", r.self.Address)
+		} else if !r.hasHeld {
+			r.dirty.Raise() // Its first record may have been overwritten before it was seen.
+		}
 	} else if view.Known {
 		r.dirty.Raise() // A process that was started with the same address takes the record with it when it exits.
 	}

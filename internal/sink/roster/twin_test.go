@@ -9,28 +9,33 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
-func TestAProcessIsListedAgainAfterATwinHasLeft(t *testing.T) {
+func TestOfTwoProcessesAtOneAddressOnlyOneRunsSinks(t *testing.T) {
 	etcd := catalogtest.Etcd(t)
-	running, twin := New(etcd, "self", 1, slog.Default()), New(etcd, "self", 2, slog.Default())
-	awaitCapacity := func(want int) {
+	start := func() *Roster {
+		r := New(etcd, "self", 1, slog.New(slog.DiscardHandler))
+		catalogtest.Background(t, func(ctx context.Context) error {
+			r.Run(ctx)
+			return nil
+		})
+		return r
+	}
+	holds := func(r *Roster) bool {
+		view := r.View()
+		return len(view.Runners) == 1 && view.Runners[0].Process == r.record().Process && !view.Superseded
+	}
+	await := func(what string, done func() bool) {
 		t.Helper()
-		for deadline := time.After(time.Minute); ; {
-			view := running.View()
-			if len(view.Runners) == 1 && view.Runners[0].Capacity == want {
-				return
-			}
-			select {
-			case <-view.Replaced:
-			case <-deadline:
-				t.Fatalf("the roster is %+v, want a capacity of %d", view.Runners, want)
+		for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("it never came about that %s", what)
 			}
 		}
 	}
-	catalogtest.Background(t, func(ctx context.Context) error { running.Run(ctx); return nil })
-	awaitCapacity(1)
-	time.Sleep(4 * pace) // for its first writes to end
-	catalogtest.Background(t, func(ctx context.Context) error { twin.Run(ctx); return nil })
-	awaitCapacity(2)
-	twin.Leave()
-	awaitCapacity(1)
+	holder, other := start(), start()
+	await("one gave way", func() bool {
+		holder, other = other, holder
+		return holds(holder) && other.View().Superseded
+	})
+	holder.Leave()
+	await("the other took over", func() bool { return holds(other) })
 }
