@@ -23,7 +23,7 @@ on the wire and about 80 in memory. And an answer repeats the catalog, twice for
 | **A budget for bytes in transit, and promises against the measured heap** | Chosen |
 
 gRPC's `Send` returns before the bytes have left, so a large message is the pool of its own buffer: the budget comes back when gRPC frees that.
-A server cannot reset one stream whose data is queued, so what is closed is the connection. Requests are charged as they are read from the socket, and their lists are
+A server cannot reset one stream whose data is queued, so what is closed is the connection. Requests are [charged before they are read](bugs/large-requests-pass-memory-limit.md), and their lists are
 counted in the encoded bytes before anything is decoded.
 
 ## What each part gained
@@ -55,4 +55,5 @@ In the second row the healthy consumer got all 100 rows. Forty uploads that stop
 
 ## What is still open
 
-The costs for each range and byte are round figures that kept these runs under the limit, and are not derived. A puller that loads another's large subscription does not weigh it.
+The costs for each range and byte are round figures that kept these runs under the limit, and are not derived. So are [the weights of subscriptions](bugs/ranges-pass-smaller-pullers-limit.md).
+[Rows that are large for the limit](bugs/large-rows-pass-small-memory-limit.md) can still pass it.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
 
@@ -95,4 +96,23 @@ func awaitRows(ctx context.Context, address string, keys int, atCheckpoint func(
 			return err
 		}
 	}
+}
+
+func TestARowOfAThirdOfTheMemoryLimitFits(t *testing.T) {
+	const limitMiB = 128
+	store := newLab(t)
+	sh := store.shell(t)
+	puller := sh.start(fmt.Sprintf(`exec fairfeed serve --pd %s --listen 127.0.0.1:0 --data-dir data --memory-limit %dMiB`, store.pd, limitMiB))
+	puller.await("msg=serving")
+	sh.ok(`fairfeed subscription create big --prefix a --snapshot=no`)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	_, err := writer.Put(ctx, store.pd, []byte("a"), bytes.Repeat([]byte("v"), limitMiB<<20/3))
+	check(t, err)
+	check(t, awaitRows(ctx, servingLine.FindStringSubmatch(puller.stderr.String())[1], 1, func() {}))
+	var wrong error
+	if peak := puller.Usage().PeakRSSBytes >> 20; peak > limitMiB {
+		wrong = fmt.Errorf("the peak is %d MiB of %d", peak, limitMiB)
+	}
+	testtool.KnownIssue(t, "large-rows-pass-small-memory-limit", wrong)
 }

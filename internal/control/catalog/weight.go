@@ -8,7 +8,7 @@ import (
 
 type shapes []*shape
 
-// heldBytes is what a shape takes in every puller, in the catalog and in the feed. journal/memory-limit.md has the measurements.
+// heldBytes is what a shape takes in every puller, in the catalog and in the feed. journal/bugs/ranges-pass-smaller-pullers-limit.md has the measurements.
 func (s *shape) heldBytes() int64 { return 200*int64(len(s.ranges)) + 3*int64(s.keyBytes)/2 }
 
 // loadingBytes is what it takes beside that, while it is loaded and its keys are first followed.

@@ -29,7 +29,7 @@ func (legs) Open(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan,
 func (legs) Read(stream pullerv1.Puller_ReadServer) error {
 	request, err := stream.Recv()
 	if err == nil {
-		err = stream.Send(&pullerv1.ReadResponse{Changes: make([]byte, request.MinPageTs)})
+		err = stream.Send(&pullerv1.ReadResponse{Changes: noise(request.MinPageTs)})
 	}
 	if err == nil {
 		_, err = stream.Recv()

@@ -127,10 +127,17 @@ func (s rationedStream) SendMsg(message any) error {
 	defer s.call.conn.sent()
 	s.call.sending.Store(true)
 	defer s.call.sending.Store(false)
-	if err := s.announce(prepared); err != nil {
+	m, large := prepared.(*outgoing)
+	if !large {
+		return s.ServerStream.SendMsg(message)
+	}
+	if err := s.announce(m); err != nil {
 		return err
 	}
-	return s.ServerStream.SendMsg(prepared)
+	if compressor := s.compressor(); compressor != nil {
+		return s.sendCompressed(m, compressor)
+	}
+	return s.ServerStream.SendMsg(m)
 }
 
 // call is one RPC's dealings with the guard.

@@ -141,6 +141,7 @@ type wireStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(n int) (mem.BufferSlice, error)
 	RecvCompress() string
+	SendCompress() string
 }
 
 // readMessage returns the call's next request, still encoded, or io.EOF.
@@ -199,5 +200,5 @@ func wireError(err error) error {
 	if _, isStatus := status.FromError(err); isStatus || errors.Is(err, io.EOF) {
 		return err
 	}
-	return status.Errorf(codes.Unavailable, "the request did not arrive whole: %v", err)
+	return status.Errorf(codes.Unavailable, "the stream broke: %v", err)
 }

@@ -23,20 +23,31 @@ type outgoing struct {
 	unsent atomic.Int32
 }
 
-func (m *outgoing) encode() (pieces mem.BufferSlice, _ error) {
+func (m *outgoing) encode() (mem.BufferSlice, error) {
+	encoded, err := m.marshal()
+	if err != nil {
+		return nil, err
+	}
+	return m.cut(encoded), nil
+}
+
+func (m *outgoing) marshal() ([]byte, error) {
 	m.buffer = m.Get(m.size)
 	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*m.buffer)[:0], m.message)
 	m.message = nil
 	if err != nil {
 		m.call.moved(m.held)
-		return nil, err
 	}
+	return encoded, err
+}
+
+func (m *outgoing) cut(encoded []byte) (pieces mem.BufferSlice) {
 	for ; len(encoded) >= 2*pieceBytes; encoded = encoded[pieceBytes:] {
 		pieces = append(pieces, mem.NewBuffer(new(encoded[:pieceBytes]), m))
 	}
 	pieces = append(pieces, mem.NewBuffer(&encoded, m))
 	m.unsent.Store(int32(len(pieces)))
-	return pieces, nil
+	return pieces
 }
 
 func (m *outgoing) Get(length int) *[]byte { return mem.DefaultBufferPool().Get(length) }

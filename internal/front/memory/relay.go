@@ -73,9 +73,8 @@ func (l *rationedLeg) RecvMsg(message any) error {
 }
 
 // announce comes once the message has its part of the transit budget. The reader's room would otherwise wait for that, and that for the reader.
-func (s rationedStream) announce(prepared any) error {
-	m, large := prepared.(*outgoing)
-	if !large || !s.call.announces {
+func (s rationedStream) announce(m *outgoing) error {
+	if !s.call.announces {
 		return nil
 	}
 	return s.ServerStream.SendMsg(&pullerv1.ReadResponse{NextBytes: uint64(m.size)})

@@ -1,0 +1,12 @@
+# Rows that are large for its limit take a puller past it
+
+**Found by** an independent model-run test with random faults, and then by sampling the pullers of the history check.
+
+**How it showed** With rows of 5 MiB and forty consumers, pullers of 128 MiB peaked at up to 171 MiB (seeds 2036, 4056 and 5026); 16 of their 21 processes stayed within it. One row of 43 MiB takes such a puller to 177 MiB or more.
+
+**Cause** Every stage lets in one row whatever its size, or nothing could ever pass: the store's stream, the open transaction, the log, a page, a claim and a send. Some hold it two or three times. At the peaks about 90 MiB were live, of which no stage had over 25. The code takes another 40, the runtime about 20, and the collector 16.
+
+**Open** Claims bound the copies that grow with the consumers, and these are what is left. A trial took 24 MiB more off every share, cut the budget for sends from 16 MiB to 6, and halved the collector's slack. Seed 5026 then peaked at 129 MiB, but took 67 s to be fresh where it had taken 13, on a busier machine; seed 4056 had not ended after 200 s. So it was dropped.
+A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
+
+**Test** `TestARowOfAThirdOfTheMemoryLimitFits`, which is expected to fail.
