@@ -6,7 +6,7 @@
 
 **Cause** Every stage lets in one row whatever its size, or nothing could ever pass: the store's stream, the open transaction, the log, a page, a claim and a send. Some hold it two or three times. At the peaks about 90 MiB were live, of which no stage had over 25. The code takes another 40, the runtime about 20, and the collector 16.
 
-**Open** Claims bound the copies that grow with the consumers, and these are what is left. A trial took 24 MiB more off every share, cut the budget for sends from 16 MiB to 6, and halved the collector's slack. Seed 5026 then peaked at 129 MiB, but took 67 s to be fresh where it had taken 13, on a busier machine; seed 4056 had not ended after 200 s. So it was dropped.
+**Open** Claims bound the copies that grow with the consumers, and these are what is left. A trial took 24 MiB more off every share, cut the budget for sends from 16 MiB to 6, and halved the collector's slack. Seed 5026 then peaked at 129 MiB, but took 67 s to be fresh where it had taken 13, on a busier machine; seed 4056 still peaked at 170 MiB, and was not fresh after 107 s. So it was dropped.
 A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
 
 **Test** `TestARowOfAThirdOfTheMemoryLimitFits`, which is expected to fail.
