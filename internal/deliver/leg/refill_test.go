@@ -1,12 +1,17 @@
 package leg
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -59,6 +64,32 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 			})
 		}
 	}
+}
+
+// It owes two minutes, the disk holds about a second, and it crashes whenever it has read about six.
+func TestAConsumerThatKeepsCrashingCatchesUpWithHardlyAnyDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+		giveDisk(t, m, service, 16<<10)
+		r := &reader{model: m, service: service, life: 300, ts: now(), latest: make(map[string]uint64)}
+		time.Sleep(2 * time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		for ctx.Err() == nil {
+			r.got, r.ahead = make(map[string][]uint64), nil
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: r.ts}}
+			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, r.receive)
+			if err := l.serve(ctx, service.config.Feed.(feedOf)); ctx.Err() == nil && !errors.Is(err, errCrashed) && !errors.Is(err, errRefillLost) {
+				t.Fatal(err)
+			}
+		}
+		var wrong error
+		if behind := tso.Sub(now(), r.ts); behind > 2*time.Minute {
+			wrong = fmt.Errorf("it has lost ground, and is %v behind", behind)
+		}
+		testtool.KnownIssue(t, "restarting-consumer-outgrows-the-disk", wrong)
+		time.Sleep(time.Minute)
+	})
 }
 
 // A refill of so little disk loses ground, so only key order can finish.
