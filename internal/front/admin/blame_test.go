@@ -17,12 +17,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// leaveUnacknowledged makes puller a report that it has sent the first shards of a subscription so far past its position.
-func (w *world) leaveUnacknowledged(name string, count int, delay time.Duration) {
-	sent := tso.Add(w.show(name).CheckpointTs, delay)
+// leaveUnacknowledged makes puller a report that it has sent the first shards of "orders" so far past its position.
+func (w *world) leaveUnacknowledged(count int, delay time.Duration) {
+	sent := tso.Add(w.show("orders").CheckpointTs, delay)
 	w.Advance(delay)
 	leg := &peerv1.LegReport{Span: shards(0, count), Phase: peerv1.LegReport_LOG, SentTs: sent}
-	w.report("a", &peerv1.SubscriptionReport{Name: name, Legs: []*peerv1.LegReport{leg}})
+	w.report("a", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{leg}})
 }
 
 func wantConsumerSpared(t *testing.T, sub *fairfeedv1.Subscription, reason string) {
@@ -37,7 +37,7 @@ func TestAnOutageOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
-	w.leaveUnacknowledged("orders", 10, time.Minute)
+	w.leaveUnacknowledged(10, time.Minute)
 	w.reports["b"].Puller = &fairfeedv1.PullerStatus{EtcdError: "etcd does not answer"}
 	wantState(t, w.show("orders"), fairfeedv1.Subscription_RUNNING, "waiting for its consumer") // b has none of its keys
 	w.reports["a"].Puller, w.reports["b"].Puller = w.reports["b"].Puller, nil
@@ -54,7 +54,7 @@ func TestAnOutageOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
 func TestAConsumerIsNotBlamedWhileSomeOfItsKeysAreNotSent(t *testing.T) {
 	w := newWorld(t)
 	w.consume("orders", must(w.create(snapshotOf("orders", 1000))).StartTs)
-	w.leaveUnacknowledged("orders", boundary, time.Minute)
+	w.leaveUnacknowledged(boundary, time.Minute)
 	wantConsumerSpared(t, w.show("orders"), "its stream to reach the pullers")
 	w.frozen = "b"
 	wantConsumerSpared(t, w.show("orders"), "no answer from puller b")
@@ -74,9 +74,9 @@ func TestASinkIsNotStalledWithinItsFlushInterval(t *testing.T) {
 	w.cfg.Sinks = patientSinks{}
 	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
 	must(w.cfg.Catalog.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
-	w.leaveUnacknowledged("orders", 10, 9*time.Minute)
+	w.leaveUnacknowledged(10, 9*time.Minute)
 	wantConsumerSpared(t, w.show("orders"), "next flush, which comes every 10m")
-	w.leaveUnacknowledged("orders", 10, 13*time.Minute)
+	w.leaveUnacknowledged(10, 13*time.Minute)
 	sub := w.show("orders")
 	wantState(t, sub, fairfeedv1.Subscription_RUNNING, "its sink, which is 3m0s late")
 	if !sub.Parts[0].Stalled {
