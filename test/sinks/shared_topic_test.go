@@ -44,6 +44,23 @@ func TestEachKeyOfATopicHasOneOwner(t *testing.T) {
 	expectCopy(t, kafka, "shared", table{"moved/1": "v"})
 }
 
+func TestAPausedSinkKeepsNoOtherKeysOutOfItsTopic(t *testing.T) {
+	r, kafka := startTopics(t)
+	uri := kafka.uri("shared", quickFiles)
+	r.put("paused/1", "v")
+	r.put("newcomer/1", "v")
+	r.create("paused", kafka.uri("earlier", quickFiles))
+	r.awaitDelivery("paused")
+	r.run("subscription", "pause", "paused")
+	r.awaitStopped("paused")
+	r.run("subscription", "update", "paused", "--sink", uri)
+	r.create("newcomer", uri)
+	r.awaitDelivery("newcomer")
+	r.run("subscription", "resume", "paused")
+	r.awaitDelivery("paused")
+	expectCopy(t, kafka, "shared", table{"paused/1": "v", "newcomer/1": "v"})
+}
+
 func TestAReturnToATopicInAnotherShapeIsRefused(t *testing.T) {
 	r, kafka := startTopics(t)
 	r.create("shop", kafka.uri("first", quickFiles))

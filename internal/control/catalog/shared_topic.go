@@ -27,10 +27,11 @@ func (c *Catalog) FollowedByOthers(sub *Subscription) (followed keys.Set) {
 	return followed
 }
 
-// Uncleared returns the keys that sub does not follow, and that its sink may have yet to delete.
+// Uncleared returns the keys that sub does not follow, and that its sink may have yet to delete. A paused
+// sink's search for strays does not count: it has yet to begin, and will leave out what others follow by then.
 func (c *Catalog) Uncleared(sub *Subscription) keys.Set {
 	e := entry{sub: sub, progress: c.Progress(sub)}
-	if e.hasStrays() {
+	if e.hasStrays() && !sub.Paused {
 		return keys.Set{keys.Everything}.Subtract(sub.Ranges).Subtract(c.FollowedByOthers(sub))
 	}
 	cleared, _ := sub.shape.editions.since(e.progress.oldestEdition())

@@ -129,6 +129,7 @@ func schemas(options Options, name string) (key, envelope schema) {
 			required("subscription", "string"), required("part", "int32"), required("parts", "int32"), required("generation", "int64"),
 			required("session", "int64"), optional("epoch", "string"), optional("watermark", "string"),
 			schema{Type: "array", Field: "clear", Optional: true, Items: &cleared},
+			schema{Type: "array", Field: "clear_own", Optional: true, Items: &cleared},
 			schema{Type: "array", Field: "left_out", Optional: true, Items: &leftOut}),
 		required("op", "string"),
 		optional("ts_ms", "int64"),

@@ -93,7 +93,8 @@ func TestSchemasDescribeTheirPayloads(t *testing.T) {
 	e := newEncoder(t, "protocol=debezium&schemas=true&key-format=text", true)
 	key, _, _ := e.AppendKey(nil, newChange(put, "2", "1"))
 	value, _ := e.AppendJSON(nil, newChange(put, "2", "1"))
-	notice := e.Message(Notice{Epoch: 1, Watermark: ts, Clear: []Range{{Start: []byte("a"), End: []byte{}, Hashed: true}}})
+	ranges := []Range{{Start: []byte("a"), End: []byte{}, Hashed: true}}
+	notice := e.Message(Notice{Epoch: 1, Watermark: ts, Clear: ranges, ClearOwn: ranges})
 	// Kafka Connect copies only the fields that a schema declares.
 	var match func(s schema, value any)
 	match = func(s schema, value any) {

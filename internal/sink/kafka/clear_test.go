@@ -205,6 +205,38 @@ func TestASinkThatIsNewToAGrownTopicLeavesKeysWhereTheyAre(t *testing.T) {
 	f.expectRows()
 }
 
+func TestTheSpreadOfAGrownTopicIsFoundBehindOtherRecords(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 3, nil))
+	other := f.client()
+	for i := range 3 * 8 {
+		record := &kgo.Record{Topic: "orders", Key: fmt.Append(nil, i), Value: make([]byte, fetchBytes/4), Headers: []kgo.RecordHeader{{Key: "op", Value: []byte("watermark")}}}
+		_, _ = rand.Read(record.Value)
+		for range 2 {
+			must(t, other.ProduceSync(t.Context(), new(*record)).FirstErr())
+		}
+	}
+	must(t, deliver(f.begin("", 8), numbered("k%d=1", 100)...))
+	_, err := kadm.NewClient(other).UpdatePartitions(t.Context(), 6, "orders")
+	must(t, err)
+	if got := f.begin("", 10, withID(10)).Identity().Partitions; got != 3 {
+		t.Errorf("keys are hashed over %d partitions, and their rows over 3", got)
+	}
+}
+
+func TestAClearDeletesAPredecessorsRowsWithSchemas(t *testing.T) {
+	const params = debezium + "&schemas=true"
+	f := newFixture(t)
+	must(t, deliver(f.begin(params, 8), "k=1"))
+	before := len(f.records())
+	must(t, f.begin(params, 9, withID(9), func(part *destination.Part) { part.Name = "successor" }).Clear(prefix("k"), 0))
+	var wrong error
+	if len(f.records()) == before {
+		wrong = errors.New("the clear has deleted nothing")
+	}
+	testtool.KnownIssue(t, "schemas-hide-predecessors-rows", wrong)
+}
+
 // Earlier releases repeated a clear's delete after a put of a higher version.
 func TestAClearDeletesARowThatOutlivedAnOlderDelete(t *testing.T) {
 	f := newFixture(t)

@@ -9,6 +9,9 @@ import (
 // convincingKeys is so many that they would not all agree with a wrong number of partitions.
 const convincingKeys = 64
 
+// spreadFetches bounds the search for them in one partition, which may begin with notices or aborted records.
+const spreadFetches = 64
+
 // findSpread returns the number of partitions by which the topic's rows were hashed, for a sink that is new to it. The topic may
 // have grown since, and a key must stay where its rows are. If the rows allow several numbers it takes the highest, and if none, all.
 func (w *writer) findSpread(all int) (int, error) {
@@ -26,18 +29,21 @@ func (w *writer) findSpread(all int) (int, error) {
 		if len(possible) == 0 || possible[0] == all && len(seen) >= convincingKeys {
 			break
 		}
-		if next == r.ends[partition] {
-			continue
-		}
 		enough := len(seen) + convincingKeys
-		err := r.readSome(int32(partition), &next, func(record *kgo.Record) {
-			if len(seen) < enough && readHeaders(record).isChange() {
-				seen[string(record.Key)] = true
-				possible = slices.DeleteFunc(possible, func(count int) bool { return java.Partition(record, count) != partition })
+		for fetches := 0; fetches < spreadFetches && len(seen) < enough && next < r.ends[partition]; fetches++ {
+			before := next
+			err := r.readSome(int32(partition), &next, func(record *kgo.Record) {
+				if len(seen) < enough && readHeaders(record).isChange() {
+					seen[string(record.Key)] = true
+					possible = slices.DeleteFunc(possible, func(count int) bool { return java.Partition(record, count) != partition })
+				}
+			})
+			if err != nil {
+				return 0, err
 			}
-		})
-		if err != nil {
-			return 0, err
+			if next == before || len(seen) >= convincingKeys {
+				break
+			}
 		}
 	}
 	if len(possible) == 0 {

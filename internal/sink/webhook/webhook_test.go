@@ -249,3 +249,29 @@ func TestSecretsReachOnlyTheReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyReceiverKeepsItsBatchSize(t *testing.T) {
+	var mu sync.Mutex
+	var began time.Time
+	var turnedAway int
+	ids := map[string]bool{}
+	d := serve(t, "concurrency=1", func(w http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		mu.Lock()
+		defer mu.Unlock()
+		if !strings.Contains(string(body), `"op"`) {
+			return
+		}
+		if turnedAway == 0 {
+			began = time.Now()
+		}
+		// A stall of the machine makes a busy spell a long one, and a smaller batch right.
+		if ids[request.Header.Get("Webhook-Id")] = true; len(ids) > 1 && time.Since(began) < stuckAfter/2 {
+			t.Error("the batch was cut up")
+		}
+		if turnedAway++; turnedAway <= 2 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	must(t, deliver(t, d, sinktest.Part(1), "a=1", "b=1", "c=1"))
+}

@@ -20,6 +20,9 @@ import (
 // firstBatchBytes is where the pace begins, so that a slow receiver need not time out before it is known to be slow.
 const firstBatchBytes = 16 << 10
 
+// stuckAfter is how long a receiver may take no rows, and yet batches without any, before the size of the batches is blamed.
+const stuckAfter = 2 * time.Second
+
 // writer spreads keys over lanes. A lane has one request in flight, which keeps each key in order.
 type writer struct {
 	*webhook
@@ -37,6 +40,8 @@ type writer struct {
 	bulk    bulkLimit
 	// quietUntil is the latest Retry-After, which holds for all lanes.
 	quietUntil atomic.Pointer[time.Time]
+	// tookRowsAt is when the receiver last accepted any.
+	tookRowsAt atomic.Pointer[time.Time]
 
 	watermark uint64
 }
@@ -49,6 +54,7 @@ func (w *webhook) Open(ctx context.Context, env destination.Environment, part de
 	wr := &writer{webhook: w, endpoint: endpoint, part: part, notice: encoding.NewNotice(part), seed: maphash.MakeSeed()}
 	wr.ctx, wr.fail = context.WithCancelCause(ctx)
 	wr.quietUntil.Store(new(time.Time))
+	wr.tookRowsAt.Store(new(time.Time))
 	part.Pace.Start(firstBatchBytes, w.batchBytes)
 	for range w.concurrency {
 		l, s := newLane(wr.ctx, w.batchBytes), &sender{writer: wr, encoder: encoding.New(w.encoding, part.Source)}
@@ -126,6 +132,7 @@ func (w *writer) drain() error {
 // send tries until the receiver takes a batch, or until another batch would be better. It then returns
 // errTimeout if the batch is larger than the pace allows, or a refusal if its rows are to blame.
 func (w *writer) send(b *batch) error {
+	firstTry := time.Now()
 	for failures := 0; wait.Sleep(w.ctx, max(destination.Backoff.Delay(failures), time.Until(*w.quietUntil.Load()))); failures++ {
 		began := time.Now()
 		retryAfter, err := w.endpoint.post(w.ctx, b)
@@ -134,6 +141,7 @@ func (w *writer) send(b *batch) error {
 			w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
 			if b.rows > 0 {
 				w.bulk.succeeded(b.rows, time.Since(began))
+				w.tookRowsAt.Store(new(time.Now()))
 			}
 			return nil
 		case w.ctx.Err() != nil:
@@ -145,8 +153,9 @@ func (w *writer) send(b *batch) error {
 			w.quietUntil.Store(&until)
 		}
 		w.part.Report(err)
-		// A receiver with a time limit of its own fails a long request in any way that it likes.
-		mayBeTooLong := failures > 0 && retryAfter == 0 && !errors.As(err, new(throttled))
+		// A receiver with a time limit of its own fails a long request in any way that it likes. One that is only busy takes other lanes' rows.
+		stuck := min(time.Since(firstTry), time.Since(*w.tookRowsAt.Load())) >= stuckAfter
+		mayBeTooLong := failures > 0 && stuck && retryAfter == 0 && !errors.As(err, new(throttled))
 		if b.rows > 1 && (errors.Is(err, errTimeout) || mayBeTooLong && w.takesEmptyBatch()) {
 			w.part.Pace.TimedOut(len(b.body))
 			return errTimeout
