@@ -39,6 +39,8 @@ type lease struct {
 	granted wait.Signal
 	// end stops the stream.
 	end context.CancelCauseFunc
+	// waiting says that its turn has not come, and sentWaiting that the puller was last told so. The holder's mutex guards both.
+	waiting, sentWaiting bool
 }
 
 // valid reads the clock, so it is right even as a frozen process wakes.
@@ -80,14 +82,24 @@ func (h *leaseHolder) close() {
 	h.pool.Close()
 }
 
-func (h *leaseHolder) take(reader *pullerv1.Reader, end context.CancelCauseFunc) *lease {
+func (h *leaseHolder) take(reader *pullerv1.Reader, waiting bool, end context.CancelCauseFunc) *lease {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastID++
-	l := &lease{id: h.lastID, reader: reader, granted: wait.NewSignal(), end: end}
+	l := &lease{id: h.lastID, reader: reader, granted: wait.NewSignal(), end: end, waiting: waiting}
 	h.leases[l.id], h.unsent = l, append(h.unsent, l.id)
 	h.changed.Raise()
 	return l
+}
+
+// startTurn asks for the time that l was not given while it waited.
+func (h *leaseHolder) startTurn(l *lease) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if l.waiting && h.leases[l.id] != nil {
+		l.waiting, h.unsent = false, append(h.unsent, l.id)
+		h.changed.Raise()
+	}
 }
 
 // release waits for a puller to hear of it, since the program may exit next.
@@ -256,7 +268,10 @@ func (h *leaseHolder) nextRequest(renew bool) (_ *pullerv1.HoldRequest, due map[
 	request, due := &pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{}, Renew: renew, Handed: h.handed}, map[uint64]*lease{}
 	for _, id := range h.unsent {
 		if l := h.leases[id]; l != nil {
-			request.Take[id], due[id] = l.reader, l
+			request.Take[id], due[id], l.sentWaiting = l.reader, l, l.waiting
+			if l.waiting {
+				request.Waiting = append(request.Waiting, id)
+			}
 		} else {
 			request.Release = append(request.Release, id)
 		}
@@ -284,7 +299,7 @@ func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, displac
 		}
 	}
 	for id, l := range due {
-		if h.leases[id] != nil {
+		if h.leases[id] != nil && !l.sentWaiting {
 			l.lapses.Store(int64(lapses))
 			l.granted.Raise()
 		}

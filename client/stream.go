@@ -134,10 +134,11 @@ func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeReq
 	s := &Stream{events: make(chan Event, bufferedEvents), request: request, life: life, cancel: cancel}
 	s.acks = &acker{queue: c.acks, name: request.Name, life: life, refuse: cancel}
 	if !request.Peek {
-		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, cancel), make(chan struct{})
+		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, plan.TurnWaitMs > 0, cancel), make(chan struct{})
 		s.workers.Go(func() {
 			s.predecessor = c.awaitTurn(life, plan)
 			if life.Err() == nil {
+				c.leases.startTurn(s.lease)
 				close(s.turn)
 			}
 		})

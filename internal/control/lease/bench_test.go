@@ -24,7 +24,7 @@ func BenchmarkRenew(b *testing.B) {
 	}
 	for b.Loop() {
 		s.mu.completeAt, s.mu.confirmedAt = time.Now(), time.Now()
-		if answer := s.renew(held); answer.ValidMs == 0 || len(answer.Displaced) > 0 {
+		if answer := s.renew(held, nil); answer.ValidMs == 0 || len(answer.Displaced) > 0 {
 			b.Fatal(answer)
 		}
 	}

@@ -116,6 +116,7 @@ func (s *Service) timeLeft(l *lease) time.Duration {
 }
 
 func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease) error {
+	waiting := map[uint64]bool{}
 	for {
 		request, err := stream.Recv()
 		if err != nil {
@@ -127,17 +128,24 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 				held[id] = s.take(reader, time.Now())
 			}
 			due[id] = held[id]
+			delete(waiting, id)
+		}
+		for _, id := range request.Waiting {
+			if due[id] != nil {
+				waiting[id] = true
+			}
 		}
 		for _, id := range request.Release {
 			if l := held[id]; l != nil {
 				s.leave(l, 0, request.Handed[id])
 				delete(held, id)
+				delete(waiting, id)
 			}
 		}
 		if request.Renew {
 			due = held
 		}
-		if err := stream.Send(s.renew(due)); err != nil {
+		if err := stream.Send(s.renew(due, waiting)); err != nil {
 			return err
 		}
 	}
@@ -172,7 +180,7 @@ func (s *Service) release(l *lease) {
 	close(l.released)
 }
 
-func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
+func (s *Service) renew(due map[uint64]*lease, waiting map[uint64]bool) *pullerv1.HoldResponse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.draining || !s.inTouchLocked() {
@@ -183,7 +191,7 @@ func (s *Service) renew(due map[uint64]*lease) *pullerv1.HoldResponse {
 	for id, l := range due {
 		if s.displacedLocked(l.reader) {
 			response.Displaced = append(response.Displaced, id)
-		} else {
+		} else if !waiting[id] {
 			l.lapses = lapses
 		}
 	}

@@ -475,6 +475,21 @@ func TestABrokenCallKeepsItsLeasesUntilTheyLapse(t *testing.T) {
 	}
 }
 
+// Otherwise a consumer that keeps crashing before its predecessor's lease has lapsed would never get a row.
+func TestNobodyWaitsForAConsumerThatCrashedBeforeItsTurn(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	first, _ := w.hold(w.a, w.takeOver(0))
+	first.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
+	first.ask(&pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{2: w.takeOver(0)}, Waiting: []uint64{2}})
+	first.renew()
+	first.crash()
+	select {
+	case <-w.awaitTurn(w.takeOver(0)):
+	case <-time.After(time.Minute):
+		t.Fatal("the successor waits for a lease that was never used")
+	}
+}
+
 func TestACrashedPredecessorIsNotTakenForConnected(t *testing.T) {
 	w := newWorld(t, time.Hour, forever)
 	h, _ := w.hold(w.b, w.takeOver(0))

@@ -29,7 +29,9 @@ type HoldRequest struct {
 	// Whether to renew all the others.
 	Renew bool `protobuf:"varint,3,opt,name=renew,proto3" json:"renew,omitempty"`
 	// For the released leases that a successor has displaced.
-	Handed        map[uint64]*Handed `protobuf:"bytes,4,rep,name=handed,proto3" json:"handed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Handed map[uint64]*Handed `protobuf:"bytes,4,rep,name=handed,proto3" json:"handed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those of take whose turn has not come. They get no time until they are taken again, so no successor waits for them.
+	Waiting       []uint64 `protobuf:"varint,5,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *HoldRequest) GetRenew() bool {
 func (x *HoldRequest) GetHanded() map[uint64]*Handed {
 	if x != nil {
 		return x.Handed
+	}
+	return nil
+}
+
+func (x *HoldRequest) GetWaiting() []uint64 {
+	if x != nil {
+		return x.Waiting
 	}
 	return nil
 }
@@ -645,12 +654,13 @@ var File_fairfeed_puller_v1_lease_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\xed\x02\n" +
+	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\x87\x03\n" +
 	"\vHoldRequest\x12=\n" +
 	"\x04take\x18\x01 \x03(\v2).fairfeed.puller.v1.HoldRequest.TakeEntryR\x04take\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\x12\x14\n" +
 	"\x05renew\x18\x03 \x01(\bR\x05renew\x12C\n" +
-	"\x06handed\x18\x04 \x03(\v2+.fairfeed.puller.v1.HoldRequest.HandedEntryR\x06handed\x1aS\n" +
+	"\x06handed\x18\x04 \x03(\v2+.fairfeed.puller.v1.HoldRequest.HandedEntryR\x06handed\x12\x18\n" +
+	"\awaiting\x18\x05 \x03(\x04R\awaiting\x1aS\n" +
 	"\tTakeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x05value:\x028\x01\x1aU\n" +
