@@ -1,4 +1,4 @@
-# An update could slow an exact snapshot until it outlasted its hold
+# An update can slow an exact snapshot until it outlasts its hold
 
 **Found by** an independent model-run test of the operator's tools, as a lead.
 
@@ -6,6 +6,7 @@
 
 **Cause** Only a create and a seek made the check.
 
-**Fix** An update that lowers the rate is checked too, for the rows that are left and the time that the hold has left. Raising a rate is never refused.
+**Left as it is.** A refusal was added, and taken out again when an existing test failed on it. Lowering the rate is the manual's brake for a scan that hurts the store, so it must always work.
+Nothing is lost in silence: the rate can be raised again, `describe` gives the hold's deadline, and a snapshot that misses it fails with the reason.
 
-**Test** `TestARateAtWhichTheSnapshotWouldOutlastItsHoldIsRefused`.
+**Test.** `test.TestACrawlingSnapshotDoesNotPinHistory` shows that outcome.

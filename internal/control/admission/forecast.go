@@ -105,17 +105,13 @@ func (f Forecast) Admit(holdTTL time.Duration) error {
 
 // AdmitRate returns an error if an exact snapshot of so many ranges would, at its own rate limit, outlast its GC hold.
 func (c Census) AdmitRate(ranges int, rowsPerSecond uint64, holdTTL time.Duration) error {
-	return c.Total().AdmitRate(ranges, rowsPerSecond, holdTTL)
-}
-
-// AdmitRate is the same for what is left of a snapshot.
-func (a Amount) AdmitRate(ranges int, rowsPerSecond uint64, holdTTL time.Duration) error {
+	total := c.Total()
 	// A range may want few rows of the shards at its two ends.
-	whole := a.Shards - 2*float64(ranges)
+	whole := total.Shards - 2*float64(ranges)
 	if rowsPerSecond == 0 || whole <= 0 {
 		return nil
 	}
-	rows := a.Rows * whole / a.Shards
+	rows := total.Rows * whole / total.Shards
 	if takes := Seconds(rows / float64(rowsPerSecond)); takes > holdTTL {
 		return outlasts(holdTTL, fmt.Sprintf("about %.0f rows at %d a second take %s", rows, rowsPerSecond, takes.Round(time.Second)), "raise the scan rate")
 	}

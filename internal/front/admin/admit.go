@@ -9,11 +9,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -48,35 +46,6 @@ func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission
 		return census, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return census, nil
-}
-
-// admitRate refuses a lower rate at which the rest of an exact snapshot would outlast its GC hold. A higher one can only help.
-func (s *Service) admitRate(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) error {
-	rate := req.GetScanRowsPerSecond()
-	if rate == 0 {
-		return nil
-	}
-	sub, err := s.cfg.Catalog.Refresh(ctx, req.Name)
-	if err != nil {
-		return err
-	}
-	standing := s.cfg.Catalog.Standing(sub)
-	sub, acked := standing.Subscription, standing.Progress.Snapshot()
-	if sub.Rolling || len(acked.Unscanned) == 0 || sub.ScanRowsPerSecond != 0 && rate >= sub.ScanRowsPerSecond {
-		return nil
-	}
-	now, err := s.cfg.Catalog.Now(ctx)
-	if err != nil {
-		return err
-	}
-	holdLeft := s.cfg.Catalog.LongestHold()
-	if until, kept := s.cfg.Catalog.Hold(sub, now); kept {
-		holdLeft = until.Sub(tso.Time(now)).Round(time.Second)
-	}
-	if err := sub.Census.Progress(acked.Unscanned, acked.Rows).Left.AdmitRate(len(sub.Ranges), rate, holdLeft); err != nil {
-		return status.Error(codes.ResourceExhausted, err.Error())
-	}
-	return nil
 }
 
 // refreshReports refreshes what the pullers say of their costs and capacity, unless that is recent.

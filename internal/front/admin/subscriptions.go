@@ -93,9 +93,6 @@ func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, ts u
 
 // UpdateSubscription pauses, resumes, or changes the sink or the scan's rate limit.
 func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	if err := s.admitRate(ctx, req); err != nil {
-		return nil, err
-	}
 	if err := s.updateSink(ctx, req); err != nil {
 		return nil, err
 	}
