@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -46,6 +47,7 @@ type Batches struct {
 	held   held
 	// position is that of the last batch to have one, or else the one that the stream was given.
 	position []byte
+	ahead    keys.Timeline
 	// handed is the batch that Next returned last. Its changes are dropped at the next call.
 	handed *Batch
 	// preface collects the Clear and Reassigned events that belong to the next batch.
@@ -78,12 +80,14 @@ type Batch struct {
 	// chunks is nil once the batch has expired.
 	chunks *[]*chunk
 	guard  *batchGuard
+	// ahead is the changes that the consumer had stored before the stream opened.
+	ahead keys.Timeline
 }
 
 // Batches takes over the reading of s, whose Next must not be called again. Close the result.
 func (s *Stream) Batches(options BatchOptions) *Batches {
 	b := newBatches(s.Next, options)
-	b.position = s.given
+	b.position, b.ahead = s.given, s.ahead
 	if s.lease != nil {
 		b.stream = s
 	}
@@ -156,7 +160,7 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 		b.position = checkpoint.Position
 	}
 	batch.Position, batch.TS, batch.Watermark, batch.Epoch = checkpoint.Position, checkpoint.TS, checkpoint.Watermark, checkpoint.Epoch
-	batch.chunks = &b.held.chunks
+	batch.chunks, batch.ahead = &b.held.chunks, b.ahead
 	b.handed, b.preface = &batch, Batch{}
 	return b.handed, nil
 }
@@ -192,7 +196,7 @@ func (b *Batch) Changes() iter.Seq2[Change, error] {
 				return
 			}
 			for c := range change.All(encoded) {
-				if !chunk.belongs(&c, b.TS) {
+				if !chunk.belongs(&c, b.TS) || b.wasStored(&c) {
 					continue
 				}
 				if err := b.guard.await(); err != nil {
@@ -208,4 +212,8 @@ func (b *Batch) Changes() iter.Seq2[Change, error] {
 			b.guard.taken(b.Position)
 		}
 	}
+}
+
+func (b *Batch) wasStored(c *Change) bool {
+	return len(b.ahead) > 0 && c.Op != fairfeedv1.Change_SNAPSHOT && c.CommitTS <= b.ahead.At(c.Key)
 }

@@ -15,6 +15,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func playEvents(events ...Event) func(context.Context) (Event, error) {
@@ -178,5 +179,15 @@ func TestADiskThatFailsSplitsABatchAsAFullOneDoes(t *testing.T) {
 	defer batches.Close()
 	if batch, got := nextBatch(t, batches); batch.Position != nil || !slices.Equal(got, []string{"a@001"}) {
 		t.Errorf("got %v, with the position %q", got, batch.Position)
+	}
+}
+
+func TestBatchesDropWhatTheGivenPositionCovers(t *testing.T) {
+	row := Change{Key: []byte("b"), CommitTS: 4, Op: fairfeedv1.Change_SNAPSHOT}
+	stream := &Stream{life: t.Context(), events: make(chan Event, 2), ahead: keys.Timeline{{Range: keys.Range{Start: "a", End: "m"}, TS: 5}}}
+	stream.events <- rowsEvent(putAt("a", 5), putAt("a", 6), row, putAt("moved", 5))
+	stream.events <- Event{Kind: Checkpoint, TS: 9}
+	if _, got := nextBatch(t, stream.Batches(BatchOptions{})); !slices.Equal(got, []string{"a@006", "b@004", "moved@005"}) {
+		t.Errorf("the batch holds %v", got)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 const (
@@ -85,6 +86,8 @@ type Stream struct {
 	// given is the position that the caller gave, and unchecked says that it was read before the takeover.
 	given     []byte
 	unchecked bool
+	// ahead is how far given covers the keys that stayed in the part, if the stream begins before that for the sake of others.
+	ahead keys.Timeline
 	// Next owns these: the rows that it returned last, and an event that waits for the lease.
 	latest  *handout
 	pending *Event
@@ -109,6 +112,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 		return nil, err
 	}
 	s := c.newStream(ctx, request, plan)
+	s.ahead = keys.TimelineFromProto(plan.Ahead)
 	s.given, s.unchecked = options.Position, options.Load == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)

@@ -6,10 +6,15 @@
 
 **Cause.** A position of an earlier division was dropped in silence, and the stream began at the acknowledged one, which trails it by a second or more.
 
-**Fix.** The position is used. It is exact for the keys that stayed, and the change already has the others cleared and scanned again, as it would for any position from before it.
-It is still dropped if no key stayed, or if a change since moved keys with no scan; see [the bug that remains](batches-repeat-after-parts-change-with-no-scan.md).
+**Fix.** The stream still begins at the acknowledgement. Its plan says how far the given position covers the keys that stayed, and `Batches` drops those changes. The change already has the other keys cleared and scanned again.
+The position is not used if no key stayed, or if a change since moved keys with no scan; see [the bug that remains](batches-repeat-after-parts-change-with-no-scan.md).
 The change records whether it did. That was first inferred from its lists of keys, which misjudged a change that moves nothing, and edits that have been merged.
 
-Dropping the repeats in `Batches` was rejected. If the acknowledged position still owes snapshot rows, those come again as of the start, and the changes that should follow them would be dropped.
+Two versions failed the lab's `changing-replica.yaml` first:
 
-**Test.** `leg.TestKeysThatStayInTheirPartResumeFromItsStoredPosition` and `TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement`.
+- Resuming the whole part from its position. A key that came from a slower part got its row again, but its changes between the two positions reached nobody.
+- Having the merge skip the changes of the keys that stayed. `Opened` promises every change above its timestamp.
+
+Keys that still owe a row are not dropped, since the row may be older than their changes. A position has one timestamp, so a consumer that crashes within that short replay still gets some changes twice.
+
+**Test.** `leg.TestKeysThatStayInTheirPartResumeFromItsStoredPosition`, `TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement` and `client.TestBatchesDropWhatTheGivenPositionCovers`.

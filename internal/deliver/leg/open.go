@@ -38,7 +38,8 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		}
 	}
 	resuming := reader.Session != 0 && sub.IsCurrent(reader.Part, reader.Session)
-	if (takeOver || resuming) && reader.Generation == sub.Generation && reader.Division < sub.Division {
+	divided := (takeOver || resuming) && reader.Generation == sub.Generation && reader.Division < sub.Division
+	if divided {
 		reader.Division = sub.Division
 		if !sub.OutlastsDivision(reader.Part, reader.Edition) {
 			from = nil
@@ -70,7 +71,34 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 			return nil, err
 		}
 	}
-	return s.plan(ctx, sub, reader, start, request.LastWatermark)
+	var ahead keys.Timeline
+	if divided && from != nil {
+		if start, ahead, err = s.resumeDivided(sub, reader, *from, start); err != nil {
+			return nil, err
+		}
+	}
+	plan, err := s.plan(ctx, sub, reader, start, request.LastWatermark)
+	if err == nil && len(ahead) > 0 {
+		plan.Ahead = ahead.Proto()
+	}
+	return plan, err
+}
+
+// resumeDivided adjusts start, which is at a position from before the keys were divided anew. That is exact for the keys that
+// stayed. The parts that had the others may have come less far, so the stream begins at the acknowledgement.
+func (s *Service) resumeDivided(sub *catalog.Subscription, reader *pullerv1.Reader, from position.Position, start catalog.Resumption) (
+	_ catalog.Resumption, ahead keys.Timeline, _ error,
+) {
+	acked, err := s.config.Catalog.Resume(sub, reader.Part, nil, 0)
+	if err != nil || acked.At.TS >= from.TS || len(sub.Parts[reader.Part].Ranges.Intersect(start.At.Unscanned)) == 0 {
+		return start, nil, err
+	}
+	for _, stayed := range (keys.Set{keys.Everything}).Subtract(start.At.Unscanned) {
+		ahead.Add(stayed, from.TS)
+	}
+	from.TS = acked.At.TS
+	start, err = s.config.Catalog.Resume(sub, reader.Part, &from, reader.Edition)
+	return start, ahead, err
 }
 
 // resume returns where reader's stream begins: at from, or if that is nil at the acknowledgement that the catalog last read.

@@ -180,8 +180,8 @@ func (txn hookedTxn) If(conditions ...clientv3.Cmp) clientv3.Txn {
 func TestASuccessorBeginsAtAnAcknowledgementThatRacedItsTakeover(t *testing.T) {
 	f := newFixture(t)
 	old, acked := f.open(new(fairfeedv1.SubscribeRequest)).Reader, f.sub.StartTS+1
-	etcd := clientv3.NewCtxClient(t.Context())
-	etcd.KV = f.catalogConfig.Etcd.KV
+	etcd := catalogtest.Must(clientv3.New(clientv3.Config{Endpoints: f.catalogConfig.Etcd.Endpoints()}))
+	defer etcd.Close()
 	f.catalogConfig.Etcd = etcd
 	sleeper := f.sleeper()
 	etcd.KV = beforeWrite{etcd.KV, func() {

@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -39,7 +40,7 @@ func TestAStreamThatGoesBackToTheAcknowledgementFencesThoseOnTheirWay(t *testing
 }
 
 // afterChangeOfParts has one part store a position beyond its acknowledgement, and returns it with that part's next plan.
-func (f *fixture) afterChangeOfParts(parts int, changesOnly bool) (storedTS, resumeTS uint64, unscanned, own keys.Set) {
+func (f *fixture) afterChangeOfParts(parts int, changesOnly bool) (storedTS uint64, resumes keys.Progress, unscanned, own keys.Set) {
 	ctx := f.t.Context()
 	old := f.open(new(fairfeedv1.SubscribeRequest)).Reader
 	if err := f.catalog.Ack(ctx, "orders", token(old, f.sub.StartTS)); err != nil {
@@ -56,15 +57,20 @@ func (f *fixture) afterChangeOfParts(parts int, changesOnly bool) (storedTS, res
 	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: parts, ChangesOnly: changesOnly}, manyShards))
 	plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(old, storedTS)})
 	own = keys.SetFromProto(plan.Ranges)
-	return storedTS, plan.ResumeTs, keys.SetFromProto(plan.Unscanned).Intersect(own), own
+	return storedTS, keys.Progress{TS: plan.ResumeTs, Ahead: keys.TimelineFromProto(plan.Ahead)}, keys.SetFromProto(plan.Unscanned).Intersect(own), own
 }
 
 func TestKeysThatStayInTheirPartResumeFromItsStoredPosition(t *testing.T) {
 	for name, parts := range map[string]int{"some stay": 2, "all stay": 1} {
 		t.Run(name, func(t *testing.T) {
-			storedTS, resumeTS, unscanned, own := newFixture(t).afterChangeOfParts(parts, false)
-			if resumeTS != storedTS || len(own.Subtract(unscanned)) == 0 {
-				t.Errorf("a part that stored %d resumes at %d, and scans %v of %v", storedTS, resumeTS, unscanned, own)
+			f := newFixture(t)
+			storedTS, resumes, unscanned, own := f.afterChangeOfParts(parts, false)
+			if stayed := own.Subtract(unscanned); len(stayed) == 0 || resumes.Min(stayed) != storedTS {
+				t.Errorf("a part that stored %d resumes at %v, and scans %v of %v", storedTS, resumes, unscanned, own)
+			}
+			// The parts that had the other keys may have come no further than the acknowledgement.
+			if behind := resumes.Behind(unscanned, f.sub.StartTS+1); !slices.Equal(behind, unscanned) || len(unscanned) == 0 && parts > 1 {
+				t.Errorf("of the keys %v that changed parts, only %v resume at the acknowledgement", unscanned, behind)
 			}
 		})
 	}
@@ -73,8 +79,8 @@ func TestKeysThatStayInTheirPartResumeFromItsStoredPosition(t *testing.T) {
 // The part that had them may have come less far.
 func TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement(t *testing.T) {
 	f := newFixture(t)
-	if _, resumeTS, _, _ := f.afterChangeOfParts(2, true); resumeTS != f.sub.StartTS {
-		t.Errorf("it resumes at %d, and %d is acknowledged", resumeTS, f.sub.StartTS)
+	if _, resumes, _, _ := f.afterChangeOfParts(2, true); resumes.TS != f.sub.StartTS || len(resumes.Ahead) > 0 {
+		t.Errorf("it resumes at %v, and %d is acknowledged", resumes, f.sub.StartTS)
 	}
 }
 

@@ -156,7 +156,9 @@ type Plan struct {
 	// A position that opens the same stream again, preface included.
 	Position []byte `protobuf:"bytes,17,opt,name=position,proto3" json:"position,omitempty"`
 	// If not 0, the stream reads no page, and needs a new plan once it has reached this.
-	ReplanTs      uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
+	ReplanTs uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
+	// Keys whose changes the given position covers beyond resume_ts. They come again, and Batches drops them.
+	Ahead         *Timeline `protobuf:"bytes,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Plan) GetReplanTs() uint64 {
 		return x.ReplanTs
 	}
 	return 0
+}
+
+func (x *Plan) GetAhead() *Timeline {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
 }
 
 type GetLayoutRequest struct {
@@ -935,7 +944,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc7\x05\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xfb\x05\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -954,7 +963,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"turnWaitMs\x128\n" +
 	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
 	"\bposition\x18\x11 \x01(\fR\bposition\x12\x1b\n" +
-	"\treplan_ts\x18\x12 \x01(\x04R\breplanTsB\x12\n" +
+	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
+	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05aheadB\x12\n" +
 	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
@@ -1049,29 +1059,30 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	10, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	3,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
 	11, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
-	12, // 5: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 6: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	10, // 7: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	4,  // 8: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	10, // 9: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	5,  // 10: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	10, // 11: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	6,  // 12: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	4,  // 13: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	10, // 14: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	13, // 15: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	2,  // 16: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	7,  // 17: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	5,  // 18: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 19: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	3,  // 20: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	8,  // 21: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	9,  // 22: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
+	12, // 6: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	0,  // 7: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	10, // 8: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	4,  // 9: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
+	10, // 10: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	5,  // 11: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	10, // 12: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	6,  // 13: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	4,  // 14: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	10, // 15: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	13, // 16: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	2,  // 17: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	7,  // 18: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	5,  // 19: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 20: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	3,  // 21: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	8,  // 22: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	9,  // 23: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
