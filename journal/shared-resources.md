@@ -2,7 +2,7 @@
 
 ## The problem
 
-Promise 5 says that a subscription waits only on its own shards and its own consumer. We had kept that for scan slots, and thought little of the rest.
+fairfeed promises that a subscription waits only on its own shards and its own consumer. We had kept that for scan slots, and thought little of the rest.
 Independent model-run tests then stopped a whole puller with one pause, one stalled reader, or thirty rolling snapshots. Each time, something that all streams share was held across a wait that a consumer controls.
 
 A consumer controls five waits: a send that blocks, the leg's turn to send behind such a one, a pause, a rolling snapshot's window, and `--scan-rate`.

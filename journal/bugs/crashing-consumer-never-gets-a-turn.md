@@ -11,4 +11,4 @@
 **Open.** Every second life now gets one or two seconds. That is progress, but the scenario's `recovered` check still fails, with a lag of 17 s where the last release passed.
 The wait is the price of not taking a reset for a crash. Left to try: let a client ask for only as much time as its round trips need, so that a quick one's lease lapses in a second or two.
 
-**Test.** `lease.TestNobodyWaitsForAConsumerThatCrashedBeforeItsTurn`.
+**Test.** `lease.TestNobodyWaitsForAConsumerThatCrashedBeforeItsTurn`. For what is left, `lease.TestAConsumerThatCrashesEveryThreeSecondsGetsATurnInEachLife` is expected to fail.

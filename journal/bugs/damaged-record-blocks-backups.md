@@ -6,6 +6,6 @@
 
 **Cause** `Delete` began by decoding what it was to remove. A bulk read took missing chunks for a change that was under way, without looking again.
 
-**Fix** `Delete` removes a damaged subscription by its keys, and leaves a tombstone that matches no export, so the copy is rebuilt. The export still refuses, and names that remedy. A bulk read looks again at a head with no chunks. A damaged tombstone counts as one of an unknown subscription, and the keeper replaces a damaged record of its hold. A damaged layout still keeps a puller from starting; the error now says which key to delete.
+**Fix** `Delete` removes a damaged subscription by its keys, and leaves a tombstone that matches no export, so the copy is rebuilt. The export still refuses, and names that remedy. A bulk read looks again at a head with no chunks. A damaged tombstone counts as one of an unknown subscription, and the keeper replaces a damaged record of its hold. [A damaged layout](damaged-layout-stops-start.md) still keeps a puller from starting; the error now says which key to delete.
 
 **Test** `TestADamagedSubscriptionCanBeDeletedAndImported` and `TestADamagedHoldOrTombstoneStopsNothing`.

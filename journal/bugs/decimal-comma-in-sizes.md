@@ -1,6 +1,6 @@
 # A memory limit of 1,5GiB meant 15 GiB
 
-**Found by** an independent model-run test of the operator's tools, as a lead.
+**Found by** an independent model-run test of the operator's tools, by reading.
 
 **How it showed** The flag was accepted, with ten times the limit that was meant. Sizes in a sink's URI were read alike.
 

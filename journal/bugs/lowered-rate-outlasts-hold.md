@@ -1,6 +1,6 @@
 # An update can slow an exact snapshot until it outlasts its hold
 
-**Found by** an independent model-run test of the operator's tools, as a lead.
+**Found by** an independent model-run test of the operator's tools, by reading.
 
 **How it showed** `update --scan-rate` took a rate that `create` refuses.
 

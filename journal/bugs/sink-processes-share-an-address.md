@@ -1,6 +1,6 @@
 # Two sink processes with one address kept fencing each other
 
-**Found by** an independent model-run test of the operator's tools, as a lead.
+**Found by** an independent model-run test of the operator's tools, which saw it once.
 
 **How it showed** By the code, both run every part that is given to the address, and each takeover stops the other.
 

@@ -1,0 +1,17 @@
+# After random faults, streams can take over 30 s to be fresh
+
+**Found by** the history check and the lab's campaigns.
+
+**How it showed.** In the last such runs before `9d9df55`, 38 of 100 history seeds needed over 30 s after the last fault, and up to 99 s. Twenty of 200 overload seeds had a late newcomer. On separate machines, `larkspur-chaos.yaml` had a standing lag of up to 64 s.
+
+**Cause.** In the [late newcomers that were traced](../campaigns.md#newcomers-that-are-late-after-the-faults), the faults had left one node with 33 to 49% of the store, and its scan slots were 82 to 98% busy. Only one of eight was beyond any puller. The history check's seeds were not traced one by one; [its smallest pullers](small-pullers-slow-snapshots.md) have two slots a node.
+
+**Open.** It has not been worked on, and those seeds have not been played again as a set. Left to try: up to 4.5 s pass before a late newcomer's pages begin, and those eight missed by 0.1 to 7.6 s.
+
+**Test.** No test asserts a speed. These show it. The first reports the time, and does not judge it:
+
+```sh
+bin/history --puller-bin bin/fairfeed --extras all --seeds 77001-77100
+bin/fairfeed-lab campaign scenarios/overload/campaign.yaml --seeds 82001-82200
+bin/fairfeed-lab run scenarios/larkspur-chaos.yaml --set seed=2
+```

@@ -1,0 +1,79 @@
+# Leads
+
+Suspicions that nobody has followed up. Each comes from a model's reading of the code, unless it says that it was seen. What has been shown is among [the bugs](bugs/README.md).
+
+## Following the store
+
+- Idle shards hibernate, and fairfeed never asks a follower. A node whose loss its peers do not notice could leave them leaderless for 10 to 15 minutes.
+- A peer that is removed and added again has a new id. A shard that is registered from the stale route may never have its dead locks cleared.
+- In a pessimistic transaction, the live previous value of a key that was never locked can be older than a catch-up's.
+- PD 8.5 refuses a hold below the lowest of all holds, so a create, seek or import may be refused although its history exists.
+- Cancelling a shard's first catch-up ends TiKV's other registrations of it, other clients' too.
+- `KvScanLock` fails on in-memory locks, and counts pessimistic ones. The stand-in has neither, so no run meets them.
+- On real TiKV, a late lock that was shed may escape regrouping.
+- A hung node that answers pings and leads only polled shards may go unnoticed.
+- Seen twice, and not traced: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed.
+- Each of three batches of about 100 history seeds found a silent loss, since fixed. About 150 runs under other checkers, after `14ac61f`, found none. More seeds may.
+- Seen once: a rolling snapshot's row came after its key's later changes. A fault that fits was mended, but the run never repeated.
+
+## Stalls and lag
+
+- A huge message that moves slowly can hold the whole budget for sends.
+- A repair whose read hangs on an absent node keeps its other keys from rejoining.
+- While memory stays short, a rolling snapshot whose every send blocks for over a second gets no rows.
+- With over eight held ranges in a slice, stamps are coarser, so a watermark may wait for another subscription's transaction.
+- Two full pullers that relay for each other can wait on each other until the eviction after 1 s.
+- Seen once: a puller that was cut off from its peers gave plain streams 13 to 17 s of lag.
+- Seen once: of two dozen snapshots of half the store, created at once, the oldest was projected to need 601 s. Nobody checked whether it was announced as paced.
+- Seen, and not traced: history seed 504 was not fresh 108 s after its last fault, on a crowded machine. Four of 28 runs of another checker were slow too, on two loaded cores.
+
+## Memory
+
+- A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
+- The program's code is about 40 MiB resident, and `programBytes` allows 32.
+- Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.
+
+## Consumers and gateways
+
+- `Batches` with `Split` never commits if the watermark's steady lag holds more than memory and disk do.
+- `Options.Gateway` gives no heartbeats while no puller answers.
+- The consumer in [http.md](../docs/http.md) does not handle `reassigned`. The text says to.
+- Seen once: six calls of `Ack` timed out together.
+- Seen once: a waiting stream got `ABORTED` 47 s after a seek.
+
+## Exports and imports
+
+- `GET /v1/export` without `?after=` can be refused for memory.
+- An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
+- A false alarm of an etcd restore would refill every copy. None has been seen.
+
+## Kafka and webhooks
+
+- Simultaneous requests, imports and other clusters get past the refusal of overlaps in a topic. Only the sweep's sparing protects them.
+- Repeating the `create` of a pair that already overlaps looks as if it would be refused.
+- A leftover row stays if another sink follows its key and the store has deleted it.
+- A delete and a create in another shape, at the same topic, are not refused.
+- A size limit that the sink has learned outlives a rise in the topic's, so dead letters go on.
+- A sweep may never end if compaction has removed a partition's last offsets.
+- Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
+- In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
+- Seen twice: a clear wrote no tombstone for one key. It was traced to kfake in one run, and only inferred in the other.
+- A webhook that always takes three quarters of its timeout may never grow its batches.
+
+## PostgreSQL and files
+
+- A PostgreSQL rule that redirects one sink's statement to another's table passes the guard.
+- PgBouncer with a full pool, or with `application_name_add_host`, may make `inquire` end slow statements.
+- A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
+- What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
+- A hung sink says `delivering` until its interval and 30 s more have passed.
+
+## Never tested
+
+- Real TiKV, real Kafka, and Kafka Connect.
+- Kafka with TLS or SCRAM.
+- PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
+- A hung `--sink-dir`.
+- Replacing certificates under load.
+- The unit under systemd itself.
+- In the history check, a sink's seek or move with no snapshot.

@@ -1,0 +1,53 @@
+package test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tikv/client-go/v2/txnkv"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+)
+
+// A delete, a clear or a failure would each tell the consumer that its copy is wrong.
+func TestAConsumerHearsOfARangeDelete(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put dropped/1 a; fairfeed subscription create dropped --prefix dropped/`)
+	sh.equals(`fairfeed consume dropped --ack --until now | cut -f4`, "dropped/1")
+
+	store, err := txnkv.NewClient([]string{demo.pd})
+	check(t, err)
+	defer store.Close()
+	_, err = store.DeleteRange(t.Context(), []byte("dropped/"), []byte("dropped0"), 1)
+	check(t, err)
+	sh.ok(`put dropped/2 b; fairfeed subscription create after-the-drop --prefix dropped/`)
+	sh.equals(`fairfeed consume after-the-drop --until now | cut -f4`, "dropped/2")
+
+	var wrong error
+	consumer := sh.start(`fairfeed consume dropped --ack --until now`)
+	if consumer.wait() == 0 {
+		heard := strings.Split(strings.TrimSpace(consumer.stdout.String()), "\n")
+		if len(heard) == 1 && strings.Contains(heard[0], "dropped/2") {
+			wrong = errors.New("the watermark passed the range delete, and the copy keeps dropped/1")
+		}
+	}
+	testtool.KnownIssue(t, "writes-that-no-feed-carries", wrong)
+}
+
+// No encoder writes "order/": its last character has bits set that stand for no byte.
+func TestAKeyThatIsNotInBase64IsRefusedOverHTTP(t *testing.T) {
+	sh := newShell(t)
+	testtool.Find(t, "curl")
+	var wrong error
+	switch code := sh.ok(`curl -sS -o answer -w '%{http_code}' "http://${FAIRFEED_SERVER%%,*}/v1/subscriptions" -d '{"name": "unencoded", "prefixes": ["order/"]}'`); code {
+	case "200":
+		wrong = errors.New(`the prefix "order/" is accepted, and stands for the bytes a2 b7 5e af`)
+		sh.equals(`jq -r '.spec.prefixes[0] // .spec.ranges[0].start' answer`, "orderw==")
+		sh.ok(`fairfeed subscription delete unencoded --force`)
+	case "400":
+	default:
+		t.Fatalf("the answer is %s", code)
+	}
+	testtool.KnownIssue(t, "http-key-not-in-base64", wrong)
+}
