@@ -1,0 +1,292 @@
+# Bugs
+
+One page for each bug: who found it, how it showed, its cause, its fix and its test. An open one says what was tried, and what is left to try.
+Unless it is a matter of timing, it has a test that is expected to fail, marked with `testtool.KnownIssue`. [Leads](../leads.md) has what is only suspected, and [what broke](../what-broke.md) the earlier bugs.
+
+## Open
+
+### Following the store
+
+- [Transactions that work for a while before they commit delay other shards' subscriptions](old-transactions-hold-other-shards.md)
+- [Imports, restores and range deletes pass under watermarks in silence](writes-that-no-feed-carries.md)
+
+### The cluster
+
+- [A hand-over never completes while a transaction is open that locked its key late](hand-over-waits-for-late-lock.md)
+
+### Lag and the scan cap
+
+- [Catch-ups of wide rows pass the scan cap](catch-ups-of-wide-rows.md)
+- [Lag goes on rising after a short outage of placement](placement-outage-lag.md)
+- [Pullers that fail during a scan take lag past 5 s](pullers-fail-in-scan.md)
+- [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
+- [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
+- [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)
+- [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
+
+### Streams that hold up others
+
+- [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md)
+
+### Memory
+
+- [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md)
+
+### GC holds
+
+- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
+
+### What a copy is owed
+
+- [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
+- [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
+
+### Exports, imports and etcd
+
+- [After etcd is lost, a subscription that is created afresh leaves deleted rows in its old copy](create-after-lost-etcd-sends-no-clear.md)
+- [A damaged layout in etcd keeps every puller from starting](damaged-layout-stops-start.md)
+- [The restore of an etcd backup that an earlier release wrote goes unnoticed](old-etcd-backup-unnoticed.md)
+
+### Consumers, takeovers and gateways
+
+- [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
+- [A consumer that crashed every three seconds never got a row](crashing-consumer-never-gets-a-turn.md) (partly fixed)
+
+### Destinations that are behind, or another's
+
+- [A bucket that was restored under a running sink got a hole](bucket-restored-under-sink.md) (partly fixed)
+- [A former owner's late marker landed once its rival had been deleted](late-marker.md) (partly fixed)
+
+### Kafka and webhooks
+
+- [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [With Debezium and `key-format=json`, a clear missed keys that have spaces](json-keys-escape-clear.md) (partly fixed)
+- [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
+- [With `schemas=true`, a clear deletes no row that a subscription of another name wrote](schemas-hide-predecessors-rows.md)
+
+### PostgreSQL, files and their readers
+
+- [A put over a row with an empty value is called an insert](empty-previous-value.md)
+
+### The command line and HTTP
+
+- [Over HTTP, a key that was not encoded is accepted, and follows other keys](http-key-not-in-base64.md)
+
+### Statuses and alerts
+
+- [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
+
+## Fixed
+
+### Following the store
+
+- [A busy node's refusal was taken to mean that the store has no keyspaces](busy-node-decides-api-version.md)
+- [A dead client's locks stayed while the store's clock stood still](dead-lock-stays-while-clock-stands.md)
+- [A dead client's locks on `r` keys were cleared one transaction a second](dead-locks-on-r-keys-go-one-a-second.md)
+- [A hand-over never completed while a transaction was open on an `r` key](hand-over-waits-for-lock-on-r-key.md)
+- [A stream stayed at an owner that was cut off from its node, if the heir had lost another](heir-that-lost-another-node-is-not-used.md)
+- [A node that was lost during a recovery froze the watermark for good](long-catch-up-waits-for-dead-node.md)
+- [After a restart, one open transaction stopped all changes of its slice](open-transaction-stops-other-shards.md)
+- [One open transaction on an `r` key stopped all changes of its shard's `r` keys](open-transaction-stops-polled-shard.md)
+- [A transaction in another subscription's shard took the watermarks out of a catch-up](other-transaction-takes-watermarks-from-catch-up.md)
+- [Large transactions that overlapped froze their shard](overlapping-large-transactions-freeze-watermark.md)
+- [After an outage of placement, polled keys slept for as long again](poll-sleeps-after-placement-outage.md)
+- [A snapshot kept asking a node with hung reads, long after its leaders had moved](snapshot-keeps-asking-hung-node.md)
+- [A snapshot could not read the shard before a boundary that is not an encoded key](snapshot-stuck-at-odd-boundary.md)
+- [A snapshot never finished if the nodes compressed their replies](snapshot-stuck-on-compressing-nodes.md)
+- [With TLS, one failed call ended the clearing of locks for good](tls-locks-never-cleared.md)
+- [A snapshot could fail for a row that was not too large](too-large-names-innocent-key.md)
+- [An unsafe recovery went unnoticed if no puller was following its shards](unsafe-recovery-unnoticed.md)
+
+### The cluster
+
+- [A stream tried a dead puller for ever after a change in place](change-while-owner-is-lost.md)
+- [A crash during a rolling restart stopped streams for 30 s](crash-in-rolling-restart-has-no-substitute.md)
+- [A puller that was refused for a duplicate address stopped the running one's sinks for good](refused-twin-unlists-sink-runner.md)
+- [Two sink processes with one address kept fencing each other](sink-processes-share-an-address.md)
+- [The systemd unit did not restart a puller that had crashed](unit-never-restarts-after-a-crash.md)
+
+### Streams that hold up others
+
+- [Streams that were closed in mid-flow leaked the budget for sends](closed-streams-leak-send-budget.md)
+- [A full or read-only `--data-dir` stopped a file sink for good](full-data-disk-stops-sinks.md)
+- [A data directory that hung stopped every late consumer, and the exit](hung-data-disk-stops-consumers.md)
+- [Pausing one snapshot froze every other, and a standing watermark](paused-snapshot-blocks-all.md)
+- [Relayed rows waited for memory that they did not need](relays-wait-for-read-memory.md)
+- [Thirty rolling snapshots deadlocked, with no fault](rolling-snapshots-deadlock.md)
+- [A higher scan rate did not reach the legs that were waiting](scan-rate-lifted-late.md)
+- [One consumer that stopped reading kept the log's disk to itself](stalled-reader-keeps-disk-turn.md)
+- [Consumers that stopped reading at one puller froze subscriptions at another](stalled-readers-block-other-pullers-sends.md)
+- [A consumer that stopped reading kept the memory of all reads](stopped-reader-holds-read-memory.md)
+
+### Memory
+
+- [A compressed message stopped counting before it was read](compressed-messages-not-counted.md)
+- [The Go client's streams were never rationed](go-client-streams-pass-memory-limit.md)
+- [One small delete of large rows took a puller to twice its memory limit](large-delete-breaks-memory-limit.md)
+- [Large requests were not counted beside a small call, or when compressed](large-requests-pass-memory-limit.md)
+- [One large row was copied for every consumer at once](large-row-times-plain-consumers.md)
+- [A puller loaded subscriptions that were too large for it](ranges-pass-smaller-pullers-limit.md)
+- [Limits under 128 MiB were accepted and not kept](small-memory-limit-not-kept.md)
+- [The project's own test of the memory limit now and then passed it](stalled-readers-pass-memory-limit.md)
+- [Reading a compressed topic back took a puller to over twice its memory limit](sweep-passes-memory-limit.md)
+
+### GC holds
+
+- [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
+- [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)
+- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
+- [Consumers that came back together did not renew the hold](return-does-not-renew-hold.md)
+
+### What a copy is owed
+
+- [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)
+- [A move with `--changes-only` dropped the rest of a snapshot](changes-only-move-drops-snapshot.md)
+- [A sink that was deleted and created again left deleted rows at its destination](created-again-keeps-deleted-rows.md)
+- [A change of parts repeated a clear whose rows did not come again](division-repeats-a-clear.md)
+- [A seek or move with no snapshot cleared a loss of data, and mended nothing](move-clears-a-loss.md)
+- [A replay made a sink forget that it had had a snapshot](move-forgets-the-snapshot.md)
+- [A move began at a position from the puller's cache](move-starts-from-cached-position.md)
+- [A move replayed the rows that a rescan was meant to take away](move-undoes-a-rescan.md)
+- [A position was taken although an import had undone its change of parts](position-of-undone-division.md)
+- [A subscription that was created again left deleted rows in a lasting copy](recreated-subscription-sends-no-clear.md)
+- [A seek back dropped the rest of a sink's first snapshot](replay-drops-first-snapshot.md)
+- [A seek back dropped the rest of a rescan, after its `Clear`](replay-drops-unfinished-scan.md)
+- [A restored copy that was rebuilt kept keys that had been removed](restored-copy-keeps-removed-keys.md)
+- [A part that came back kept a deleted row of keys that were removed and added again](revived-part-keeps-deleted-rows.md)
+- [A seek dropped the keys that were added while PostgreSQL was down](seek-drops-pending-change.md)
+
+### Exports, imports and etcd
+
+- [After many keys were added, stored positions took megabytes](added-keys-make-huge-positions.md)
+- [After 100 changes a backup's position was refused, with advice that lost changes](backup-refused-after-100-changes.md)
+- [After an import, the original `create` failed if the scan rate had been updated](create-fails-after-import.md)
+- [A damaged record failed every export, and could not be deleted](damaged-record-blocks-backups.md)
+- [After a restore with `--bump-revision`, a running puller stored no position again](etcd-restore-running.md)
+- [After etcd was restored from its snapshot, the epoch fell and a copy froze](etcd-restore-wrong-copy.md)
+- [An import forgot the keys that a sink had been told to pass](export-lacks-passed-keys.md)
+- [An imported sink took the room of a running one](import-evicts-a-running-sink.md)
+- [The import of 3,000 subscriptions timed out with nothing restored](import-of-thousands-never-ends.md)
+- [A sink with 100 changes in place made the whole export impossible to import](import-refused-after-100-changes.md)
+- [A catalog within every limit could not be exported](large-catalog-cannot-be-exported.md)
+- [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
+- [One etcd member that was cut off from its peers stopped every consumer and sink](one-etcd-member-cut-off.md)
+- [The import of an outdated export left a consumer's copy wrong](outdated-import-leaves-consumer-wrong.md)
+
+### Consumers, takeovers and gateways
+
+- [A batch was handed out long after a successor had begun](batch-goes-on-after-takeover.md)
+- [With `Batches`, a change of parts applied changes twice](batches-applied-twice-after-change-of-parts.md)
+- [With `Batches`, a rolling deploy applied changes twice](batches-applied-twice-after-takeover.md)
+- [With PD or etcd answering in half a second, a Go consumer could never connect](consumer-never-opens-on-slow-pd.md)
+- [After a delete and create, the new consumer did not wait for a plain one](deleted-plain-consumer-not-awaited.md)
+- [A gateway forgot the pullers that it had learned](gateway-forgets-the-pullers.md)
+- [A gateway kept asking a frozen puller](gateway-sticks-to-frozen-puller.md)
+- [A late `Ack` landed after a reconnection with no position, and rows were lost](late-ack-after-reconnect-with-session.md)
+- [A seek took effect again after its command had returned](late-seek-skips-changes.md)
+- [A peek ended the consumer's refill](peek-ends-consumers-refill.md)
+- [A peek that named a session got positions that could be acknowledged](peek-with-session-acknowledges.md)
+- [After many keys were added, checkpoints outgrew a plain consumer's message limit](position-outgrows-grpc-limit.md)
+- [The Python example exited when etcd was nearly full](python-example-dies-when-etcd-is-full.md)
+- [Changes came again, out of order, with no `Rewind`](replay-without-rewind.md)
+- [The recipes' replica exited at every start once its history was gone](replica-never-recovers-from-lost-history.md)
+- [A reset connection freed a live consumer's lease](reset-frees-go-clients-lease.md)
+- [After a change of parts, a restart brought watermarks before the copy was exact](restart-after-change-of-parts-gives-false-watermark.md)
+- [A message that took over 3 s to cross a link was sent again for ever](slow-link-stops-stream-for-good.md)
+- [`Subscribe` never returned if the list of keys took over 3 s to arrive](subscribe-never-opens-on-slow-link.md)
+- [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
+
+### Destinations that are behind, or another's
+
+- [A table erased the row that showed an import to be wrong](current-import-loses-evidence.md)
+- [A file sink ignored the chains of parts that a wrong import lacked](current-import-misses-added-part.md)
+- [A table that was behind kept its hole once its parts had changed](hole-behind-change-of-parts.md)
+- [An import hid that a table or folder had been restored](import-hides-restore.md)
+- [A change of parts after a failover left a hole under a watermark](parts-change-hides-restore.md)
+- [A short replay after a restore left a hole](replay-hides-restore.md)
+- [A sink that came back after a snapshot kept the keys that were removed meanwhile](returning-sink-keeps-removed-keys.md)
+- [A table that got its sink back kept keys that were removed meanwhile](returning-table-keeps-removed-keys.md)
+- [Lowering idle-interval stopped a sink that lacked nothing](shorter-idle-interval-stops-sink.md)
+- [update accepted a table that had been left, and did not fill one that was gone](table-update-misjudged.md)
+- [A second subscription got into a folder, and hid the rows of the first](two-subscriptions-share-a-place.md)
+- [A wrong import --current left Kafka and webhook sinks with a wrong copy](wrong-current-import.md)
+- [A folder restored from a young backup got a hole](young-backup-hole.md)
+
+### Kafka and webhooks
+
+- [A busy receiver got ever smaller batches](busy-webhook-gets-smaller-batches.md)
+- [Connect's schema did not declare `clear_own`](clear-own-missing-from-schema.md)
+- [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
+- [Dead letters kept a Kafka transaction open until it expired](dead-letters-outlast-transaction.md)
+- [With the documented rights, a topic with a low limit jammed the sink on ordinary rows](documented-acls-hide-topic-limit.md)
+- [Setting a sink again at a topic that had grown moved its keys, and stranded their old rows](grown-topic-moves-keys.md)
+- [Handing keys from one subscription to another in one topic deleted the new owner's rows](handover-in-shared-topic-loses-rows.md)
+- [Keys moved in a grown topic whose partitions began with notices](notices-hide-the-spread.md)
+- [One hung broker of the two in a URI kept a Kafka sink from starting](one-hung-broker-stops-the-sink.md)
+- [Overlapping subscriptions were accepted into one topic, and one's clear deleted the other's rows](overlap-in-one-topic.md)
+- [Past 8 MiB of keys, the sweep of leftovers deleted another subscription's rows](own-sweep-deletes-others-rows.md)
+- [`pass` could never get past a transaction with more than 50 refused rows](pass-forgets-after-50.md)
+- [`pass` did not take some keys as the error showed them](pass-rejects-the-shown-key.md)
+- [`pass` let a sink leave out rows that nobody had passed](pass-skips-other-rows.md)
+- [A paused sink kept every other subscription out of its topic](paused-sink-blocks-its-topic.md)
+- [In Kafka, a row that was left out took its key's next change with it](previous-value-blocks-the-mend.md)
+- [A return to an earlier topic in another shape mixed encodings, and kept deleted rows](return-in-another-shape.md)
+- [A running sink committed rows and watermarks to a topic that was made again](running-sink-writes-to-new-topic.md)
+- [A clear skipped keys whose last record was a delete of a lower version](sweep-trusts-order-over-version.md)
+- [At a broker with no topic ids, a topic that was made again got watermarks and no rows](topic-without-id-made-again.md)
+- [A webhook's batches grew past the receiver's own time limit, and were then repeated for ever](webhook-outgrows-receivers-own-timeout.md)
+- [A crash just after a snapshot's first watermark emptied the topic's copy again](whole-copy-emptied-after-crash.md)
+
+### PostgreSQL, files and their readers
+
+- [One sink's deletes cascaded into another's table, which stayed whole](cascade-passes-guard.md)
+- [A delete that PostgreSQL refused was dropped without a word](delete-dropped-in-silence.md)
+- [NDJSON with `key-format=json` changed keys, so the readers' rule gave a wrong copy](json-keys-merge-in-ndjson.md)
+- [A large marker could never be read or written over a slow link](large-marker-outlasts-timeout.md)
+- [A copy that lacked a refused row still read as whole](left-out-row-reads-as-whole.md)
+- [One JSON value made a Parquet place unreadable to DuckDB](one-value-breaks-duckdb.md)
+- [After one timeout, Parquet files stayed tiny for good](parquet-files-stay-tiny.md)
+- [The manual's way to move a table to another server failed](pg-dump-move-fails.md)
+- [A sink that PostgreSQL held up said "delivering"](pg-stuck-looks-healthy.md)
+- [In files, the write or delete that mends a refused row was refused too](previous-value-refuses-the-cure.md)
+- [A file that a proxy would not pass was sent again for ever](proxy-cuts-long-uploads.md)
+- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
+- [A file sink that kept restarting within its interval made no progress](restart-before-first-marker.md)
+- [rows.sql needed memory by the square of a clear's ranges](rows-sql-out-of-memory.md)
+- [A table that was asked to skip rows read as whole](skipped-rows-read-as-whole.md)
+- [A file sink that could not list a folder in 10 s never started again](slow-listing-never-opens.md)
+- [Spark found no row for a value that begins with 16 bytes of 0xff](spark-misses-ff-values.md)
+- [A reload could make the sink acknowledge commits that a crash lost](synchronous-commit-not-pinned.md)
+- [Good rows were refused when PostgreSQL ran out of transaction ids](wraparound-blames-rows.md)
+
+### The command line and HTTP
+
+- [`consume --ack` acknowledged rows that were still in a pipe](consume-acknowledges-unread-pipe.md)
+- [Of two `consume --ack` that started together, one displaced the other](consume-displaces-without-take-over.md)
+- [After a full disk, `consume --ack` glued its next row to a torn line](consume-glues-rows-after-full-disk.md)
+- [`consume` ignored SIGTERM while its reader was stuck](consume-ignores-sigterm-on-full-pipe.md)
+- [In a rolling snapshot, `consume --ack -n` printed the same rows again](consume-n-repeats-in-rolling-snapshot.md)
+- [A memory limit of 1,5GiB meant 15 GiB](decimal-comma-in-sizes.md)
+- [`create` took a flag's value for the subscription's name, and a flag for a key](option-value-becomes-the-name.md)
+
+### Statuses and alerts
+
+- [A stopped sink silenced HoldExpiring, and a scan silenced the alerts on lag](alerts-skip-scans-and-stopped-sinks.md)
+- [A status that overlapped a change gave the start as the position](describe-during-change.md)
+- [While etcd was down, every status blamed the consumer](etcd-outage-blames-consumer.md)
+- [An outage of etcd stopped every stream, and no critical alert fired](etcd-outage-pages-nobody.md)
+- [A healthy sink with a long flush interval paged as stalled](healthy-sink-pages-as-stalled.md)
+
+### Security
+
+- [Taking one subscription off a token ended the streams of the others](narrowed-token-ends-covered-streams.md)
+- [One consumer's token could use up what all the others need](one-token-stops-the-others.md)
+- [Replacing the peer token ended plain consumers' streams for good](peer-token-rotation-ends-streams.md)
+- [By default the PostgreSQL sink sent rows to other hosts in plain text](postgres-default-is-plain-text.md)
+- [PostgreSQL's errors put a row's value in the log and before a monitor](postgres-error-leaks-value.md)
+- [A typo in the access file kept the tokens that the same edit revoked](wrong-access-file-keeps-tokens.md)
+
+### The project's own tests
+
+- [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
+- [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
