@@ -25,7 +25,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Two full pullers that relay for each other can wait on each other until the eviction after 1 s.
 - Seen once: a puller that was cut off from its peers gave plain streams 13 to 17 s of lag.
 - Seen once: of two dozen snapshots of half the store, created at once, the oldest was projected to need 601 s. Nobody checked whether it was announced as paced.
-- Seen, and not traced: history seed 504 was not fresh 108 s after its last fault, on a crowded machine. Four of 28 runs of another checker were slow too, on two loaded cores.
+- Seen, and not traced: history seed 504 was not fresh 108 s after its last fault, on a crowded machine, and seeds 9100 and 9110 needed 49 and 46 s. Four of 28 runs of another checker were slow too, on two loaded cores.
 
 ## Memory
 
@@ -38,6 +38,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - `Batches` with `Split` never commits if the watermark's steady lag holds more than memory and disk do.
 - `Options.Gateway` gives no heartbeats while no puller answers.
 - The consumer in [http.md](../docs/http.md) does not handle `reassigned`. The text says to.
+- Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
+- `errDiskFull` blames `--disk-limit` also when the disk itself has failed.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
 

@@ -26,6 +26,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
+- [A full or read-only `--data-dir` stopped a file sink for good](full-data-disk-stops-sinks.md) (partly fixed)
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md)
 
 ### Memory
@@ -51,6 +52,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [A consumer that crashed every three seconds never got a row](crashing-consumer-never-gets-a-turn.md) (partly fixed)
+- [A seek took effect again after its command had returned](late-seek-skips-changes.md) (partly fixed)
+- [A peek ended the consumer's refill](peek-ends-consumers-refill.md) (partly fixed)
 
 ### Destinations that are behind, or another's
 
@@ -109,7 +112,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Streams that hold up others
 
 - [Streams that were closed in mid-flow leaked the budget for sends](closed-streams-leak-send-budget.md)
-- [A full or read-only `--data-dir` stopped a file sink for good](full-data-disk-stops-sinks.md)
 - [A data directory that hung stopped every late consumer, and the exit](hung-data-disk-stops-consumers.md)
 - [Pausing one snapshot froze every other, and a standing watermark](paused-snapshot-blocks-all.md)
 - [Relayed rows waited for memory that they did not need](relays-wait-for-read-memory.md)
@@ -135,7 +137,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
 - [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)
-- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
+- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md) (left as it is)
 - [Consumers that came back together did not renew the hold](return-does-not-renew-hold.md)
 
 ### What a copy is owed
@@ -183,8 +185,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A gateway forgot the pullers that it had learned](gateway-forgets-the-pullers.md)
 - [A gateway kept asking a frozen puller](gateway-sticks-to-frozen-puller.md)
 - [A late `Ack` landed after a reconnection with no position, and rows were lost](late-ack-after-reconnect-with-session.md)
-- [A seek took effect again after its command had returned](late-seek-skips-changes.md)
-- [A peek ended the consumer's refill](peek-ends-consumers-refill.md)
 - [A peek that named a session got positions that could be acknowledged](peek-with-session-acknowledges.md)
 - [After many keys were added, checkpoints outgrew a plain consumer's message limit](position-outgrows-grpc-limit.md)
 - [The Python example exited when etcd was nearly full](python-example-dies-when-etcd-is-full.md)

@@ -8,4 +8,6 @@
 
 **Fix.** They go ahead on any failure to spill.
 
-**Test.** `client.TestADiskThatFailsSplitsABatchAsAFullOneDoes`.
+**Open.** A sink to S3 gathers every file under `--data-dir`, outside `--disk-limit`. With that directory read-only, one stopped at its next row although it was not behind. Nothing has been tried. Left to try: gather a small file in memory when the disk fails.
+
+**Test.** `client.TestADiskThatFailsSplitsABatchAsAFullOneDoes`. For S3, `files.TestAFileForABucketIsBegunThoughTheDataDiskFails` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** A reader has one refill, and was known by its subscription, part and slice alone.
 
-**Fix.** Peeks count as another reader than the consumer. They still count as one among themselves.
+**Fix.** Peeks count as another reader than the consumer.
 
-**Test.** `leg.TestAPeekLeavesTheConsumersRefillAlone`.
+**Open.** They still count as one among themselves, so a peek that begins further back ends another's refill, which then reads the store again. Nothing has been tried. Left to try: give each peek a name of its own, with a bound on their refills.
+
+**Test.** `leg.TestAPeekLeavesTheConsumersRefillAlone`. For what is left, `leg.TestAPeekLeavesAnotherPeeksRefillAlone` is expected to fail.
