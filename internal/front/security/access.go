@@ -1,7 +1,6 @@
 package security
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -99,7 +98,14 @@ func salvageGrants(contents [][]byte, previous *accessList) *accessList {
 			list.grants[digest] = had
 		}
 	}
-	list.peerToken = cmp.Or(list.peerToken, previous.peerToken)
+	if list.peerToken == "" { // That cannot be meant: the pullers would refuse each other.
+		list.peerToken = previous.peerToken
+		for digest, had := range previous.grants {
+			if had.role == Peer {
+				list.grants[digest] = had
+			}
+		}
+	}
 	return list
 }
 

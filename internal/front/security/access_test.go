@@ -97,3 +97,20 @@ func TestEveryMethodHasARule(t *testing.T) {
 		return true
 	})
 }
+
+func TestAFileThatLostItsPeerTokenKeepsThePreviousOne(t *testing.T) {
+	const admin, peer, revoked = "admin-0123456789abcdef", "peer-0123456789abcdef", "revoked-0123456789abcdef"
+	previous, err := parseAccessList([][]byte{[]byte("admin " + admin + "\npeer " + peer + "\nmonitor " + revoked)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, peerLine := range []string{"peer ", ""} {
+		list := salvageGrants([][]byte{[]byte("admin " + admin + "\n" + peerLine)}, previous)
+		if _, err := list.admit("Bearer "+list.peerToken, Peer, "a call"); err != nil {
+			t.Errorf("with the line %q, a puller's own call gets %v", peerLine, err)
+		}
+		if _, err := list.admit("Bearer "+revoked, AnyRole, "a call"); err == nil {
+			t.Errorf("with the line %q, a removed token still works", peerLine)
+		}
+	}
+}
