@@ -58,7 +58,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 		}
 		return nil
 	}
-	if event.Skipped { // A catch-up brings the same rows in small messages.
+	if event.Skipped { // A poll brings the same rows in small messages.
 		n.withdrawLocked(s)
 		n.effects.rejections = append(n.effects.rejections, rejection{s, &tikv.ShardError{Reason: tikv.EventTooLarge}})
 		return nil

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -215,5 +216,23 @@ func TestUnfedKeysThatStartAtAnOpenTransactionAreResolvedUpToIt(t *testing.T) {
 	withPolls(t, plentyOfMemory, set("r", "s"), &polledStore{lockTS: 100}, func(r *rig) {
 		r.wantLogged()
 		r.wantCoverage(span("r", "s"), 100, 100)
+	})
+}
+
+func TestUnfedKeysGoOnArrivingHoweverMuchIsWrittenBesideALock(t *testing.T) {
+	store := &polledStore{lockTS: 100}
+	const rowsThatFit = 2
+	first := committed("r0", "1", 110)
+	withPolls(t, 4*rowsThatFit*assembly.RowBytes(&first), set("r", "s"), store, func(r *rig) {
+		var wrong error
+		for i := range 2 * rowsThatFit {
+			r.settle()
+			store.rows = append(store.rows, committed(fmt.Sprint("r", i), "1", 110))
+			r.reroute()
+			if len(r.published()) != 1 && wrong == nil {
+				wrong = fmt.Errorf("change %d has not arrived", i+1)
+			}
+		}
+		testtool.KnownIssue(r.t, "long-lock-stops-polled-shard-again", wrong)
 	})
 }

@@ -49,6 +49,9 @@ func (f *Feed) rejectedLocked(s *shard, failure *tikv.ShardError) {
 		f.backOffLocked(s, time.Now().Add(min(time.Until(due), goneBackoff)))
 	case failure.Reason == tikv.Congested:
 		f.backOffLocked(s, due.Add(goneBackoff))
+	case failure.Reason == tikv.EventTooLarge:
+		// The next such event could end every catch-up before it is done. A poll ignores live events.
+		s.attempt.hinted, s.attempt.pollUntil = true, due.Add(flapWindow)
 	case failure.LeaderNode != 0:
 		s.route.Node, s.route.Peer, s.attempt.hinted = failure.LeaderNode, failure.LeaderPeer, true
 	case failure.Reason == tikv.ShardNotFound && old.Fragile() && !wasPolled:

@@ -172,9 +172,11 @@ func TestARareErrorPassesACrowdOfPolls(t *testing.T) {
 	})
 }
 
-func TestShardWhoseRowsWereSkippedGetsThemByACatchUp(t *testing.T) {
+// A registration would not do: the next large event could end it before its catch-up did, again and again.
+func TestShardWhoseRowsWereSkippedGetsThemByAPoll(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
+		r.store, r.life = &polledStore{Store: r.store, lockTS: never, rows: []tikv.Row{committed("b", "2", 120), committed("b", "1", 110)}}, r.t.Context()
 		r.resolve(105, left)
 		old := r.groups[left.Shard]
 		r.receive(1, tikv.Batch{Events: []tikv.Event{
@@ -188,10 +190,13 @@ func TestShardWhoseRowsWereSkippedGetsThemByACatchUp(t *testing.T) {
 			t.Fatalf("the node was sent %+v", sent)
 		}
 		r.reroute()
-		r.wantRegistrations(1, "1 from 105")
-		r.receive(1, tikv.Batch{Resolved: tikv.Resolved{Group: old, TS: 140, Shards: []uint64{left.Shard}}})
-		r.send(left, committed("b", "2", 120), committed("b", "1", 110), initialized)
-		r.readSafepoint(0)
+		r.wantRegistrations(1)
 		r.wantLogged("PUT b=1@110", "PUT b=2@120")
+		polledTo := r.Now()
+		r.wantCoverage(left.Range, 100, polledTo)
+
+		r.pass(flapWindow)
+		r.reroute()
+		r.wantRegistrations(1, fmt.Sprint("1 from ", polledTo))
 	})
 }
