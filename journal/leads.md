@@ -15,6 +15,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen twice, and not traced: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed.
 - Each of three batches of about 100 history seeds found a silent loss, since fixed. About 150 runs under other checkers, after `14ac61f`, found none. More seeds may.
 - Seen once: a rolling snapshot's row came after its key's later changes. A fault that fits was mended, but the run never repeated.
+- `tikv/history.go` ignores `Event.Skipped`. That is safe only while nodes cut a catch-up's messages below 8 MiB.
 
 ## Stalls and lag
 
@@ -42,12 +43,15 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - `errDiskFull` blames `--disk-limit` also when the disk itself has failed.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
+- Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 
 ## Exports and imports
 
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. None has been seen.
+- Restoring etcd from a snapshot of its volume keeps the Raft index, so it probably goes unnoticed.
+- A name that was created after a backup of etcd, and again after its restore, probably gets no `Clear`.
 
 ## Kafka and webhooks
 
@@ -69,6 +73,14 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
 - What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
 - A hung sink says `delivering` until its interval and 30 s more have passed.
+- In an upgrade, an old puller that mends a key which was left out may leave the table's watermark null.
+
+## Checks that are looser than they need be
+
+- The history check's `enterEdition` accepts any edition after a repeated seek with no edits.
+- Its `sink.repeatsRescan` gives up exactness for a seek behind any import or move, even with no rescan.
+- Its reader of tables takes `partial_watermark` for `watermark`, so it cannot catch a false "whole", or a watermark that is withheld for ever.
+- The audit of webhooks drops duplicates that were overtaken, without checking that their request was abandoned.
 
 ## Never tested
 
@@ -76,6 +88,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Kafka with TLS or SCRAM.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
 - A hung `--sink-dir`.
+- Restoring an etcd that is nearly full.
 - Replacing certificates under load.
 - The unit under systemd itself.
 - In the history check, a sink's seek or move with no snapshot.

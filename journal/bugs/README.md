@@ -7,6 +7,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [An open transaction on an `r` key still stops its shard's changes, once 40 MB have been written since](long-lock-stops-polled-shard-again.md)
 - [Transactions that work for a while before they commit delay other shards' subscriptions](old-transactions-hold-other-shards.md)
 - [Imports, restores and range deletes pass under watermarks in silence](writes-that-no-feed-carries.md)
 
@@ -279,6 +280,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Security
 
+- [An access file that had lost its peer token made the pullers refuse each other](bad-peer-line-stops-sinks.md)
 - [Taking one subscription off a token ended the streams of the others](narrowed-token-ends-covered-streams.md)
 - [One consumer's token could use up what all the others need](one-token-stops-the-others.md)
 - [Replacing the peer token ended plain consumers' streams for good](peer-token-rotation-ends-streams.md)
@@ -290,3 +292,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
+
+### Other
+
+- [A large delete each second froze its shard for as long as they came](repeated-large-purge-freezes-shard.md)
