@@ -95,6 +95,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A transaction in another subscription's shard took the watermarks out of a catch-up](other-transaction-takes-watermarks-from-catch-up.md)
 - [Large transactions that overlapped froze their shard](overlapping-large-transactions-freeze-watermark.md)
 - [After an outage of placement, polled keys slept for as long again](poll-sleeps-after-placement-outage.md)
+- [A large delete each second froze its shard for as long as they came](repeated-large-purge-freezes-shard.md)
 - [A snapshot kept asking a node with hung reads, long after its leaders had moved](snapshot-keeps-asking-hung-node.md)
 - [A snapshot could not read the shard before a boundary that is not an encoded key](snapshot-stuck-at-odd-boundary.md)
 - [A snapshot never finished if the nodes compressed their replies](snapshot-stuck-on-compressing-nodes.md)
@@ -292,7 +293,3 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
-
-### Other
-
-- [A large delete each second froze its shard for as long as they came](repeated-large-purge-freezes-shard.md)
