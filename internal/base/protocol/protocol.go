@@ -10,7 +10,6 @@
 package protocol
 
 import (
-	"context"
 	"strconv"
 	"strings"
 
@@ -32,11 +31,6 @@ func numberIn(values []string) int {
 	}
 	number, _ := strconv.Atoi(values[0]) // Anything else counts as 0, which nobody speaks.
 	return number
-}
-
-// CallerSpeaks reports whether a call comes from a program of that protocol, or of a later one.
-func CallerSpeaks(ctx context.Context, number int) bool {
-	return numberIn(metadata.ValueFromIncomingContext(ctx, header)) >= number
 }
 
 // Header names a protocol.

@@ -22,10 +22,12 @@ func TestASeekWithNoSnapshotCountsTheShardsThatAreStillOwed(t *testing.T) {
 func TestOnlyAnExportForAProgramOfAnotherReleaseIsPacked(t *testing.T) {
 	w := newWorld(t)
 	must(w.create(&fairfeedv1.SubscriptionSpec{Name: "orders", Ranges: []*fairfeedv1.KeyRange{shards(0, 600)}}))
-	for want, header := range map[bool]metadata.MD{true: nil, false: protocol.Header(version.Protocol)} {
-		export := must(w.ExportSubscriptions(metadata.NewIncomingContext(w.ctx, header), nil))
-		if packed := len(export.Subscriptions[0].CreatedDigest) > 0; packed != want {
-			t.Errorf("with the header %v, it is packed: %t", header, packed)
+	for _, header := range []metadata.MD{nil, protocol.Header(version.Protocol)} { // A gateway names its own for any caller.
+		for want, request := range map[bool]*fairfeedv1.ExportSubscriptionsRequest{true: nil, false: {After: new("")}} {
+			export := must(w.ExportSubscriptions(metadata.NewIncomingContext(w.ctx, header), request))
+			if packed := len(export.Subscriptions[0].CreatedDigest) > 0; packed != want {
+				t.Errorf("with the header %v and the request %v, it is packed: %t", header, request, packed)
+			}
 		}
 	}
 }

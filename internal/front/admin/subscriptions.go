@@ -8,8 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/protocol"
-	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/security"
@@ -123,8 +121,9 @@ func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfee
 
 // ExportSubscriptions includes every position acknowledged before the call.
 func (s *Service) ExportSubscriptions(ctx context.Context, req *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	export, err := s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
-	if err == nil && !protocol.CallerSpeaks(ctx, version.Protocol) {
+	after := cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After
+	export, err := s.cfg.Catalog.ExportPage(ctx, after)
+	if err == nil && after == nil { // No earlier program asks for pages. The caller's protocol may be a gateway's.
 		catalog.PackNewerFields(export)
 	}
 	return export, err
