@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -53,6 +55,9 @@ func (in *invocation) exportAll() (*fairfeedv1.Export, error) {
 	var earlier []*fairfeedv1.ExportedSubscription
 	for after := new(""); ; {
 		export, err := call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{After: after})
+		if status.Code(err) == codes.Unimplemented { // The export before an upgrade comes from a puller that has no pages.
+			return call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{})
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +105,10 @@ That is left out with --current, or if a delete within the last day shows that t
 		if err := protojson.Unmarshal(text, export); err != nil {
 			return fmt.Errorf("%s is not an export that this version can read: %w", args[0], err)
 		}
-		export.Current, export.OldClusterGone = *current, gone
+		export.Current, export.OldClusterGone = *current, nil
+		if *gone { // An earlier puller refuses the field even if it is false.
+			export.OldClusterGone = gone
+		}
 		list := &fairfeedv1.ListSubscriptionsResponse{}
 		for _, request := range splitExport(export, maxImportBytes) {
 			restored, err := call(in, in.api.ImportSubscriptions, request)
