@@ -111,7 +111,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		tombstone, err := c.tombstoneOp(ctx, name, e.tombstone())
+		tombstone, err := c.tombstoneOp(ctx, name, c.tombstoneOf(e))
 		if err != nil {
 			return err
 		}

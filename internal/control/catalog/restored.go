@@ -119,10 +119,12 @@ func (c *Catalog) importOverItself(ctx context.Context, e entry) error {
 	if present, err := c.findImported(ctx, in); present != nil || in.replaces == nil {
 		return err // Another puller was first, or it has been deleted.
 	}
-	in.deleted.EverFollowed = nil // Nobody knows what it followed after the backup.
 	uncounted := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
 	return c.restore(ctx, []*imported{in}, uncounted)
 }
+
+// isUnmended reports whether sub is still as a backup of etcd had it. Nobody knows what it followed, or numbered, after that.
+func (c *Catalog) isUnmended(sub *Subscription) bool { return sub.Epoch < c.meta.RestoredTs }
 
 // stateEpoch returns when s was last given its keys and parts, as far as an export can be later. Mending a restore does not count.
 func (s *Subscription) stateEpoch() uint64 {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -94,4 +95,55 @@ func TestARunningPullerStopsWhenEtcdIsRestored(t *testing.T) {
 	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
 	defer cancel()
 	wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
+}
+
+// restoreTooLate backs etcd up, calls meanwhile, and restores the backup once the store has lost its history.
+func (w *world) restoreTooLate(meanwhile func()) *Catalog {
+	etcd := w.backUpEtcd()
+	meanwhile()
+	w.fake.Collect(w.fake.Advance(time.Hour))
+	w.fake.Advance(time.Second)
+	return w.openOn(etcd)
+}
+
+func TestASeekAfterAnOldBackupOfEtcdReusesNoGenerationOrSession(t *testing.T) {
+	w := newAgedWorld(t)
+	later := w.consume("orders")
+	restored := w.restoreTooLate(func() {
+		must(w.Seek(w.ctx, later, 0, false, later.Census))
+		later = w.settle("orders")
+	})
+	sought := must(restored.Seek(w.ctx, restored.Cached("orders"), 0, true, later.Census))
+	if sought.Generation <= later.Generation || sought.Parts[0].Session <= later.Parts[0].Session {
+		t.Errorf("it was %v, and is now %v", reader(later, 0), reader(sought, 0))
+	}
+}
+
+func TestAfterAnOldBackupOfEtcdACopyLosesTheKeysThatWereAddedSince(t *testing.T) {
+	for name, remedy := range map[string]func(*world, *Catalog, *fairfeedv1.Export) *Subscription{
+		"a seek with a snapshot": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
+			return must(c.Seek(w.ctx, c.Cached("orders"), 0, true, admission.Census{}))
+		},
+		"a seek": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
+			return must(c.Seek(w.ctx, c.Cached("orders"), 0, false, admission.Census{}))
+		},
+		"a delete and a create": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
+			check(w.t, c.Delete(w.ctx, "orders"))
+			return must(c.Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{}))
+		},
+		"an import": func(w *world, c *Catalog, export *fairfeedv1.Export) *Subscription {
+			export.Subscriptions[0].Parts[0].CheckpointTs = must(c.Now(w.ctx))
+			return must(c.Import(w.ctx, export, noCensus))[0]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newAgedWorld(t)
+			w.consume("orders")
+			export := must(w.Export(w.ctx))
+			restored := w.restoreTooLate(func() { w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}}) })
+			if start := must(restored.Resume(remedy(w, restored, export), 0, nil, 0)); !start.Reassigned {
+				t.Errorf("its stream begins with %+v", start)
+			}
+		})
+	}
 }

@@ -22,6 +22,8 @@ type seek struct {
 	census            admission.Census
 	// move, if set, gives the head another sink. The generation then begins at the acknowledged position.
 	move func(*catalogv1.Head) error
+	// unmended says that the subscription is still as a backup of etcd had it.
+	unmended bool
 }
 
 // Seek starts a new generation of sub at ts, or now if ts is 0. The census is
@@ -57,6 +59,7 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		request.ts = e.progress.Slowest().TS
 	}
 	sub := e.sub
+	request.unmended = c.isUnmended(sub)
 	division, outgrown := sub.shape.division, request.snapshot && request.census.Outgrown(sub.shape.division)
 	if outgrown {
 		division = request.census.Divide(sub.Ranges, len(division))
@@ -78,7 +81,10 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		if outgrown {
 			shape.editions = shape.editions.remembering(sub.Ranges)
 		}
-		owed.reassigns = owed.reassigns || request.snapshot && shape.mayHoldOtherKeys(sub.head)
+		if request.unmended {
+			shape.editions = shape.editions.remembering(keys.Set{keys.Everything})
+		}
+		owed.reassigns = owed.reassigns || request.rebuilds(sub) && shape.mayHoldOtherKeys(sub.head)
 		// Rolling pages are read after the last edition. Those that are carried over must be no older than they would have been.
 		carriesRows := !request.snapshot && request.rolling && request.positions(e, shape, heard).owesRows()
 		if len(owed.clear) > 0 || owed.divided || owed.reassigns || carriesRows {
@@ -138,6 +144,9 @@ func (e entry) wentBackFrom(earlier entry) bool {
 	return e.progress.oldestEdition() < earlier.progress.oldestEdition() || e.progress.Slowest().TS < earlier.progress.Slowest().TS
 }
 
+// rebuilds reports whether the copy is made anew, and so must also lose the keys that sub does not follow.
+func (s seek) rebuilds(sub *Subscription) bool { return s.snapshot || s.unmended && sub.WantsRows() }
+
 // mustRoll reports whether the generation's rows are read as it goes along. Rows as of its start would
 // lack what a bulk import has brought since, which only a scan finds.
 func (s seek) mustRoll(sub *Subscription, kept editions) bool {
@@ -173,6 +182,12 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 			head.Sessions[part]++
 		}
 	}
+	if s.unmended { // The backup does not know what was numbered after it.
+		head.Generation = max(head.Generation, head.AcceptTs)
+		for part, session := range head.Sessions {
+			head.Sessions[part] = nextSession(session, head.AcceptTs)
+		}
+	}
 	head.SkippedRows = s.leavesSkipped(e)
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()
@@ -183,6 +198,6 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 			return nil, err
 		}
 	}
-	head.HasStrays = e.hasStrays() || s.snapshot && hasDestination(head)
+	head.HasStrays = e.hasStrays() || s.rebuilds(e.sub) && hasDestination(head)
 	return head, nil
 }

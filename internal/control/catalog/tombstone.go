@@ -30,11 +30,14 @@ const (
 	maxTombstoneBytes = 64 << 10
 )
 
-func (e entry) tombstone() *catalogv1.Tombstone {
+func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 	sub, uncleared := e.sub, e.owedClears().clear
 	tombstone := &catalogv1.Tombstone{
 		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
 		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
+	}
+	if c.isUnmended(sub) {
+		tombstone.EverFollowed = nil
 	}
 	if keyBytes(uncleared) <= maxTombstoneBytes {
 		tombstone.Uncleared = uncleared.Proto()

@@ -201,7 +201,7 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
 	case in.supersedes(e.sub, c.meta.RestoredTs):
-		in.replaces, in.deleted = e.sub, e.tombstone()
+		in.replaces, in.deleted = e.sub, c.tombstoneOf(e)
 		return nil, nil
 	}
 	return e.sub, nil
@@ -351,7 +351,8 @@ func parseShape(exported *fairfeedv1.ExportedSubscription, ranges keys.Set) (*sh
 }
 
 func parsePosition(wire *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscription, shape *shape, number int) (PartProgress, error) {
-	part := shape.parts[number]
+	// An earlier puller exports a position as it is stored, with the gaps that other parts' spans make filled in.
+	bounds := shape.parts[number].Territory.Bounds()
 	unscanned, err := parseKeys(wire.Unscanned, nil)
 	switch {
 	case err != nil:
@@ -359,12 +360,12 @@ func parsePosition(wire *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscri
 		err = invalid("its checkpoint_ts is before start_ts")
 	case len(unscanned) > 0 && !of.Snapshot:
 		err = invalid("it has unscanned ranges, but there is no snapshot")
-	case len(unscanned.Subtract(part.Territory.Bounds())) > 0:
+	case len(unscanned.Subtract(keys.Set{bounds.Span()})) > 0:
 		err = invalid("it has unscanned keys outside its ranges")
 	case !shape.editions.knows(wire.Edition):
 		err = invalid("its edition is not among the edits")
 	}
-	at := position.Position{TS: wire.CheckpointTs, Unscanned: unscanned}
+	at := position.Position{TS: wire.CheckpointTs, Unscanned: unscanned.Intersect(bounds)}
 	acked := shape.positionOwing(number, at, wire.Edition)
 	acked.Rows, acked.Bytes = wire.SnapshotRows, wire.SnapshotBytes
 	return acked, err

@@ -127,3 +127,20 @@ func TestBadImportChangesNothing(t *testing.T) {
 		w.wantHeld(taken.StartTS)
 	}
 }
+
+func TestAnExportOfPositionsAsTheyAreStoredImports(t *testing.T) {
+	w := newWorld(t)
+	interleaved := admission.Division{{span("a", "c"), span("e", "g")}, {span("c", "e"), span("g", "i")}}
+	sub := must(w.createDivided(w.ctx, spec("orders", 2, span("a", "z")), interleaved, admission.Census{}))
+	whole := must(w.Export(w.ctx))
+	asStored := proto.CloneOf(whole)
+	for i, acked := range w.Progress(sub) {
+		asStored.Subscriptions[0].Parts[i].Unscanned = acked.encode(sub.Epoch, sub.Parts[i]).Owed
+	}
+	if proto.Equal(asStored, whole) {
+		t.Fatal("no stored position spans another part's keys")
+	}
+	check(t, w.Delete(w.ctx, "orders"))
+	must(w.Import(w.ctx, asStored, noCensus))
+	wantSameButForSessions(t, must(w.Export(w.ctx)), whole)
+}
