@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
@@ -40,5 +43,24 @@ func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
 				t.Error("rows are skipped after a snapshot")
 			}
 		})
+	}
+}
+
+func TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped(t *testing.T) {
+	w := newWorld(t)
+	request := spec("s", 1, span("a", "b"))
+	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
+	must(w.Create(w.ctx, request, admission.Census{}))
+	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}}).head)
+	head.SkippedRows = false // which that release did not record
+	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
+
+	upgraded := w.openOn(w.etcd)
+	sub := upgraded.Cached("s")
+	if !sub.SkippedRows() || !must(upgraded.Export(w.ctx)).Subscriptions[0].SkippedRows {
+		t.Error("the first keys' rows count as delivered, here or in an export")
+	}
+	if must(upgraded.SeekRolling(w.ctx, sub, 0, admission.Census{})).SkippedRows() {
+		t.Error("rows are skipped after a snapshot")
 	}
 }

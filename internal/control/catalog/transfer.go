@@ -39,7 +39,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
 	out.SinkReceipts = e.exportedReceipts()
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
-	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.head.SkippedRows && sub.WantsRows()
+	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}

@@ -1,0 +1,11 @@
+# An upgraded table that began with no snapshot read as whole once keys had been added
+
+**Found by** an independent model-run test of the fixes to the file and PostgreSQL sinks.
+
+**How it showed.** `9d9df55` made a table with `--snapshot=no`, and added a prefix. After the upgrade it had 2 rows of 4, and a watermark.
+
+**Cause.** That release did not record skipped rows, so they were inferred from the lack of any snapshot. But the scan of added keys counts as a snapshot.
+
+**Fix.** A subscription that began with no rows, and has never been sought or imported, has skipped rows whatever it has scanned. Exports carry that. If the earlier release also sought or exported it, what is stored does not say whether it was filled, so the changelog lists that table among the copies to rebuild.
+
+**Test.** `catalog.TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped`.
