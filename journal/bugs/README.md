@@ -70,6 +70,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [A database that was restored without a table's rows reads as whole](failed-restore-reads-whole.md)
+- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md) (partly fixed)
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 
 ### The command line and HTTP
@@ -242,7 +244,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### PostgreSQL, files and their readers
 
 - [One sink's deletes cascaded into another's table, which stayed whole](cascade-passes-guard.md)
+- [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
 - [A delete that PostgreSQL refused was dropped without a word](delete-dropped-in-silence.md)
+- [A moved table whose rows had failed to load read as whole](failed-copy-reads-whole.md)
 - [NDJSON with `key-format=json` changed keys, so the readers' rule gave a wrong copy](json-keys-merge-in-ndjson.md)
 - [A large marker could never be read or written over a slow link](large-marker-outlasts-timeout.md)
 - [A copy that lacked a refused row still read as whole](left-out-row-reads-as-whole.md)
@@ -252,13 +256,14 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that PostgreSQL held up said "delivering"](pg-stuck-looks-healthy.md)
 - [In files, the write or delete that mends a refused row was refused too](previous-value-refuses-the-cure.md)
 - [A file that a proxy would not pass was sent again for ever](proxy-cuts-long-uploads.md)
-- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [A file sink that kept restarting within its interval made no progress](restart-before-first-marker.md)
 - [rows.sql needed memory by the square of a clear's ranges](rows-sql-out-of-memory.md)
 - [A table that was asked to skip rows read as whole](skipped-rows-read-as-whole.md)
 - [A file sink that could not list a folder in 10 s never started again](slow-listing-never-opens.md)
 - [Spark found no row for a value that begins with 16 bytes of 0xff](spark-misses-ff-values.md)
 - [A reload could make the sink acknowledge commits that a crash lost](synchronous-commit-not-pinned.md)
+- [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)
+- [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md)
 - [Good rows were refused when PostgreSQL ran out of transaction ids](wraparound-blames-rows.md)
 
 ### The command line and HTTP

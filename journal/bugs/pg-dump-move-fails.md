@@ -6,7 +6,7 @@
 
 **Cause.** `pg_dump -t` copies a trigger but not its function, so the copy had no guard, like a table that anyone may have written.
 
-**Fix.** The progress table's comment names the cluster, database and number of the table that was guarded. A table that has no guard and is not that one is a copy, and gets its guard back. The original is refused as before, and loses the comment, so that a copy of it is refused too.
+**Fix.** The progress table's column `home` names the cluster, database and number of the table that was guarded. A table that has no guard and is not that one is a copy, and gets its guard back. The original is refused as before, and loses its `home`, so that a copy of it is refused too.
 
 A trigger on a built-in function would be copied, but could not forget the progress at a `TRUNCATE`, and would outlive the documented `DROP FUNCTION`.
 Writes to a copy before the sink opens it go unnoticed, as they do during any restore.

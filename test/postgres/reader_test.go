@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -48,4 +49,23 @@ func TestTheManualsReadersAreRightWhileTheTableIsRewritten(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAReaderInRepeatableReadWhoTakesNoLockIsRightAfterARewrite(t *testing.T) {
+	db := newDatabase(t)
+	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
+	reader := db.connect()
+	_, err := reader.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	sinktest.Must(t, err)
+	db.exec("ALTER TABLE orders ADD size integer GENERATED ALWAYS AS (length(value)) STORED")
+	var (
+		rows  int
+		whole bool
+		wrong error
+	)
+	sinktest.Must(t, reader.QueryRow(t.Context(), "SELECT (SELECT count(*) FROM orders), bool_and(watermark IS NOT NULL) IS TRUE FROM orders_fairfeed").Scan(&rows, &whole))
+	if whole && rows != 1 {
+		wrong = fmt.Errorf("the table reads as whole with %d rows of 1", rows)
+	}
+	testtool.KnownIssue(t, "repeatable-read-sees-no-rows", wrong)
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -35,4 +36,26 @@ func TestATableKeepsItsPositionsUnlessTheyAreVouchedFor(t *testing.T) {
 	for range 2 {
 		sinktest.Stops(t, db.openError(only), "it holds position 10 and position 20")
 	}
+}
+
+func TestAnUpgradeThatWaitsForOneReaderLetsOthersRead(t *testing.T) {
+	db := newDatabase(t)
+	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
+	db.exec("ALTER TABLE orders_fairfeed DROP left_out, DROP ahead_ts, DROP partial_watermark, DROP home")
+	long := db.connect()
+	_, err := long.Exec(t.Context(), "BEGIN; SELECT FROM orders_fairfeed")
+	sinktest.Must(t, err)
+
+	db.exec("SET lock_timeout = '8s'")
+	opened := inBackground(func() error { return db.openError(sinktest.Part(2)) })
+	for len(opened) == 0 {
+		db.expectWatermarks("1")
+	}
+	err = <-opened
+	sinktest.Fails(t, err, "waiting to add columns to orders_fairfeed")
+	sinktest.Fails(t, err, fmt.Sprint(long.PgConn().PID()))
+
+	_, err = long.Exec(t.Context(), "COMMIT")
+	sinktest.Must(t, err, commit(db.open(asText, sinktest.Part(3)), 2, "b=2"))
+	db.expectWatermarks("2")
 }

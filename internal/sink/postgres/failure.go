@@ -24,6 +24,7 @@ var (
 const (
 	codeSequenceExhausted = "2200H"
 	codeNoPrivilege       = "42501"
+	codeLockTimeout       = "55P03"
 )
 
 // meanings stands in for the messages that are withheld. A code comes before its class.

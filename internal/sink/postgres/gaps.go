@@ -2,13 +2,10 @@ package postgres
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -22,11 +19,6 @@ const (
 	maxLeftOutKeys  = 10_000
 	maxLeftOutBytes = 1 << 20
 )
-
-const addGapColumns = `ALTER TABLE %s
-	ADD IF NOT EXISTS left_out bytea[] NOT NULL DEFAULT '{}',
-	ADD IF NOT EXISTS ahead_ts bigint NOT NULL DEFAULT 0,
-	ADD IF NOT EXISTS partial_watermark bigint`
 
 // gaps is how a part's rows differ from the store's, although it has taken every change. It is stored with the position.
 type gaps struct {
@@ -141,19 +133,4 @@ func (w *writer) storeGaps(watermark uint64) (uint64, error) {
 	_, err = w.conn.Exec(w.ctx, "UPDATE "+w.table.progress()+" SET left_out = coalesce($2, left_out), ahead_ts = $3, partial_watermark = nullif($4::bigint, 0) WHERE part = $1",
 		w.part.Number, list, g.aheadTS, partial)
 	return watermark, err
-}
-
-// widenProgress adds the columns that an earlier release's progress table lacks. That release ignores them.
-func (t table) widenProgress(ctx context.Context, conn *pgx.Conn) error {
-	var narrow bool
-	err := conn.QueryRow(ctx, `SELECT to_regclass($1) IS NOT NULL AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = 'left_out')`,
-		t.progress()).Scan(&narrow)
-	if err != nil || !narrow {
-		return err
-	}
-	_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; "+fmt.Sprintf(addGapColumns, t.progress()))
-	if failure, fromServer := errors.AsType[*pgconn.PgError](err); fromServer && failure.Code == codeNoPrivilege {
-		return fmt.Errorf("%w; to let the sink add three columns, run: ALTER TABLE %s OWNER TO %s", err, t.progress(), pgx.Identifier{conn.Config().User}.Sanitize())
-	}
-	return err
 }

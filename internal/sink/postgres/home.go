@@ -2,61 +2,51 @@ package postgres
 
 import (
 	"context"
-	"strings"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
 
 // A table that has lost its guard may have been written by anyone. But `pg_dump --table` leaves out the guard's function,
-// so a copy arrives with no guard. To tell the two apart, the progress table's comment, which is copied, names the very table that was guarded.
+// so a copy arrives with no guard. To tell the two apart, each claim notes in its row of the progress the very table that was guarded.
 
-const homePrefix = "Kept by fairfeed for table "
+// presentHome names table $1 by its cluster, database and number, which a failover keeps and a copy does not.
+const presentHome = `(
+	SELECT concat_ws('/', system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), to_regclass($1)::oid)
+	FROM pg_control_system())`
 
-// homeQuery names a table by its cluster, database and number, which a failover keeps and a copy does not.
-const homeQuery = `
-	SELECT coalesce(obj_description(to_regclass($2), 'pg_class'), ''),
-		$3 || concat_ws('/', system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), to_regclass($1)::oid)
-	FROM pg_control_system()`
-
-// home returns the table that the progress was last guarded with, and the one that now has t's name.
-func (t table) home(ctx context.Context, conn *pgx.Conn) (noted, present string, _ error) {
-	err := conn.QueryRow(ctx, homeQuery, t.rows(), t.progress(), homePrefix).Scan(&noted, &present)
+// homes returns the tables that the progress was last guarded with, and the one that now has t's name.
+func (t table) homes(ctx context.Context, conn *pgx.Conn) (noted []string, present string, _ error) {
+	// An earlier release's progress has no such column.
+	err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT home FROM (SELECT to_jsonb(p)->>'home' AS home FROM "+t.progress()+
+		" AS p) AS parts WHERE home IS NOT NULL), "+presentHome, t.rows()).Scan(&noted, &present)
 	return noted, present, err
 }
 
-// guardCopy gives a table its guard back if it is a copy that came with its progress.
-func (t table) guardCopy(ctx context.Context, conn *pgx.Conn) (guarded bool, _ error) {
-	noted, present, err := t.home(ctx, conn)
-	if err != nil || !strings.HasPrefix(noted, homePrefix) || noted == present {
+// guardCopy gives a table its guard back if it is a copy that came with its progress and its rows.
+// A restore goes on past a COPY that fails, which leaves no row at all. So an empty copy is not trusted.
+func (t table) guardCopy(ctx context.Context, conn *pgx.Conn) (trusted bool, _ error) {
+	noted, present, err := t.homes(ctx, conn)
+	if err != nil || len(noted) == 0 || slices.Contains(noted, present) {
 		return false, err
 	}
-	return true, t.guard(ctx, conn)
+	if err := t.guard(ctx, conn); err != nil {
+		return false, err
+	}
+	return t.hasRows(ctx, conn)
 }
 
 // noteHome records that the table is guarded.
-func (t table) noteHome(ctx context.Context, conn *pgx.Conn) error {
-	noted, present, err := t.home(ctx, conn)
-	if err != nil || noted == present {
-		return err
-	}
-	return t.comment(ctx, conn, "'"+present+"'")
+func (t table) noteHome(ctx context.Context, conn *pgx.Conn, part int) error {
+	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+" SET home = "+presentHome+" WHERE part = $2", t.rows(), part)
+	return err
 }
 
 // forgetHome keeps a copy of a table that has lost its guard from being trusted.
 func (t table) forgetHome(ctx context.Context, conn *pgx.Conn) error {
-	noted, present, err := t.home(ctx, conn)
-	if err != nil || noted != present {
-		return err
-	}
-	return t.comment(ctx, conn, "NULL")
-}
-
-// comment does nothing unless the sink's user owns the progress table, which it need not do to deliver.
-func (t table) comment(ctx context.Context, conn *pgx.Conn, literal string) error {
-	var owns bool
-	err := conn.QueryRow(ctx, "SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = to_regclass($1)", t.progress()).Scan(&owns)
-	if err == nil && owns {
-		_, err = conn.Exec(ctx, "COMMENT ON TABLE "+t.progress()+" IS "+literal)
+	noted, present, err := t.homes(ctx, conn)
+	if err == nil && slices.Contains(noted, present) {
+		_, err = conn.Exec(ctx, "UPDATE "+t.progress()+" SET home = NULL")
 	}
 	return err
 }

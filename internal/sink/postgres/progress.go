@@ -68,6 +68,11 @@ func (t table) hasProgress(ctx context.Context, conn *pgx.Conn) (exists bool, _ 
 	return exists, err
 }
 
+func (t table) hasRows(ctx context.Context, conn *pgx.Conn) (exists bool, _ error) {
+	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.rows()+")").Scan(&exists)
+	return exists, err
+}
+
 // prepare begins a transaction in which both tables exist, have the right shape, and are source's or nobody's.
 // It returns the parts' progress, of which a new table has none. Only one such transaction is open for a table at a time.
 func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destination.Source) ([]progress, error) {
@@ -116,7 +121,7 @@ func (p *postgres) findOrCreate(ctx context.Context, conn *pgx.Conn) (*shape, er
 	}
 	exists, err := p.table.hasProgress(ctx, conn)
 	if err == nil && !exists {
-		_, err = conn.Exec(ctx, fmt.Sprintf(createProgress+"; "+addGapColumns, p.table.progress(), p.table.progress()))
+		_, err = conn.Exec(ctx, fmt.Sprintf(createProgress+"; "+addColumns, p.table.progress(), p.table.progress()))
 	}
 	return found, err
 }
@@ -138,14 +143,14 @@ func (t table) adopt(ctx context.Context, conn *pgx.Conn) error {
 	if err := t.guard(ctx, conn); err != nil {
 		return err
 	}
-	var hasRows bool
-	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.rows()+")").Scan(&hasRows); err != nil {
+	hasRows, err := t.hasRows(ctx, conn)
+	if err != nil {
 		return err
 	}
 	if hasRows {
 		return destination.Permanentf("it has rows that the sink cannot vouch for, as a table does that was filled by others, restored without %s, or left without its trigger; TRUNCATE it, or choose another table", t.name+progressSuffix)
 	}
-	_, err := conn.Exec(ctx, "DELETE FROM "+t.progress())
+	_, err = conn.Exec(ctx, "DELETE FROM "+t.progress())
 	return err
 }
 
@@ -196,7 +201,7 @@ func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.P
 		err = p.table.carryGaps(ctx, conn, func() error { return p.table.divide(ctx, conn, part) })
 	}
 	if err == nil {
-		err = p.table.noteHome(ctx, conn)
+		err = p.table.noteHome(ctx, conn, part.Number)
 	}
 	if err != nil {
 		return nil, err
