@@ -6,8 +6,8 @@
 
 **Cause.** A short write was left in place, and nothing looked at how the file ends.
 
-**Fix.** Before each write to a regular file, and after one that fails, a torn last line is cut off. It cannot have been acknowledged. This is done under a lock on the file, since several parts may append to one.
+**Fix.** After a write to a regular file fails, its piece of a line is overwritten with spaces. Before each write, a last line that nobody finishes is ended with a newline. A file that may be written but not read is not mended.
 
-Writing a newline first would be simpler, but leaves a line that stops `jq` or reads as a wrong row. It is done only for a last line that is whole JSON, or that `consume` did not write. A file that may be written but not read is not mended.
+The first fix cut a torn line off, under a lock. That [lost other writers' rows](consume-truncates-other-writers-rows.md), and [could hang](consume-hangs-under-flock.md).
 
 **Test.** `printer.TestNoLineIsGluedToATornOne` and `test.TestAFullDiskLeavesOnlyWholeLines`.

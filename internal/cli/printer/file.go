@@ -2,86 +2,93 @@ package printer
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/json"
+	"context"
 	"fmt"
 	"io"
 	"os"
-	"regexp"
-	"strings"
-	"syscall"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const tailChunkBytes = 64 << 10
 
-// These begin the lines of the two formats, with 0 for any digit.
-const jsonStart, textStart = `{"type":"`, "0000-00-00T00:00:00.000Z\t"
+// tornAfter is how long another writer has to end its line. A file grows page by page during one write.
+const tornAfter = time.Second
 
-var digit = regexp.MustCompile(`[0-9]`)
+var lineEndPolls = wait.Backoff{First: 200 * time.Microsecond, Max: 10 * time.Millisecond}
 
-// lineFile is a regular file that never gains a line behind a torn one, which a full disk, a kill or a power loss may leave.
-// A torn line was not acknowledged, so its row comes again.
+// lineFile is a regular file in which no line is glued to a torn one, which a full disk, a kill or a power loss may leave.
+// Others may append to it at any moment, and take no lock. So it is never truncated, and their bytes are never changed.
 type lineFile struct{ file }
 
-// Write holds a lock, since the consumers of several parts may append to one file.
-func (f lineFile) Write(lines []byte) (n int, err error) {
-	// The output is open for writing only.
-	contents, err := os.Open(fmt.Sprint("/dev/fd/", f.Fd()))
+func (f lineFile) Write(lines []byte) (int, error) {
+	if f.endsTorn() {
+		if _, err := io.WriteString(f.file, "\n"); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.file.Write(lines)
 	if err != nil {
-		return f.file.Write(lines)
-	}
-	defer contents.Close()
-	_ = syscall.Flock(int(contents.Fd()), syscall.LOCK_EX) // Some file systems have no locks.
-	if err := f.mend(contents); err != nil {
-		return 0, err
-	}
-	if n, err = f.file.Write(lines); err != nil {
-		_ = f.mend(contents) // Or else the next run does.
+		f.blank(lines[bytes.LastIndexByte(lines[:n], '\n')+1 : n])
 	}
 	return n, err
 }
 
-// mend cuts a torn last line off. One that is whole, or that some other program wrote, is only ended.
-func (f lineFile) mend(contents *os.File) error {
-	size, err := contents.Seek(0, io.SeekEnd)
+// reopen is needed because the output is open for writing only, and perhaps only at its end.
+func (f lineFile) reopen(flag int) (*os.File, error) {
+	return os.OpenFile(fmt.Sprint("/dev/fd/", f.Fd()), flag, 0)
+}
+
+// endsTorn reports whether the last line lacks its end, and nobody supplies it. It is false for a file that cannot be read.
+func (f lineFile) endsTorn() bool {
+	contents, err := f.reopen(os.O_RDONLY)
 	if err != nil {
-		return err
+		return false
 	}
-	start, err := lastLineStart(contents, size)
-	if err != nil || start == size {
-		return err
+	defer contents.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), tornAfter)
+	defer cancel()
+	for polls := 1; endsInMidLine(contents); polls++ {
+		if !lineEndPolls.Sleep(ctx, polls) {
+			return true
+		}
 	}
-	if !isTorn(io.NewSectionReader(contents, start, size-start)) {
-		_, err := io.WriteString(f.file, "\n")
-		return err
-	}
-	err = f.Truncate(start)
-	_, seekErr := f.Seek(0, io.SeekEnd)
-	return cmp.Or(err, seekErr)
+	return false
 }
 
-// lastLineStart returns the offset after the last newline.
-func lastLineStart(contents io.ReaderAt, size int64) (int64, error) {
-	for end, step := size, int64(1); end > 0; end, step = end-step, tailChunkBytes {
+// endsInMidLine reports whether anything but spaces follows the last newline.
+func endsInMidLine(contents *os.File) bool {
+	info, err := contents.Stat()
+	if err != nil {
+		return false
+	}
+	for end, step := info.Size(), int64(1); end > 0; end, step = end-step, tailChunkBytes {
 		chunk := make([]byte, min(step, end))
-		start := end - int64(len(chunk))
-		if _, err := contents.ReadAt(chunk, start); err != nil {
-			return 0, err
+		if _, err := contents.ReadAt(chunk, end-int64(len(chunk))); err != nil {
+			return false
 		}
-		if i := bytes.LastIndexByte(chunk, '\n'); i >= 0 {
-			return start + int64(i) + 1, nil
+		if chunk = bytes.TrimRight(chunk, " "); len(chunk) > 0 {
+			return chunk[len(chunk)-1] != '\n'
 		}
 	}
-	return 0, nil
+	return false
 }
 
-// isTorn allows for the zeros that a power loss leaves, and for an editor that drops the last newline.
-func isTorn(line *io.SectionReader) bool {
-	head := make([]byte, len(textStart))
-	n, _ := line.ReadAt(head, 0) // It may be shorter.
-	shape := digit.ReplaceAllString(string(bytes.TrimRight(head[:n], "\x00")), "0")
-	if strings.HasPrefix(shape, jsonStart) {
-		return json.NewDecoder(line).Decode(new(json.RawMessage)) != nil
+// blank puts spaces over the piece of a line that a failed write has just left. If that fails, the next run ends the line.
+func (f lineFile) blank(piece []byte) {
+	contents, err := f.reopen(os.O_RDWR)
+	if err != nil {
+		return
 	}
-	return strings.HasPrefix(jsonStart, shape) || strings.HasPrefix(textStart, shape)
+	defer contents.Close()
+	end, err := f.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return
+	}
+	// Another process that shares the descriptor may have moved its offset.
+	start, found := end-int64(len(piece)), make([]byte, len(piece))
+	if _, err := contents.ReadAt(found, start); err == nil && bytes.Equal(found, piece) {
+		_, _ = contents.WriteAt(bytes.Repeat([]byte{' '}, len(piece)), start)
+	}
 }

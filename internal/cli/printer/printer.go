@@ -169,7 +169,6 @@ type file interface {
 	io.WriteSeeker
 	Stat() (fs.FileInfo, error)
 	Sync() error
-	Truncate(size int64) error
 	Fd() uintptr
 }
 

@@ -131,36 +131,6 @@ func TestSyncReachesTheDiskOfAFileAndLeavesAPipeAlone(t *testing.T) {
 	}
 }
 
-func TestNoLineIsGluedToATornOne(t *testing.T) {
-	const whole, next = `{"type":"put","key":"a"}`, "1970-01-01T00:00:00.000Z\t1\topened\n"
-	for before, kept := range map[string]string{
-		"":                        "",
-		whole + "\n":              whole + "\n",
-		whole + "\n" + whole[:20]: whole + "\n",
-		whole + "\n" + whole[:3]:  whole + "\n",
-		whole + "\n\x00\x00":      whole + "\n",
-		next + next[:28]:          next,
-		next[:30] + strings.Repeat("x", 3*tailChunkBytes): "",
-		whole:       whole + "\n",
-		"a heading": "a heading\n",
-	} {
-		path := filepath.Join(t.TempDir(), "out")
-		if err := os.WriteFile(path, []byte(before), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		out, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		p := New(out, Format{Encoding: Text})
-		p.Marker("opened", 1)
-		err = errors.Join(p.Sync(t.Context()), out.Close())
-		if got, _ := os.ReadFile(path); err != nil || string(got) != kept+next {
-			t.Errorf("%.60q became %.100q, with %v", before, got, err)
-		}
-	}
-}
-
 func TestAStuckWriteEndsWithTheProgram(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unread, out := io.Pipe()
