@@ -96,8 +96,20 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Wait()
 	s.Drain(context.WithoutCancel(ctx))
 	s.listedUntil.Store(nil)
-	_ = s.registry.grantors.Revoke(ctx, s.registry.id, 2*s.period()) // Or else the entry lapses.
+	_ = s.withdraw(context.WithoutCancel(ctx)) // Or else the entry lapses.
 	return nil
+}
+
+// withdraw takes the puller off the grantors: at once, or after a term if plain consumers may still have rows in their buffers.
+func (s *Service) withdraw(ctx context.Context) error {
+	if !s.hasPlainLeases() {
+		return s.registry.grantors.Revoke(ctx, s.registry.id, 2*s.period())
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*s.period())
+	defer cancel()
+	grantors, _ := s.grantorsSince(time.Time{})
+	brief := newRegistry(s.config.Etcd, s.config.Self, s.config.term)
+	return brief.write(ctx, grantor{Settled: grantors[s.config.Self].Settled})
 }
 
 func (s *Service) askEtcd(ctx context.Context) {

@@ -557,3 +557,37 @@ func TestPlainStreamKeepsItsSuccessorWaitingWhateverEndedIt(t *testing.T) {
 	_ = w.b.Serve(t.Context(), w.takeOver(0), nil, func(Send) error { return status.Error(codes.NotFound, "deleted") })
 	w.wantWaiting(w.awaitTurn(w.takeOver(0)))
 }
+
+func TestAStoppedPullerKeepsItsPlainConsumersSuccessorWaiting(t *testing.T) {
+	for name, connected := range map[string]bool{"it is connected": true, "it has left": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, time.Hour, forever)
+			ctx, disconnect := context.WithCancel(t.Context())
+			defer disconnect()
+			_ = w.b.Serve(ctx, w.takeOver(0), nil, func(Send) error {
+				if connected {
+					w.b.Drain(ctx)
+				}
+				disconnect() // The consumer's doing, or the server's once it has drained.
+				return ctx.Err()
+			})
+			w.b.server.Stop()
+			if !connected {
+				for w.b.hasPlainLeases() {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			_ = w.b.Run(ctx)
+			turn := w.awaitTurn(w.takeOver(0))
+			if !connected {
+				<-turn
+				return
+			}
+			w.wantWaiting(turn)
+			entry := catalogtest.Must(w.a.registry.list(t.Context()))[w.b.address]
+			if lifetime := catalogtest.Must(w.etcd.TimeToLive(t.Context(), entry.id)).GrantedTTL; lifetime != int64(w.term.Seconds()) {
+				t.Errorf("the puller stays among the grantors for %d s, want one term", lifetime)
+			}
+		})
+	}
+}

@@ -32,12 +32,33 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 		return send(event)
 	})
 	// Whatever ended the stream, a consumer that is still connected has rows in its buffers, and will not say when it is done with them.
-	if wait.Sleep(ctx, partingTime) {
+	// After Drain it is the server that ends ctx.
+	if wait.Sleep(ctx, partingTime) || s.isDraining() {
 		s.leave(l, s.config.term, nil)
 	} else {
 		s.leave(l, 0, nil)
 	}
 	return err
+}
+
+func (s *Service) isDraining() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.draining
+}
+
+// hasPlainLeases reports whether any lease has no end yet, so that Drain does not wait for it.
+func (s *Service) hasPlainLeases() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, leases := range s.mu.leases {
+		for l := range leases {
+			if l.lapses.IsZero() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // open sends the first event, and then heartbeats until it is reader's turn.
