@@ -3,6 +3,9 @@ package puller
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
@@ -31,5 +34,10 @@ func (g *gateway) UpdateSubscription(ctx context.Context, request *fairfeedv1.Up
 }
 
 func (g *gateway) DeleteSubscription(ctx context.Context, request *fairfeedv1.DeleteSubscriptionRequest) (*fairfeedv1.DeleteSubscriptionResponse, error) {
-	return ifEpoch(ctx, g.consumers.catalog, request, request.IfEpoch, g.Service.DeleteSubscription)
+	// A damaged record has no epoch to compare, and deleting it is the cure.
+	ctx, err := g.consumers.catalog.IfEpoch(ctx, request.GetName(), request.IfEpoch)
+	if err != nil && status.Code(err) != codes.DataLoss {
+		return nil, err
+	}
+	return g.Service.DeleteSubscription(ctx, request)
 }

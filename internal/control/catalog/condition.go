@@ -10,6 +10,7 @@ type epochKey struct{}
 
 // IfEpoch fails unless name has that epoch, or that is nil. Under the context that it returns, a seek, change or delete
 // fails too if the epoch has moved by the time that it writes. So a request that was held up undoes nothing that came after it.
+// The context is valid with an error too.
 func (c *Catalog) IfEpoch(ctx context.Context, name string, epoch *uint64) (context.Context, error) {
 	if epoch == nil {
 		return ctx, nil
@@ -17,7 +18,7 @@ func (c *Catalog) IfEpoch(ctx context.Context, name string, epoch *uint64) (cont
 	ctx = context.WithValue(ctx, epochKey{}, *epoch)
 	sub, err := c.Refresh(ctx, name)
 	if err != nil {
-		return nil, err
+		return ctx, err
 	}
 	return ctx, checkEpoch(ctx, sub)
 }
