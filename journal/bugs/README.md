@@ -76,6 +76,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The command line and HTTP
 
+- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
 - [Over HTTP, a key that was not encoded is accepted, and follows other keys](http-key-not-in-base64.md)
 
 ### Statuses and alerts
@@ -168,6 +169,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After 100 changes a backup's position was refused, with advice that lost changes](backup-refused-after-100-changes.md)
 - [After an import, the original `create` failed if the scan rate had been updated](create-fails-after-import.md)
 - [A damaged record failed every export, and could not be deleted](damaged-record-blocks-backups.md)
+- [The command could not delete a damaged subscription](damaged-record-cannot-be-deleted.md)
 - [After a restore with `--bump-revision`, a running puller stored no position again](etcd-restore-running.md)
 - [After etcd was restored from its snapshot, the epoch fell and a copy froze](etcd-restore-wrong-copy.md)
 - [An import forgot the keys that a sink had been told to pass](export-lacks-passed-keys.md)
@@ -186,6 +188,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With `Batches`, a rolling deploy applied changes twice](batches-applied-twice-after-takeover.md)
 - [With PD or etcd answering in half a second, a Go consumer could never connect](consumer-never-opens-on-slow-pd.md)
 - [After a delete and create, the new consumer did not wait for a plain one](deleted-plain-consumer-not-awaited.md)
+- [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
 - [A gateway forgot the pullers that it had learned](gateway-forgets-the-pullers.md)
 - [A gateway kept asking a frozen puller](gateway-sticks-to-frozen-puller.md)
 - [A late `Ack` landed after a reconnection with no position, and rows were lost](late-ack-after-reconnect-with-session.md)
@@ -271,6 +274,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`consume --ack` acknowledged rows that were still in a pipe](consume-acknowledges-unread-pipe.md)
 - [Of two `consume --ack` that started together, one displaced the other](consume-displaces-without-take-over.md)
 - [After a full disk, `consume --ack` glued its next row to a torn line](consume-glues-rows-after-full-disk.md)
+- [`consume` cut another writer's acknowledged rows out of a shared file](consume-truncates-other-writers-rows.md)
+- [`consume` hung in silence if anyone held a lock on its output file](consume-hangs-under-flock.md)
 - [`consume` ignored SIGTERM while its reader was stuck](consume-ignores-sigterm-on-full-pipe.md)
 - [In a rolling snapshot, `consume --ack -n` printed the same rows again](consume-n-repeats-in-rolling-snapshot.md)
 - [A memory limit of 1,5GiB meant 15 GiB](decimal-comma-in-sizes.md)
