@@ -62,6 +62,7 @@ func TestStoredFormat(t *testing.T) {
 		t.Error("the export has forgotten the seek forward")
 	}
 	want.Subscriptions[1].SkippedRows = false // nor did it record that
+	want.Subscriptions[0].UpdateUnixMs = 0    // or the time of the pause
 	if got := must(old.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)
 	}

@@ -163,13 +163,16 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 // Update sets whichever of paused and scanRowsPerSecond are not nil.
 func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRowsPerSecond *uint64) (*Subscription, error) {
 	resumed := false
-	sub, err := c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
+	sub, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if paused != nil {
 			resumed = head.Paused && !*paused
 			head.Paused = *paused
 		}
 		if scanRowsPerSecond != nil {
 			head.ScanRowsPerSecond = *scanRowsPerSecond
+		}
+		if !proto.Equal(head, sub.head) {
+			noteUpdate(head)
 		}
 		return nil
 	})
@@ -180,6 +183,11 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		}
 	}
 	return sub, err
+}
+
+// noteUpdate dates a setting that raises no epoch, so that an import can tell which state is later. It needs no store, since a pause must work without one.
+func noteUpdate(head *catalogv1.Head) {
+	head.UpdateUnixMs = max(head.UpdateUnixMs+1, time.Now().UnixMilli())
 }
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.

@@ -65,7 +65,8 @@ func (in *imported) supersedes(sub *Subscription, restoredTS uint64) bool {
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	epoch := max(in.epoch, in.shape.editions.current(), in.head.StartTs)
 	unmended := sub.Lost && sub.Epoch < restoredTS
-	return unmended || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
+	updated := in.epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
+	return unmended || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.

@@ -147,3 +147,25 @@ func TestAfterAnOldBackupOfEtcdACopyLosesTheKeysThatWereAddedSince(t *testing.T)
 		})
 	}
 }
+
+func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T) {
+	w := newAgedWorld(t)
+	unsunk := w.createSink("a-unsunk", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
+	w.consume("b-paused")
+	w.consume("c-same")
+	must(w.Update(w.ctx, "c-same", nil, new(uint64(50))))
+	etcd := w.backUpEtcd()
+	earlier := must(w.Export(w.ctx))
+	must(w.SetSink(w.ctx, unsunk, ""))
+	must(w.Update(w.ctx, "b-paused", new(true), nil))
+	later := must(w.Export(w.ctx))
+
+	restored := w.openOn(etcd)
+	same := restored.Cached("c-same")
+	for _, export := range []*fairfeedv1.Export{later, earlier} {
+		subs := must(restored.Import(w.ctx, export, noCensus))
+		if uri, _ := subs[0].Sink(); uri != "" || !subs[1].Paused || subs[2].Epoch != same.Epoch {
+			t.Errorf("the sink is %q, the pause %t, and the third has gone from epoch %d to %d", uri, subs[1].Paused, same.Epoch, subs[2].Epoch)
+		}
+	}
+}

@@ -51,6 +51,7 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 	}
 	head.Spec.Sink = uri
 	head.SinkVersion++
+	noteUpdate(head)
 	for part, session := range head.Sessions {
 		head.Sessions[part] = nextSession(session, s.ID)
 	}

@@ -40,6 +40,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.SinkReceipts = e.exportedReceipts()
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
+	out.UpdateUnixMs = sub.head.UpdateUnixMs
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
@@ -272,7 +273,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	}}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
-	in.head.SkippedRows = exported.SkippedRows
+	in.head.SkippedRows, in.head.UpdateUnixMs = exported.SkippedRows, exported.UpdateUnixMs
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {
 		in.head.Spec.ScanRowsPerSecond = *exported.CreatedScanRowsPerSecond

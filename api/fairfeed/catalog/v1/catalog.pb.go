@@ -185,6 +185,8 @@ type Head struct {
 	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
 	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
+	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
+	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -406,6 +408,13 @@ func (x *Head) GetSkippedRows() bool {
 func (x *Head) GetRestoredEpoch() uint64 {
 	if x != nil {
 		return x.RestoredEpoch
+	}
+	return 0
+}
+
+func (x *Head) GetUpdateUnixMs() int64 {
+	if x != nil {
+		return x.UpdateUnixMs
 	}
 	return 0
 }
@@ -1110,7 +1119,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"_etcd_lead\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbb\t\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe1\t\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1141,7 +1150,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
 	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12!\n" +
 	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x12%\n" +
-	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12>\n" +
+	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12$\n" +
+	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
