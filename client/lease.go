@@ -56,6 +56,8 @@ type leaseHolder struct {
 	done    chan struct{}
 	// taking is for a call's first request, which has every lease.
 	taking wait.Patience
+	// calling is the address that the current call goes to, or nil.
+	calling atomic.Pointer[string]
 
 	mu     sync.Mutex
 	lastID uint64
@@ -129,7 +131,9 @@ func (h *leaseHolder) run(ctx context.Context) {
 	for h.awaitLeases(ctx) {
 		address, _ := h.pullers.pick()
 		began := time.Now()
+		h.calling.Store(&address)
 		err := h.holdAt(ctx, address)
+		h.calling.Store(nil)
 		if err == nil {
 			continue
 		}
@@ -139,6 +143,15 @@ func (h *leaseHolder) run(ctx context.Context) {
 		h.pullers.failed(address)
 		wait.Sleep(ctx, retryDelay-time.Since(began))
 	}
+}
+
+// grantor returns the puller that has the leases, or is next to be asked. Other calls may have moved on from it to one that is down.
+func (h *leaseHolder) grantor() string {
+	if address := h.calling.Load(); address != nil {
+		return *address
+	}
+	address, _ := h.pullers.pick()
+	return address
 }
 
 // refuse ends the leases that the token no longer allows. They are left out of the next call, or it would be refused too.
@@ -312,8 +325,8 @@ func (c *Client) awaitTurn(ctx context.Context, plan *pullerv1.Plan) *pullerv1.H
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(plan.TurnWaitMs)*time.Millisecond)
 	defer cancel()
 	for ctx.Err() == nil {
-		address, _ := c.conn.pick()
-		// The renewals move on from a puller that has frozen, and this follows them.
+		// The renewals move on from a puller that is down or frozen, and this follows them.
+		address := c.leases.grantor()
 		try, cancel := context.WithTimeout(ctx, renewPatience)
 		turn, err := pullerv1.NewLeasesClient(c.conn.pool.Conn(address)).AwaitTurn(try, plan.Reader)
 		cancel()

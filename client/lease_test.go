@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/version"
@@ -141,5 +143,29 @@ func TestANarrowedTokenEndsOnlyTheStreamsThatItNoLongerCovers(t *testing.T) {
 	f.locked(func() { f.holdErr = position.NotCovered("orders") })
 	if err := drain(t.Context(), stream); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("Next: %v", err)
+	}
+}
+
+func TestSuccessorAsksForItsTurnWhereItHoldsItsLease(t *testing.T) {
+	f := newFixture(t, 2)
+	f.turn = make(chan struct{})
+	f.servers[1].Stop()
+	stream := f.subscribe(client.Options{})
+	f.eventually(func() bool { return f.leases == 1 })
+	// A call that runs out of time sends the next ones to the puller that is down.
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	if _, err := f.client.Ack(expired, new(fairfeedv1.AckRequest)); status.Code(err) != codes.DeadlineExceeded {
+		t.Fatalf("Ack: %v", err)
+	}
+	time.Sleep(3 * time.Second) // for the question that is under way to be asked again
+	close(f.turn)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for event := (client.Event{}); !isRows(event); {
+		var err error
+		if event, err = stream.Next(ctx); err != nil {
+			t.Fatalf("its turn did not come: %v", err)
+		}
 	}
 }

@@ -189,6 +189,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With PD or etcd answering in half a second, a Go consumer could never connect](consumer-never-opens-on-slow-pd.md)
 - [After a delete and create, the new consumer did not wait for a plain one](deleted-plain-consumer-not-awaited.md)
 - [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
+- [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
 - [A gateway forgot the pullers that it had learned](gateway-forgets-the-pullers.md)
 - [A gateway kept asking a frozen puller](gateway-sticks-to-frozen-puller.md)
 - [A late `Ack` landed after a reconnection with no position, and rows were lost](late-ack-after-reconnect-with-session.md)
