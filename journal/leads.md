@@ -44,6 +44,11 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
+- Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
+- Unrelated replies on a connection keep the watchdog of `Open` from firing.
+- A revoked token, or a stream that is ended for memory, probably frees a plain consumer's lease at once.
+- Reconnecting with only a session writes to etcd, which may be full.
+- A `Batches` consumer that crashes in the short replay after a change of parts gets some changes twice.
 
 ## Exports and imports
 
@@ -52,6 +57,9 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - A false alarm of an etcd restore would refill every copy. None has been seen.
 - Restoring etcd from a snapshot of its volume keeps the Raft index, so it probably goes unnoticed.
 - A name that was created after a backup of etcd, and again after its restore, probably gets no `Clear`.
+- Once an import has replaced a subscription, a newer export from before that import no longer does.
+- Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
+- A table that `9d9df55` made with no snapshot, and then sought or exported, reads as whole after the upgrade. The changelog says to rebuild it.
 
 ## Kafka and webhooks
 
@@ -81,6 +89,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Its `sink.repeatsRescan` gives up exactness for a seek behind any import or move, even with no rescan.
 - Its reader of tables takes `partial_watermark` for `watermark`, so it cannot catch a false "whole", or a watermark that is withheld for ever.
 - The audit of webhooks drops duplicates that were overtaken, without checking that their request was abandoned.
+- Its small pullers have 128 MiB, since 64 is refused, and so shed less than they did.
+- `test/editions` imports a current export after each restore of etcd, so it never reaches `mendRestored`.
 
 ## Never tested
 

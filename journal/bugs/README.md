@@ -70,18 +70,21 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
-- [A database that was restored without a table's rows reads as whole](failed-restore-reads-whole.md)
-- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md) (partly fixed)
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
+- [A database that was restored without a table's rows reads as whole](failed-restore-reads-whole.md)
+- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 
 ### The command line and HTTP
 
-- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
 - [Over HTTP, a key that was not encoded is accepted, and follows other keys](http-key-not-in-base64.md)
 
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
+
+### Other
+
+- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
 
 ## Fixed
 
@@ -170,13 +173,19 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After an import, the original `create` failed if the scan rate had been updated](create-fails-after-import.md)
 - [A damaged record failed every export, and could not be deleted](damaged-record-blocks-backups.md)
 - [The command could not delete a damaged subscription](damaged-record-cannot-be-deleted.md)
+- [An export that an earlier puller answered in a rolling upgrade could not be imported](earlier-pullers-export-refused.md)
 - [After a restore with `--bump-revision`, a running puller stored no position again](etcd-restore-running.md)
 - [After etcd was restored from its snapshot, the epoch fell and a copy froze](etcd-restore-wrong-copy.md)
 - [An import forgot the keys that a sink had been told to pass](export-lacks-passed-keys.md)
+- [An earlier command's export through a new gateway could not be imported](export-through-gateway-loses-fields.md)
 - [An imported sink took the room of a running one](import-evicts-a-running-sink.md)
 - [The import of 3,000 subscriptions timed out with nothing restored](import-of-thousands-never-ends.md)
 - [A sink with 100 changes in place made the whole export impossible to import](import-refused-after-100-changes.md)
 - [A catalog within every limit could not be exported](large-catalog-cannot-be-exported.md)
+- [After a restore of etcd, a later export did not bring back a pause or a sink's removal](later-export-keeps-old-sink.md)
+- [The new command could not take the export that precedes the upgrade](new-command-cannot-export-from-released.md)
+- [After a restore of an old backup of etcd, a copy kept the keys that were added since](old-backup-keeps-added-keys.md)
+- [After a restore of an old backup of etcd, a seek reused a generation, and a consumer skipped its snapshot](old-backup-reuses-generation.md)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 - [One etcd member that was cut off from its peers stopped every consumer and sink](one-etcd-member-cut-off.md)
 - [The import of an outdated export left a consumer's copy wrong](outdated-import-leaves-consumer-wrong.md)
@@ -188,8 +197,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With `Batches`, a rolling deploy applied changes twice](batches-applied-twice-after-takeover.md)
 - [With PD or etcd answering in half a second, a Go consumer could never connect](consumer-never-opens-on-slow-pd.md)
 - [After a delete and create, the new consumer did not wait for a plain one](deleted-plain-consumer-not-awaited.md)
-- [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
-- [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
 - [A gateway forgot the pullers that it had learned](gateway-forgets-the-pullers.md)
 - [A gateway kept asking a frozen puller](gateway-sticks-to-frozen-puller.md)
 - [A late `Ack` landed after a reconnection with no position, and rows were lost](late-ack-after-reconnect-with-session.md)
@@ -201,6 +208,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A reset connection freed a live consumer's lease](reset-frees-go-clients-lease.md)
 - [After a change of parts, a restart brought watermarks before the copy was exact](restart-after-change-of-parts-gives-false-watermark.md)
 - [A message that took over 3 s to cross a link was sent again for ever](slow-link-stops-stream-for-good.md)
+- [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
 - [`Subscribe` never returned if the list of keys took over 3 s to arrive](subscribe-never-opens-on-slow-link.md)
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
 
@@ -248,7 +256,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### PostgreSQL, files and their readers
 
 - [One sink's deletes cascaded into another's table, which stayed whole](cascade-passes-guard.md)
-- [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
 - [A delete that PostgreSQL refused was dropped without a word](delete-dropped-in-silence.md)
 - [A moved table whose rows had failed to load read as whole](failed-copy-reads-whole.md)
 - [NDJSON with `key-format=json` changed keys, so the readers' rule gave a wrong copy](json-keys-merge-in-ndjson.md)
@@ -266,7 +273,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A file sink that could not list a folder in 10 s never started again](slow-listing-never-opens.md)
 - [Spark found no row for a value that begins with 16 bytes of 0xff](spark-misses-ff-values.md)
 - [A reload could make the sink acknowledge commits that a crash lost](synchronous-commit-not-pinned.md)
-- [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)
 - [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md)
 - [Good rows were refused when PostgreSQL ran out of transaction ids](wraparound-blames-rows.md)
 
@@ -275,10 +281,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`consume --ack` acknowledged rows that were still in a pipe](consume-acknowledges-unread-pipe.md)
 - [Of two `consume --ack` that started together, one displaced the other](consume-displaces-without-take-over.md)
 - [After a full disk, `consume --ack` glued its next row to a torn line](consume-glues-rows-after-full-disk.md)
-- [`consume` cut another writer's acknowledged rows out of a shared file](consume-truncates-other-writers-rows.md)
 - [`consume` hung in silence if anyone held a lock on its output file](consume-hangs-under-flock.md)
 - [`consume` ignored SIGTERM while its reader was stuck](consume-ignores-sigterm-on-full-pipe.md)
 - [In a rolling snapshot, `consume --ack -n` printed the same rows again](consume-n-repeats-in-rolling-snapshot.md)
+- [`consume` cut another writer's acknowledged rows out of a shared file](consume-truncates-other-writers-rows.md)
 - [A memory limit of 1,5GiB meant 15 GiB](decimal-comma-in-sizes.md)
 - [`create` took a flag's value for the subscription's name, and a flag for a key](option-value-becomes-the-name.md)
 
@@ -304,3 +310,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
+
+### Other
+
+- [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
+- [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
+- [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)
