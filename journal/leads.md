@@ -19,6 +19,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Stalls and lag
 
+- Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.
 - A repair whose read hangs on an absent node keeps its other keys from rejoining.
 - While memory stays short, a rolling snapshot whose every send blocks for over a second gets no rows.
@@ -48,7 +49,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Unrelated replies on a connection keep the watchdog of `Open` from firing.
 - A revoked token, or a stream that is ended for memory, probably frees a plain consumer's lease at once.
 - Reconnecting with only a session writes to etcd, which may be full.
-- A `Batches` consumer that crashes in the short replay after a change of parts gets some changes twice.
+- A `Batches` consumer that crashes in the replay after a change of parts gets some changes twice. That replay starts at the slowest part's acknowledgement, so it can be long.
 
 ## Exports and imports
 
@@ -80,6 +81,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - PgBouncer with a full pool, or with `application_name_add_host`, may make `inquire` end slow statements.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
 - What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
+- Readers of over 500 ms that keep overlapping could keep an upgraded PostgreSQL sink from ever adding its columns.
 - A hung sink says `delivering` until its interval and 30 s more have passed.
 - In an upgrade, an old puller that mends a key which was left out may leave the table's watermark null.
 

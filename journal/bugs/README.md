@@ -77,14 +77,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### The command line and HTTP
 
 - [Over HTTP, a key that was not encoded is accepted, and follows other keys](http-key-not-in-base64.md)
+- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
 
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
-
-### Other
-
-- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
 
 ## Fixed
 
@@ -210,6 +207,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A message that took over 3 s to cross a link was sent again for ever](slow-link-stops-stream-for-good.md)
 - [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
 - [`Subscribe` never returned if the list of keys took over 3 s to arrive](subscribe-never-opens-on-slow-link.md)
+- [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
 
 ### Destinations that are behind, or another's
@@ -256,6 +254,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### PostgreSQL, files and their readers
 
 - [One sink's deletes cascaded into another's table, which stayed whole](cascade-passes-guard.md)
+- [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
 - [A delete that PostgreSQL refused was dropped without a word](delete-dropped-in-silence.md)
 - [A moved table whose rows had failed to load read as whole](failed-copy-reads-whole.md)
 - [NDJSON with `key-format=json` changed keys, so the readers' rule gave a wrong copy](json-keys-merge-in-ndjson.md)
@@ -273,6 +272,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A file sink that could not list a folder in 10 s never started again](slow-listing-never-opens.md)
 - [Spark found no row for a value that begins with 16 bytes of 0xff](spark-misses-ff-values.md)
 - [A reload could make the sink acknowledge commits that a crash lost](synchronous-commit-not-pinned.md)
+- [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)
 - [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md)
 - [Good rows were refused when PostgreSQL ran out of transaction ids](wraparound-blames-rows.md)
 
@@ -310,9 +310,3 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
-
-### Other
-
-- [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
-- [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
-- [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)

@@ -14,3 +14,5 @@ So a displaced consumer says, as it releases its lease, how far it has taken bat
 That check is silent if the predecessor stops or crashes between the reading and the takeover. Only `Load` covers that.
 
 **Test.** `test.TestASuccessorReadsItsPositionOnceItsPredecessorHasStopped`, `TestASuccessorThatReadItsPositionTooEarlyIsStopped` and `lease.TestASuccessorHearsHowFarItsOwnPredecessorCame`.
+
+The first reproduction never starts its last successor again, so it cannot finish when that one is stopped. An independent check made one that does: it counts 1,892 for 1,795 on `9d9df55`, and is exact after the fix, with 12 of 30 successors stopped.

@@ -16,3 +16,5 @@ The first rerun of the reproduction seemed to hang. That was the minute for whic
 **Open.** The marker stays if its writer is dead, and the successor has been replaced as well before the request lands. A third writer could tell it from an old marker whose files a reader has deleted only by a list of all takeovers. `TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor` is expected to fail.
 
 **Test.** `files.TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival`.
+
+The first reproduction allowed 60 s for a wait that the manual gives as a minute. An independent check found it wrong; with 90 s it shows the bug on `9d9df55`, and not after the fix.

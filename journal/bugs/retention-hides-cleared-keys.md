@@ -13,3 +13,5 @@ Stopping the sink would bring no key back, and would stop streams of events that
 kfake applies retention to compacted topics too, so the first reproduction still shows there. Kafka does not, but the fix has not been run against it.
 
 **Test** `TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear`, `TestLeftoversThatRetentionHasDroppedGetANotice`, and `TestAClearOfKeysThatAnExistingTopicHasDropped`, which is expected to fail.
+
+An independent check changed the reproduction's broker to follow `cleanup.policy`, as Kafka's source does. It then shows the bug on `9d9df55`, and after the fix only for a topic that exists already.
