@@ -9,7 +9,8 @@
 **Open** Claims bound the copies that grow with the consumers, and these are what is left. A trial took 24 MiB more off every share, cut the budget for sends from 16 MiB to 6, and halved the collector's slack. Seed 5026 then peaked at 129 MiB, but took 67 s to be fresh where it had taken 13, on a busier machine; seed 4056 still peaked at 170 MiB, and was not fresh after 107 s. So it was dropped.
 A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
 
-`TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` also failed once, with 283 MiB of 256, while the whole suite shared an overloaded machine with other work. Twelve runs by themselves peaked at 233 at most.
-It was not traced. By reading, claims are granted by what was live at the last collection, so garbage can outrun a collector that is starved. Left to try: grant one claim at a time while the heap, with its garbage, is over its limit.
+`TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` also failed in two of four runs of the whole suite, with 263 and 283 MiB of 256. Claims were granted by what was live at the last collection, so their garbage outran a collector that was short of CPU.
+A claim of 4 MiB or more now waits for a collection while the heap, with its garbage, is near its limit. With twelve copies of that test at once, six of six failed without this, at up to 375 MiB, and one of six with it, at 259.
+The threshold was then lowered from nine tenths of the limit to three quarters. A puller that is starved enough may still pass its limit.
 
 **Test** `TestARowOfAThirdOfTheMemoryLimitFits`, which is expected to fail.

@@ -13,6 +13,9 @@ import (
 // claimCost is for a message and the buffers that it is made from.
 const claimCost = 2
 
+// Claims of largeClaimBytes make garbage faster than a collector that is short of CPU removes it, so they wait for it.
+const largeClaimBytes = 4 << 20
+
 // workroom is the memory for messages that are being made, or received from other pullers, and have yet to be sent.
 // Those that wait for the transit budget count against it too, so no more are made than can wait.
 type workroom struct {
@@ -114,7 +117,7 @@ func (r *workroom) addLocked(to *call, bytes int64) {
 // fitsLocked lets in a message of any size once the room is nearly empty.
 func (g *Guard) fitsLocked(bytes int64) bool {
 	used, limit := g.room.used+g.wanted.Load(), g.room.limit.Load()
-	return used+bytes <= limit || used <= limit/8
+	return (used+bytes <= limit || used <= limit/8) && (bytes < largeClaimBytes || !g.heap.awaitsCollection(used+bytes))
 }
 
 func (g *Guard) grantLocked() {
@@ -137,6 +140,9 @@ func (g *Guard) grant() {
 
 // resizeRoom gives it half of what the heap has free, beside the transit budget. Requests and the puller's own work need the rest.
 func (g *Guard) resizeRoom() {
+	if asked := g.room.asked.Load(); asked >= largeClaimBytes && g.heap.awaitsCollection(asked) {
+		g.heap.collect()
+	}
 	g.room.limit.Store(max(g.transitBytes, (g.heap.unused()-g.transitBytes)/2))
 	g.grant()
 }

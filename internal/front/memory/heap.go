@@ -61,6 +61,14 @@ func (h *heap) unused() int64 {
 	return int64(usableShare*float64(h.limit)) - h.measured
 }
 
+// awaitsCollection reports whether so many more bytes would come near the limit beside garbage that is worth collecting.
+func (h *heap) awaitsCollection(bytes int64) bool {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	objects, live := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	return objects+bytes > h.limit/4*3 && objects-live > h.limit/8
+}
+
 func (h *heap) measureLocked() {
 	metrics.Read(h.samples)
 	h.measured = int64(h.samples[0].Value.Uint64() + h.samples[1].Value.Uint64())
