@@ -14,6 +14,6 @@ The truncation waited for that write, and then removed all the rest of it. A loc
 
 Truncating only one's own piece would look neater, but no call truncates on the condition that the file has not grown, so somebody's row could still go with it.
 
-The costs: in the text format, the first row after a full disk has spaces before its time. A writer that stalls for over a second in mid-write gets an empty line after its rows. And [a kill can leave a torn line](killed-consume-leaves-a-torn-line.md).
+The costs: in the text format, the first row after a full disk has spaces before its time. A writer that stalls for over a second in mid-write gets an empty line after its rows. [What a kill leaves](killed-consume-leaves-a-torn-line.md) is overwritten likewise.
 
 **Test.** `printer.TestALineThatAnotherWriterHasBegunIsLeftToIt` and `printer.TestAFailedWriteTakesBackOnlyItsOwnPieceOfALine`.

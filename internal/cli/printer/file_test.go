@@ -1,9 +1,7 @@
 package printer
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 const wholeRow, openedLine = `{"type":"put","key":"a"}`, "1970-01-01T00:00:00.000Z\t1\topened\n"
@@ -71,16 +67,13 @@ func (f sharedFile) printOpened() {
 func TestNoLineIsGluedToATornOne(t *testing.T) {
 	spaces := strings.Repeat(" ", 3*tailChunkBytes)
 	for before, added := range map[string]string{
-		"":                              "",
-		wholeRow + "\n":                 "",
-		wholeRow + "\n" + spaces:        "",
-		wholeRow + "\n" + wholeRow[:20]: "\n",
-		wholeRow + "\n" + wholeRow[:3]:  "\n",
-		wholeRow + "\n\x00\x00":         "\n",
-		openedLine + openedLine[:28]:    "\n",
-		openedLine[:30] + spaces:        "\n",
-		wholeRow:                        "\n",
-		"a heading":                     "\n",
+		"":                           "",
+		wholeRow + "\n":              "",
+		wholeRow + "\n" + spaces:     "",
+		openedLine + openedLine[:28]: "\n",
+		openedLine[:30] + spaces:     "\n",
+		wholeRow:                     "\n",
+		"a heading":                  "\n",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newSharedFile(t, before)
@@ -142,12 +135,36 @@ func TestALockOnTheFileStopsNoWrite(t *testing.T) {
 	f.want(openedLine)
 }
 
+// interruptedFile has another writer append just before each write.
+type interruptedFile struct {
+	*os.File
+	other func()
+}
+
+func (f interruptedFile) Write(lines []byte) (int, error) {
+	f.other()
+	return f.File.Write(lines)
+}
+
 func TestAKillInMidWriteLeavesOnlyWholeLines(t *testing.T) {
-	f := newSharedFile(t, wholeRow[:20])
-	f.printOpened()
-	var wrong error
-	if first, _, _ := strings.Cut(f.contents(), "\n"); first+"\n" != openedLine && !json.Valid([]byte(first)) {
-		wrong = fmt.Errorf("the torn line %q stays", first)
+	const before = wholeRow + "\n"
+	text := strings.TrimSpace(openedLine) + "\t"
+	text += strings.Repeat("v", blockBytes-len(before)-len(text))
+	for _, torn := range []string{wholeRow[:20], wholeRow[:3], "\x00\x00", wholeRow[:20] + "\x00", wholeRow[:20] + strings.Repeat("a", 3*tailChunkBytes), text} {
+		spaces := strings.Repeat(" ", len(torn))
+		synctest.Test(t, func(t *testing.T) {
+			f := newSharedFile(t, before+torn)
+			f.printOpened()
+			f.want(before + spaces + openedLine)
+		})
+
+		// The other writer begins after this one has found the file whole.
+		f := newSharedFile(t, before)
+		p := New(interruptedFile{f.open(), func() { f.append(torn) }}, Format{Encoding: Text})
+		p.Marker("opened", 1)
+		if err := p.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		f.want(before + spaces + openedLine)
 	}
-	testtool.KnownIssue(t, "killed-consume-leaves-a-torn-line", wrong)
 }

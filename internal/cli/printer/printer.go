@@ -21,6 +21,8 @@ const sendBytes = 1 << 20
 // stuckAfter is how long a write has to finish, once the program is told to stop.
 const stuckAfter = 2 * time.Second
 
+const jsonOpening = `{"type":"`
+
 // Format says how lines look.
 type Format struct {
 	JSON           bool
@@ -193,7 +195,7 @@ func (p *Printer) begin(kind string, ts uint64) {
 	p.time.set(ts)
 	b := p.buffer
 	if p.format.JSON {
-		b = append(append(b, `{"type":"`...), kind...)
+		b = append(append(b, jsonOpening...), kind...)
 		b = append(append(b, `","ts":"`...), p.time.raw...)
 		b = append(append(b, `","time":"`...), p.time.readable...)
 		p.buffer = append(b, '"')
@@ -204,9 +206,9 @@ func (p *Printer) begin(kind string, ts uint64) {
 	p.buffer = append(b, kind...)
 }
 
-func (p *Printer) field(jsonOpening string, raw []byte) {
+func (p *Printer) field(opening string, raw []byte) {
 	if p.format.JSON {
-		p.buffer = append(p.format.Encoding.append(append(p.buffer, jsonOpening...), raw), '"')
+		p.buffer = append(p.format.Encoding.append(append(p.buffer, opening...), raw), '"')
 	} else {
 		p.buffer = p.format.Encoding.append(append(p.buffer, '\t'), raw)
 	}
