@@ -39,15 +39,17 @@ func TestAConsumerHearsOfARangeDelete(t *testing.T) {
 func TestAKeyThatIsNotInBase64IsRefusedOverHTTP(t *testing.T) {
 	sh := newShell(t)
 	testtool.Find(t, "curl")
-	var wrong error
-	switch code := sh.ok(`curl -sS -o answer -w '%{http_code}' "http://${FAIRFEED_SERVER%%,*}/v1/subscriptions" -d '{"name": "unencoded", "prefixes": ["order/"]}'`); code {
-	case "200":
-		wrong = errors.New(`the prefix "order/" is accepted, and stands for the bytes a2 b7 5e af`)
-		sh.equals(`jq -r '.spec.prefixes[0] // .spec.ranges[0].start' answer`, "orderw==")
-		sh.ok(`fairfeed subscription delete unencoded --force`)
-	case "400":
-	default:
-		t.Fatalf("the answer is %s", code)
+	create := func(fields string) string {
+		return sh.ok(`curl -sS -o answer -w '%{http_code}' "http://${FAIRFEED_SERVER%%,*}/v1/subscriptions" -d '{"name": "unencoded", ` + fields + `}'`)
 	}
-	testtool.KnownIssue(t, "http-key-not-in-base64", wrong)
+	for _, fields := range []string{`"prefixes": ["b3JkZXIv", "order/"]`, `"previousValues": true, "ranges": [{"start": "YQ==", "end": "orders"}]`} {
+		if code := create(fields); code != "400" {
+			t.Fatalf("%s is answered with %s", fields, code)
+		}
+		sh.ok(`grep -q 'is not base64' answer`)
+	}
+	if code := create(`"prefixes": ["orderw", "ordeqw==", "-_8", "+/4=", "b3Jk\nZXIv"], "ranges": null`); code != "200" {
+		t.Fatalf("base64 is answered with %s: %s", code, sh.ok("cat answer"))
+	}
+	sh.ok(`fairfeed subscription delete unencoded --force`)
 }

@@ -9,12 +9,14 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"reflect"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
@@ -32,11 +34,19 @@ var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProt
 // codec is marshaler, but stricter with bodies and quicker with changes.
 type codec struct{ *runtime.JSONPb }
 
-// NewDecoder refuses a body with several values, of which the library would read only the first.
+// NewDecoder refuses a body with several values, of which the library would read only the first, and keys that were not encoded.
 func (c codec) NewDecoder(body io.Reader) runtime.Decoder {
-	decoder := runtime.DecoderWrapper{Decoder: json.NewDecoder(textfile.NewReader(body)), UnmarshalOptions: c.UnmarshalOptions}
-	return runtime.DecoderFunc(func(message any) error {
-		if err := decoder.Decode(message); err != nil {
+	decoder := json.NewDecoder(textfile.NewReader(body))
+	return runtime.DecoderFunc(func(target any) error {
+		var text json.RawMessage
+		if err := decoder.Decode(&text); err != nil {
+			return err
+		}
+		message := messageIn(target)
+		if err := c.UnmarshalOptions.Unmarshal(text, message); err != nil {
+			return err
+		}
+		if err := checkBase64(text, message.ProtoReflect().Descriptor()); err != nil {
 			return err
 		}
 		if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
@@ -44,6 +54,16 @@ func (c codec) NewDecoder(body io.Reader) runtime.Decoder {
 		}
 		return nil
 	})
+}
+
+// messageIn returns target if that is a request. If it points to the request's field for the body, it fills that.
+func messageIn(target any) proto.Message {
+	if request, ok := target.(proto.Message); ok {
+		return request
+	}
+	field := reflect.ValueOf(target).Elem()
+	field.Set(reflect.New(field.Type().Elem()))
+	return field.Interface().(proto.Message)
 }
 
 // New returns the handler for the paths under /v1/.
