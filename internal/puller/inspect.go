@@ -87,11 +87,11 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 		return nil
 	}
 	for _, slice := range listed {
-		ts := p.feed.Now()
+		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
-			ts = p.feed.Resolved(within)
+			reach.Ts, reach.CaughtUpTs = p.feed.Resolved(within), p.feed.CaughtUp(within)
 		}
-		resolved = append(resolved, &peerv1.Resolved{Slice: slice.Range, Ts: ts})
+		resolved = append(resolved, reach)
 	}
 	return resolved
 }

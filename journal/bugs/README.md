@@ -7,13 +7,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
-- [An open transaction on an `r` key still stops its shard's changes, once 40 MB have been written since](long-lock-stops-polled-shard-again.md)
-- [Transactions that work for a while before they commit delay other shards' subscriptions](old-transactions-hold-other-shards.md)
 - [Imports, restores and range deletes pass under watermarks in silence](writes-that-no-feed-carries.md)
-
-### The cluster
-
-- [A hand-over never completes while a transaction is open that locked its key late](hand-over-waits-for-late-lock.md)
 
 ### Lag and the scan cap
 
@@ -74,11 +68,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A database that was restored without a table's rows reads as whole](failed-restore-reads-whole.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 
-### The command line and HTTP
-
-- [Over HTTP, a key that was not encoded is accepted, and follows other keys](http-key-not-in-base64.md)
-- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
-
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
@@ -87,6 +76,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [Transactions that work for a while before they commit delay other shards' subscriptions](old-transactions-hold-other-shards.md)
+- [An open transaction on an `r` key still stops its shard's changes, once 40 MB have been written since](long-lock-stops-polled-shard-again.md)
 - [A busy node's refusal was taken to mean that the store has no keyspaces](busy-node-decides-api-version.md)
 - [A dead client's locks stayed while the store's clock stood still](dead-lock-stays-while-clock-stands.md)
 - [A dead client's locks on `r` keys were cleared one transaction a second](dead-locks-on-r-keys-go-one-a-second.md)
@@ -108,6 +99,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The cluster
 
+- [A hand-over never completes while a transaction is open that locked its key late](hand-over-waits-for-late-lock.md)
 - [A stream tried a dead puller for ever after a change in place](change-while-owner-is-lost.md)
 - [A crash during a rolling restart stopped streams for 30 s](crash-in-rolling-restart-has-no-substitute.md)
 - [A puller that was refused for a duplicate address stopped the running one's sinks for good](refused-twin-unlists-sink-runner.md)
@@ -278,6 +270,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The command line and HTTP
 
+- [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
+- [Over HTTP, a key that is not base64 was accepted, and followed other keys](http-key-not-in-base64.md)
 - [`consume --ack` acknowledged rows that were still in a pipe](consume-acknowledges-unread-pipe.md)
 - [Of two `consume --ack` that started together, one displaced the other](consume-displaces-without-take-over.md)
 - [After a full disk, `consume --ack` glued its next row to a torn line](consume-glues-rows-after-full-disk.md)

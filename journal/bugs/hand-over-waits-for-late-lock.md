@@ -6,6 +6,8 @@
 
 **Cause.** A late lock does not lower the owner's resolved timestamp, which stays at about the prewrite. The successor's new registration is resolved only to the transaction's start. `survey.abreast` wants the two within 2 s.
 
-**Open.** No fix has been tried. Left to try: for a shard that has caught up, tell the coordinator and `Probe` the higher of its start and its resolved timestamp. [The same symptom on `r` keys](hand-over-waits-for-lock-on-r-key.md) had another cause, and is fixed.
+**Fix.** Resolved timestamps were the wrong thing to compare. A shard that catches up behind a lock has every change that was made before it was registered, so the successor now reports that time too, to the coordinator and in `Probe`. It is compared with the owner's resolved timestamp.
 
-**Test.** Two halves, each expected to fail: `feed.TestALateLockLeavesAnOwnerAndItsSuccessorEquallyFar` shows the two timestamps, and `cluster.TestASuccessorIsAbreastThoughALateLockHoldsItFurtherBack` what the coordinator makes of them. A fix needs to turn only one, and should remove the other.
+Using it on both sides would have brought the bug back whenever the owner registered the shard again later. Using the shard's start, the first idea, fails if a slow reader made the successor start before the transaction.
+
+**Test.** `feed.TestALateLockLeavesAnOwnerAndItsSuccessorEquallyFar` and `cluster.TestASuccessorIsAbreastThoughALateLockHoldsItFurtherBack`.

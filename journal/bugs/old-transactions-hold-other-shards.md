@@ -6,6 +6,11 @@
 
 **Cause.** A lock holds its [group](../long-transactions.md) at the transaction's start, but `examineLocksLocked` judges a shard by how long ago its locks came. Here every round meets a lock with an old start, and no lock is ever a second old. So the shard stays in the shared group, but for the odd lock that spans a sweep.
 
-**Open.** No fix has been tried. Left to try: move a shard once its locks have held two rounds in a row, whichever locks those were, and keep it apart until some seconds have met no old lock there. Each move is a registration, so the five seconds between those must still hold.
+**Fix.** A shard is also held if transactions of a second or more have kept committing in it for a round and a half, and it has been resolved past none of them. It then gets a group of its own, and keeps that through errors while such commits go on.
 
-**Test.** `feed.TestOldTransactionsWithBriefLocksHoldNoOtherShard`, expected to fail. Its first half shows that one lasting lock of the same age holds no neighbour.
+Two simpler rules were dropped on paper. A prewrite's age needs a clock: by the store's, every lock on a stream that is behind looks old, and by the stream's, none does when all of a node's shards are in the held batch. A commit carries both of its timestamps.
+And one slow commit is not enough, since after an outage of placement every transaction that was in flight is slow, and thousands of shards would move at once.
+
+Transactions that only ever roll back have no commit timestamp, and are not counted.
+
+**Test.** `feed.TestOldTransactionsWithBriefLocksHoldNoOtherShard`, and `feed.TestTransactionsThatAnOutageDelayedMoveNoShard` for the other side.

@@ -8,6 +8,6 @@
 
 **Fix.** Once a lock is half a second old, a poll reads up to its goal and logs those rows without resolving them, as a registration would. Later polls bring them again, and they are dropped as repeats.
 It first scans for locks at the goal. Otherwise a one-phase commit that was in flight could arrive live in the middle of the catch-up, out of its order. If memory runs out the unresolved rows are left for later, since a key might lack its earlier changes.
-While such a transaction is open, each poll of a shard that is being written reads all changes since it began.
+At first each poll read all changes since the transaction began, [which failed in its turn](long-lock-stops-polled-shard-again.md).
 
 **Test.** `feed.TestUnfedKeysAreResolvedShortOfTheirLocksWhileOtherChangesArrive`. It replaces a test that expected the later change to wait.

@@ -276,11 +276,18 @@ func (s *store) History(_ context.Context, r tikv.HistoryRequest, visit func(*ti
 	return err
 }
 
-// ScanLocks finds none to clear: every transaction ends by itself.
-func (s *store) ScanLocks(_ context.Context, route tikv.Route, _ uint64) ([]*tikv.Lock, keys.Range, error) {
-	return nil, keys.Range{}, s.travel(route, func() {})
+func (s *store) ScanLocks(_ context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, _ keys.Range, _ error) {
+	err := s.travel(route, func() {
+		for key, lock := range s.locks {
+			if route.Range.Contains(key) && lock.StartTS <= ts {
+				locks = append(locks, &tikv.Lock{Key: []byte(key), LockVersion: lock.StartTS})
+			}
+		}
+	})
+	return locks, keys.Range{}, err
 }
 
+// ClearLocks clears none: every transaction ends by itself.
 func (*store) ClearLocks(context.Context, []*tikv.Lock, uint64) (time.Duration, error) { return 0, nil }
 func (*store) Safepoint(context.Context) (uint64, error)                               { return 0, nil }
 func (*store) Address(uint64) string                                                   { return "" }

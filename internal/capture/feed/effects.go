@@ -2,8 +2,10 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -68,6 +70,9 @@ func (n *node) publishLocked() {
 		n.registrations++
 	}
 	for _, s := range e.initialized {
+		if s.caughtUpTS = 0; s.behindLock {
+			s.caughtUpTS = tso.Add(f.estimatedNow(), -time.Since(s.attempt.registeredAt))
+		}
 		s.liveAt, s.recovered, s.attempt = f.estimatedNow(), s.attempt.recovers(), nil
 		s.SetState(live)
 		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded

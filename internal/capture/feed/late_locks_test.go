@@ -1,11 +1,11 @@
 package feed
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -50,11 +50,34 @@ func TestOldTransactionsWithBriefLocksHoldNoOtherShard(t *testing.T) {
 		}
 	})
 	withRig(t, plentyOfMemory, func(r *rig) {
-		var wrong error
 		if lag := r.neighboursLag(func() tikv.Row { return prewrite("b", "1", tso.Add(r.Now(), -age)) }, true); lag > promised {
-			wrong = fmt.Errorf("a shard with no transaction is %s behind", lag)
+			r.t.Fatalf("a shard with no transaction is %s behind", lag)
 		}
-		testtool.KnownIssue(t, "old-transactions-hold-other-shards", wrong)
+		if moves := testutil.ToFloat64(r.metrics.retries.WithLabelValues("long_transaction")); moves != 1 {
+			r.t.Fatalf("shards were moved %v times", moves)
+		}
+		r.reject(left, tikv.ShardError{Reason: tikv.NotLeader, LeaderNode: 1})
+		r.routerTurn(tikv.MaxLookup)
+		if group, registered := r.groupsOf()[left.Shard]; !registered || group == sharedGroup {
+			r.t.Fatalf("after an error it is in group %d", group)
+		}
+	})
+}
+
+func TestTransactionsThatAnOutageDelayedMoveNoShard(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		for range 3 {
+			r.round(left, right)
+			began := r.Now()
+			r.pass(5 * time.Second)
+			for _, key := range []string{"b", "c"} {
+				r.send(left, prewrite(key, "1", began), commit(key, began, r.Now()))
+				r.pass(regroupAfter / 4)
+				r.watchdogTurn()
+			}
+		}
+		r.wantRegistrations(1)
 	})
 }
 
@@ -82,13 +105,8 @@ func TestALateLockLeavesAnOwnerAndItsSuccessorEquallyFar(t *testing.T) {
 		r.routerTurn(tikv.MaxLookup)
 		r.groupsOf(lock)
 		r.resolve(lock.StartTS, left)
-		var wrong error
-		switch successor := r.Resolved(followed); {
-		case successor == 0:
-			r.t.Fatal("the successor is not resolved at all")
-		case successor < owner:
-			wrong = fmt.Errorf("the successor has all that the owner has, and reports %s less", tso.Sub(owner, successor))
+		if resolved, caughtUp := r.Resolved(followed), r.CaughtUp(followed); resolved != lock.StartTS || caughtUp < owner {
+			r.t.Fatalf("the owner is at %d, and the successor is resolved to %d and caught up to %d", owner, resolved, caughtUp)
 		}
-		testtool.KnownIssue(t, "hand-over-waits-for-late-lock", wrong)
 	})
 }

@@ -35,7 +35,7 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	ctx, stop := context.WithCancel(f.life)
 	s.attempt.stopPoll = stop
 	request := poll.Request{
-		Route: s.route, From: s.checkpoint(), Goal: f.Now(), Idle: s.attempt.idlePolls > 0, Memory: f.pollMemory,
+		Route: s.route, From: s.checkpoint(), Goal: f.Now(), Ahead: s.attempt.polledAhead, Idle: s.attempt.idlePolls > 0, Memory: f.pollMemory,
 		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.catchUpPatienceLocked(s.attempt.failures),
 	}
 	if request.Idle && tso.Sub(f.Now(), n.pulse.highTS) < 2*n.pollPeriodLocked() {
@@ -95,7 +95,7 @@ func (n *node) pollPeriodLocked() time.Duration {
 // restLocked schedules the next poll of s.
 func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	f, a, period := n.feed, s.attempt, n.pollPeriodLocked()
-	next := attempt{hinted: true, pollUntil: a.pollUntil}
+	next := attempt{hinted: true, pollUntil: a.pollUntil, polledAhead: result.Ahead}
 	switch {
 	case max(result.To, request.From) < request.Goal:
 		isOld := func(ts uint64) bool { return tso.Sub(request.Goal, ts) >= locks.Lifetime || f.agedUnseen(ts) }
@@ -124,7 +124,7 @@ func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	// After an outage of placement the goal can be far ahead of Now, which has stood still.
 	sinceGoal := max(tso.Sub(f.Now(), request.Goal), 0)
 	next.began = time.Now().Add(max(period-sinceGoal, 0) + tickInterval)
-	*a = next
+	*a, s.caughtUpTS = next, result.Ahead.To
 	s.SetState(polled)
 	f.wakeAtLocked(s, a.began)
 }

@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
+
+const lockedKey = "rival"
 
 // polledStore is one shard that answers polls at once. The test changes it only while the feed is at rest.
 type polledStore struct {
@@ -38,7 +39,7 @@ func (s *polledStore) ResolveSettled(_ context.Context, _ tikv.Route, floor, ts 
 }
 
 func (s *polledStore) ScanLocks(context.Context, tikv.Route, uint64) ([]*tikv.Lock, keys.Range, error) {
-	return append([]*tikv.Lock{{LockVersion: s.lockTS}}, s.laterLocks...), keys.Range{}, nil
+	return append([]*tikv.Lock{{Key: []byte(lockedKey), LockVersion: s.lockTS}}, s.laterLocks...), keys.Range{}, nil
 }
 
 func (s *polledStore) Unchanged(_ context.Context, _ tikv.Route, from, to uint64) bool {
@@ -220,19 +221,22 @@ func TestUnfedKeysThatStartAtAnOpenTransactionAreResolvedUpToIt(t *testing.T) {
 }
 
 func TestUnfedKeysGoOnArrivingHoweverMuchIsWrittenBesideALock(t *testing.T) {
-	store := &polledStore{lockTS: 100}
 	const rowsThatFit = 2
-	first := committed("r0", "1", 110)
-	withPolls(t, 4*rowsThatFit*assembly.RowBytes(&first), set("r", "s"), store, func(r *rig) {
-		var wrong error
+	store, sample := &polledStore{lockTS: 100}, committed("r0", "1", 110)
+	withPolls(t, 4*rowsThatFit*assembly.RowBytes(&sample), set("r", "s"), store, func(r *rig) {
 		for i := range 2 * rowsThatFit {
 			r.settle()
-			store.rows = append(store.rows, committed(fmt.Sprint("r", i), "1", 110))
+			row := committed(fmt.Sprint("r", i), "1", r.Now()+1)
+			store.rows = append(store.rows, row)
 			r.reroute()
-			if len(r.published()) != 1 && wrong == nil {
-				wrong = fmt.Errorf("change %d has not arrived", i+1)
-			}
+			r.wantLogged(fmt.Sprintf("PUT %s=1@%d", row.Key, row.CommitTS))
 		}
-		testtool.KnownIssue(r.t, "long-lock-stops-polled-shard-again", wrong)
+		if caughtUp := r.CaughtUp(set("r", "s")); caughtUp != r.Now() {
+			t.Errorf("it has caught up to %d, at %d", caughtUp, r.Now())
+		}
+		store.lockTS, store.rows = never, append(store.rows, committed(lockedKey, "1", 110))
+		r.reroute()
+		r.wantLogged("PUT " + lockedKey + "=1@110")
+		r.wantCoverage(span("r", "s"), 100, r.Now())
 	})
 }

@@ -123,7 +123,7 @@ func (n *node) deregisterLocked(s *shard) {
 		n.withdrawLocked(s)
 	}
 	n.registrations--
-	s.nameGroup()
+	n.nameGroupLocked(s)
 	n.locks.Drop(&s.rows)
 	s.rows.TakeHeld(nil)
 	s.initialized = false

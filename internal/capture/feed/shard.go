@@ -6,6 +6,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
+	"github.com/fairfeed/fairfeed/internal/capture/poll"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -30,7 +31,7 @@ const never = keyspace.Never
 // millions, so rarely used state hangs off pointers, and the fields that each row touches come first, to share a cache line.
 type shard struct {
 	// While it is queued, registered or polled, its node's mutex guards resolved, start, unverified,
-	// initialized, behindLock and rows, and other fields change under both mutexes.
+	// initialized, behindLock, slowCommits and rows, and other fields change under both mutexes.
 
 	// resolved is the store's word that no more commits will come at or below it, or 0 before the store
 	// has spoken for all of the range. While the shard is resting, its roster entry has a later one.
@@ -52,6 +53,9 @@ type shard struct {
 	keyspace.Place[*shard]
 	attempt *attempt // nil while live or unfollowed
 	liveAt  uint64
+	// caughtUpTS is when it last caught up behind a lock, if it did. It has every change that had been made by then.
+	caughtUpTS  uint64
+	slowCommits *slowCommits
 	// route has a Shard of 0 if only the range is known, and perhaps a Version below which routes are stale.
 	route tikv.Route
 }
@@ -86,6 +90,8 @@ type attempt struct {
 	stopPoll  context.CancelFunc
 	// idlePolls stretches the time between polls. It is 0 after a change, and rises with each catch-up that finds none.
 	idlePolls int
+	// polledAhead is what polls have logged beyond a lock.
+	polledAhead poll.Ahead
 	// awaitsSafepoint says that its catch-up has ended, but may not be logged until the safepoint has been checked.
 	awaitsSafepoint bool
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // A node may resolve a shard only as far as another of its group, so a long transaction would hold back shards that it
@@ -12,10 +13,15 @@ import (
 //
 // A move takes a new registration, whose catch-up sends every open lock again. That can be much, so it is done at most once
 // in five seconds. A shard therefore keeps its group through errors, splits and merges, and need not be moved after each.
+//
+// A lock holds its shard at the transaction's start, however brief it is. So a shard in which long transactions
+// keep committing is held like one with a lasting lock. No one transaction can name its group, so it gets one of its own.
 
 const (
 	// sharedGroup is the group of every shard that no long transaction holds.
 	sharedGroup = 1
+	// ownGroups is how many shards at one checkpoint can each have a group. As timestamps, those span a few milliseconds.
+	ownGroups = 1 << 20
 
 	// regroupAfter is the age at which a transaction's shards stop holding back their group.
 	regroupAfter = time.Second
@@ -33,6 +39,35 @@ const (
 	heldByTransaction = "a long transaction holds it"
 	heldByGroup       = "a long transaction in other shards held it back"
 )
+
+// slowCommits is when a shard committed transactions that were regroupAfter old: first since it was last resolved that far, and last.
+type slowCommits struct{ firstTS, lastTS uint64 }
+
+// noteCommit goes by the transaction's own timestamps, which a stream that is behind does not stretch.
+func (s *shard) noteCommit(row *tikv.Row) {
+	switch {
+	case tso.Sub(row.CommitTS, row.StartTS) < regroupAfter:
+	case s.slowCommits == nil:
+		s.slowCommits = &slowCommits{row.CommitTS, row.CommitTS}
+	case s.slowCommits.firstTS <= s.checkpoint():
+		*s.slowCommits = slowCommits{row.CommitTS, row.CommitTS}
+	default:
+		s.slowCommits.lastTS = max(s.slowCommits.lastTS, row.CommitTS)
+	}
+}
+
+// heldBySlowCommitsLocked reports whether they have gone on for longer than a round, and s has been resolved past none of them.
+// Those that an outage has delayed come all at once.
+func (n *node) heldBySlowCommitsLocked(s *shard) bool {
+	slow, round := s.slowCommits, time.Duration(n.pulse.roundTicks)*tickInterval
+	return slow != nil && slow.firstTS > s.checkpoint() && tso.Sub(slow.lastTS, slow.firstTS) >= max(round*3/2, regroupAfter)
+}
+
+// commitsSlowlyLocked reports whether s has had a slow commit of late, and has not been resolved past it.
+func (n *node) commitsSlowlyLocked(s *shard) bool {
+	slow := s.slowCommits
+	return slow != nil && slow.lastTS > s.checkpoint() && n.heldForLocked(slow.lastTS) < reregisterAfter
+}
 
 // examineLocksLocked looks at a shard that is behind, and registers it again if it is in the wrong group.
 func (n *node) examineLocksLocked(s *shard) {
@@ -52,6 +87,10 @@ func (n *node) examineLocksLocked(s *shard) {
 	}
 	behind := n.heldForLocked(s.checkpoint())
 	switch {
+	case s.group == sharedGroup && n.heldBySlowCommitsLocked(s):
+		n.regroupLocked(s, heldByTransaction, f.barredFor(s))
+	case s.group != sharedGroup && n.commitsSlowlyLocked(s):
+		s.heldUpSweeps = 0
 	case s.group != sharedGroup && behind >= regroupAfter:
 		// Its own locks have gone, or went to the other half of a split. If the whole transaction is over, the next round will say so.
 		s.heldUpSweeps++
@@ -100,9 +139,12 @@ func (s *shard) groupFitsItsLocks() bool {
 	return startTS == never || tso.Sub(startTS, s.group) < reregisterAfter
 }
 
-// nameGroup picks the group of the next registration from the oldest lock, before the end of this one forgets the locks.
-func (s *shard) nameGroup() {
-	if !s.groupFitsItsLocks() {
+// nameGroupLocked picks the group of the next registration from the oldest lock, before the end of this one forgets the locks.
+func (n *node) nameGroupLocked(s *shard) {
+	switch {
+	case n.heldBySlowCommitsLocked(s) || s.group != sharedGroup && n.commitsSlowlyLocked(s):
+		s.group = s.checkpoint() + s.route.Shard%ownGroups
+	case !s.groupFitsItsLocks():
 		s.group = max(s.rows.OldestLock(), s.checkpoint())
 	}
 }

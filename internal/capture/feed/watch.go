@@ -116,3 +116,15 @@ func (f *Feed) Resolved(set keys.Set) uint64 {
 	}
 	return f.table.LowestResolved(set)
 }
+
+// CaughtUp is Resolved, but counts a shard that a lock holds back as far as it has had every change that was made.
+// It is no watermark, and serves to compare pullers. A lock that comes late leaves a registration resolved as far
+// as it was, while a later one gets only to the transaction's start.
+func (f *Feed) CaughtUp(set keys.Set) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.unfollowedLocked(set)) > 0 {
+		return 0
+	}
+	return f.table.Lowest(set, func(s *shard) uint64 { return s.caughtUpTS })
+}

@@ -16,6 +16,29 @@ func (t *Table[E]) LowestResolved(set keys.Set) uint64 {
 	return new(Minimum[E]).Compute(t, set)
 }
 
+// Lowest is LowestResolved, but an entry that is resolved at all counts as at least its floor.
+func (t *Table[E]) Lowest(set keys.Set, floor func(E) uint64) uint64 {
+	lowest := uint64(Never)
+	for c, ranges := range t.overlapping(set) {
+		if c.lowestResolved() >= lowest {
+			continue
+		}
+		for from, to := range runs(c, ranges) {
+			for slot := from; slot < to; slot++ {
+				if ts := c.resolved[slot]; ts == 0 {
+					return 0
+				} else if ts < lowest {
+					lowest = min(lowest, max(ts, floor(c.entries[slot])))
+				}
+			}
+		}
+	}
+	if lowest == Never {
+		return 0
+	}
+	return lowest
+}
+
 // CountStates counts the entries that overlap set.
 func (t *Table[E]) CountStates(set keys.Set) (states [Removed]int) {
 	for c, ranges := range t.overlapping(set) {

@@ -32,6 +32,8 @@ type Store interface {
 type Request struct {
 	Route      tikv.Route
 	From, Goal uint64
+	// Ahead is from the shard's last poll.
+	Ahead Ahead
 	// Settled says that the shard's node has already resolved Goal for one of its feeds.
 	Settled bool
 	// Idle says that the shard has probably not been written, so that it is worth trying to do without a catch-up.
@@ -41,13 +43,15 @@ type Request struct {
 	Memory                   *budget.Bytes
 }
 
-// Result is all changes above From and at or below To, in no order. The caller must check the GC safepoint afterwards.
+// Result is the changes above From and at or below To that no earlier poll has brought, and perhaps some that one has.
+// They are in no order. The caller must check the GC safepoint afterwards.
 type Result struct {
 	// To is how far the shard is resolved. A transaction may hold it below From.
 	To uint64
-	// If Locks hold To back, Rows also has each key's changes so far up to the goal.
+	// If Locks hold To back, Rows also has each key's changes so far up to Ahead.To.
 	Rows  []tikv.Row
 	Locks []*tikv.Lock
+	Ahead Ahead
 	// CaughtUp says that the poll took a catch-up, which is what costs the node most.
 	CaughtUp bool
 	// Overflowed says that Rows lacks some, for want of memory.
@@ -58,8 +62,11 @@ type Result struct {
 
 // Read is one poll. The caller holds a scan slot.
 func Read(ctx context.Context, store Store, r Request) (result Result, err error) {
+	if r.Ahead.span == r.Route.Range {
+		result.Ahead = r.Ahead
+	}
 	if r.Goal <= r.From {
-		return Result{}, nil
+		return result, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -72,31 +79,52 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 	if result.To, err = resolve(ctx, r.Route, 0, r.Goal); err != nil {
 		return result, err
 	}
-	readTo := result.To
+	readTo, sawEveryLock := result.To, false
 	if tso.Sub(r.Goal, result.To) >= heldAfter {
 		// After this scan only its locks can still commit at or below the goal, and each as its key's latest change.
-		if locks, _, err := store.ScanLocks(ctx, r.Route, r.Goal); err == nil {
-			result.Locks, readTo = locks, r.Goal
+		if locks, rest, err := store.ScanLocks(ctx, r.Route, r.Goal); err == nil {
+			result.Locks, readTo, sawEveryLock = locks, r.Goal, rest.Empty()
 		}
 	}
-	if readTo <= r.From || r.Idle && store.Unchanged(ctx, r.Route, r.From, readTo) {
-		return result, nil
+	owed := result.Ahead.owed(r.From, result.Locks)
+	if readTo > owed.from && (!r.Idle || !store.Unchanged(ctx, r.Route, owed.from, readTo)) {
+		result.CaughtUp = true
+		heard := func() { silence.Reset(r.Patience) }
+		heard()
+		history := tikv.HistoryRequest{Route: r.Route, Span: r.Route.Range, From: owed.from, To: readTo, Heard: heard}
+		err = store.History(ctx, history, func(row *tikv.Row) bool {
+			if owed.includes(row) {
+				readTo = result.keep(row, r.Memory, max(result.To, owed.from), readTo)
+			}
+			return !result.Overflowed
+		})
 	}
-	result.CaughtUp = true
-	heard := func() { silence.Reset(r.Patience) }
-	heard()
-	history := tikv.HistoryRequest{Route: r.Route, Span: r.Route.Range, From: r.From, To: readTo, Heard: heard}
-	err = store.History(ctx, history, func(row *tikv.Row) bool {
-		bytes := assembly.RowBytes(row)
-		result.Overflowed = !r.Memory.TryTake(bytes)
-		if !result.Overflowed {
-			clone, _ := row.CloneInto(nil)
-			result.Rows, result.Bytes = append(result.Rows, clone), result.Bytes+bytes
-		}
-		return !result.Overflowed
-	})
-	if result.Overflowed { // A gap covers what is resolved. Of the rest, a key may lack its earlier changes.
-		result.Rows = slices.DeleteFunc(result.Rows, func(row tikv.Row) bool { return row.CommitTS > result.To })
+	if sawEveryLock && !result.Overflowed && readTo >= result.Ahead.To {
+		result.Ahead = aheadOf(r.Route.Range, readTo, result.Locks)
 	}
 	return result, err
+}
+
+// keep adds row if it is at or below upTo. To make room it gives up the latest changes, which a later poll
+// will bring, but none at or below floor. It returns how far Rows is then complete.
+func (r *Result) keep(row *tikv.Row, memory *budget.Bytes, floor, upTo uint64) uint64 {
+	for bytes := assembly.RowBytes(row); row.CommitTS <= upTo; {
+		if memory.TryTake(bytes) {
+			clone, _ := row.CloneInto(nil)
+			r.Rows, r.Bytes = append(r.Rows, clone), r.Bytes+bytes
+			break
+		}
+		if r.Overflowed = upTo <= floor; r.Overflowed { // A gap covers what is resolved.
+			break
+		}
+		upTo = floor + (upTo-floor)/2
+		r.Rows = slices.DeleteFunc(r.Rows, func(row tikv.Row) bool {
+			if row.CommitTS > upTo {
+				memory.Add(-assembly.RowBytes(&row))
+				r.Bytes -= assembly.RowBytes(&row)
+			}
+			return row.CommitTS > upTo
+		})
+	}
+	return upTo
 }

@@ -83,17 +83,18 @@ func (s survey) busy(puller string) bool {
 // abreast reports whether successor, with that version of the layout, is about as far as owner in the slice that holds key.
 // Comparing the two needs no clock, and still works while a transaction holds the slice back.
 func (s survey) abreast(successor, owner, key string, version uint64) bool {
-	ts := s[successor].resolvedAt(key)
-	return s[successor].layoutVersion >= version && ts > 0 && tso.Add(ts, maxLagBehindOwner) >= s[owner].resolvedAt(key)
+	reach := s[successor].sliceAt(key)
+	ts := max(reach.GetTs(), reach.GetCaughtUpTs())
+	return s[successor].layoutVersion >= version && ts > 0 && tso.Add(ts, maxLagBehindOwner) >= s[owner].sliceAt(key).GetTs()
 }
 
-func (r report) resolvedAt(key string) uint64 {
+func (r report) sliceAt(key string) *peerv1.Resolved {
 	for _, slice := range r.slices {
 		if keys.FromProto(slice.Slice).Contains(key) {
-			return slice.Ts
+			return slice
 		}
 	}
-	return 0
+	return nil
 }
 
 // measureLoad returns the samples of all pullers, or false if one is missing.

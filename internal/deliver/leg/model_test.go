@@ -207,6 +207,8 @@ func (f feedOf) Resolved(set keys.Set) (resolved uint64) {
 	return resolved
 }
 
+func (f feedOf) CaughtUp(set keys.Set) uint64 { return f.Resolved(set) }
+
 func (f feedOf) Unresolved(set keys.Set, ts uint64) (unresolved keys.Set) {
 	for _, letter := range letters {
 		if own := set.Clip(shard(letter)); len(own) > 0 && f.Resolved(own) <= ts {

@@ -27,7 +27,7 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	switch resolved := s.config.Feed.Resolved(ranges); {
 	case resolved == 0:
 		s.config.Starts.Hear(request)
-	case tso.Add(resolved, feed.ResolvedSpread) >= progress.TS:
+	case tso.Add(resolved, feed.ResolvedSpread) >= progress.TS || tso.Add(s.config.Feed.CaughtUp(ranges), feed.ResolvedSpread) >= progress.TS:
 		missing, _ := s.missing(ranges, sub, progress)
 		answer.Abreast, answer.Covers = true, len(missing) == 0
 	}

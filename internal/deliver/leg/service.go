@@ -42,6 +42,7 @@ type Feed interface {
 	Now() uint64
 	Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.Watch
 	Resolved(set keys.Set) uint64
+	CaughtUp(set keys.Set) uint64
 	Unresolved(set keys.Set, ts uint64) keys.Set
 	Missing(set keys.Set, previousValues bool, progress keys.Progress) (missing keys.Set, upTo uint64)
 	Count(set keys.Set) *fairfeedv1.ShardCounts

@@ -473,9 +473,11 @@ func (x *RelayReport) GetHeldBack() bool {
 }
 
 type Resolved struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slice         *v1.KeyRange           `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
-	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slice *v1.KeyRange           `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
+	Ts    uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	// In `slices` only: how far the puller has had every change that was made, though a lock may hold `ts` further back.
+	CaughtUpTs    uint64 `protobuf:"varint,3,opt,name=caught_up_ts,json=caughtUpTs,proto3" json:"caught_up_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *Resolved) GetSlice() *v1.KeyRange {
 func (x *Resolved) GetTs() uint64 {
 	if x != nil {
 		return x.Ts
+	}
+	return 0
+}
+
+func (x *Resolved) GetCaughtUpTs() uint64 {
+	if x != nil {
+		return x.CaughtUpTs
 	}
 	return 0
 }
@@ -933,10 +942,12 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
 	"waitingFor\x12\x1b\n" +
-	"\theld_back\x18\x03 \x01(\bR\bheldBack\"G\n" +
+	"\theld_back\x18\x03 \x01(\bR\bheldBack\"i\n" +
 	"\bResolved\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05slice\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x8a\x05\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
+	"\fcaught_up_ts\x18\x03 \x01(\x04R\n" +
+	"caughtUpTs\"\x8a\x05\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
