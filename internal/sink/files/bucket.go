@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -197,37 +196,3 @@ func (b *bucket) Remove(ctx context.Context, name string) error {
 }
 
 func (b *bucket) Close() { b.transport.CloseIdleConnections() }
-
-// Begin gathers the file on disk, under no name, so that a crash leaves nothing.
-func (b *bucket) Begin(name string) (upload, error) {
-	if err := os.MkdirAll(b.tempDir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(b.tempDir, "upload-")
-	if err != nil {
-		return nil, err
-	}
-	_ = os.Remove(file.Name())
-	return &stagedFile{File: file, bucket: b, name: name}, nil
-}
-
-type stagedFile struct {
-	*os.File
-	bucket *bucket
-	name   string
-}
-
-func (f *stagedFile) Finish(ctx context.Context) error {
-	size, err := f.Seek(0, io.SeekCurrent)
-	if err == nil {
-		err = f.bucket.call(ctx, "write", f.bucket.key(f.name), size, func(ctx context.Context, _ progress) error {
-			return f.bucket.put(ctx, f.name, f.File, size, minio.PutObjectOptions{})
-		})
-	}
-	if !errors.Is(err, errUnavailable) {
-		f.Abandon()
-	}
-	return err
-}
-
-func (f *stagedFile) Abandon() { _ = f.Close() }

@@ -42,6 +42,8 @@ type marker struct {
 	ResumeTS       uint64    `json:"resume_ts,string"`
 	Files          []listed  `json:"files"`
 	Position       []byte    `json:"position"`
+	// Takeovers is empty only if the writer was of a release that left no intents.
+	Takeovers []takeover `json:"takeovers"`
 }
 
 type listed struct {
@@ -66,17 +68,25 @@ func (c chain) stem(sequence uint64) string {
 
 func (c chain) name(sequence uint64) string { return c.stem(sequence) + ".json" }
 
-// last returns the newest marker, or a zero one. It refuses another subscription's.
-func (c chain) last(ctx context.Context, source destination.Source) (marker, error) {
-	name, err := c.lastName(ctx, "")
-	if err != nil || name == "" {
-		return marker{}, err
+// last returns the newest marker that continues the chain, or a zero one, and the paths of any above it. It refuses another subscription's.
+func (c chain) last(ctx context.Context, source destination.Source) (_ marker, strays []string, _ error) {
+	for below := ""; ; strays = append(strays, below) {
+		name, err := c.lastName(ctx, below)
+		if err != nil || name == "" {
+			return marker{}, strays, err
+		}
+		m, err := c.read(ctx, name)
+		if err == nil && m.SubscriptionID != source.ID {
+			err = anothersPlace(m.Subscription)
+		}
+		if err != nil {
+			return m, strays, err
+		}
+		if stray, err := c.followsRestore(ctx, m, below); !stray || err != nil {
+			return m, strays, err
+		}
+		below = name
 	}
-	m, err := c.read(ctx, name)
-	if err == nil && m.SubscriptionID != source.ID {
-		err = anothersPlace(m.Subscription)
-	}
-	return m, err
 }
 
 // holdings returns the position of every chain in a place. It refuses another subscription's.
@@ -97,7 +107,7 @@ func holdings(ctx context.Context, p place, source destination.Source) (destinat
 			continue
 		}
 		reading.Go(func() error {
-			last, err := chain{place: p, part: number}.last(ctx, source)
+			last, _, err := chain{place: p, part: number}.last(ctx, source)
 			mu.Lock()
 			defer mu.Unlock()
 			if last.Sequence > 0 {
@@ -110,8 +120,8 @@ func holdings(ctx context.Context, p place, source destination.Source) (destinat
 	return held, err
 }
 
-// lastName returns the path of the newest marker but for except, or "".
-func (c chain) lastName(ctx context.Context, except string) (string, error) {
+// lastName returns the path of the newest marker, or "". Unless below is "", that is the newest of those before it.
+func (c chain) lastName(ctx context.Context, below string) (string, error) {
 	folders, err := c.place.List(ctx, c.root(), "")
 	if err != nil {
 		return "", err
@@ -125,7 +135,7 @@ func (c chain) lastName(ctx context.Context, except string) (string, error) {
 			return "", err
 		}
 		for _, name := range slices.Backward(names) {
-			if found := path.Join(c.root(), folder, name); markerName.MatchString(name) && found != except {
+			if found := path.Join(c.root(), folder, name); markerName.MatchString(name) && (below == "" || found < below) {
 				return found, nil
 			}
 		}

@@ -137,6 +137,8 @@ func (f *localFile) Finish(context.Context) error {
 	return nil
 }
 
+func (*localFile) Full() bool { return false }
+
 func (f *localFile) Abandon() {
 	_ = f.Close()
 	_ = f.root.Remove(f.temporary)

@@ -40,6 +40,8 @@ type upload interface {
 	// Finish returns once the file is durable under its name.
 	Finish(ctx context.Context) error
 	Abandon()
+	// Full says that the file should end here, whatever its size.
+	Full() bool
 }
 
 type connector func(destination.Environment) (place, error)
@@ -77,7 +79,7 @@ func parsePlace(uri *url.URL, params *destination.Params) (connector, error) {
 
 func (f *files) FlushInterval() time.Duration { return f.flushInterval }
 
-// Check tries each thing that a writer does. It leaves only the file that names the place.
+// Check tries each thing that a writer does. It leaves only the files that a new place gets with its name.
 func (f *files) Check(ctx context.Context, env destination.Environment, source destination.Source) (found destination.Finding, _ error) {
 	place, err := f.connect(env)
 	if err != nil {
@@ -89,7 +91,7 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 		_, err := checkOwner(ctx, place, source)
 		return err
 	}, func() (err error) {
-		last, err = chain{place: place}.last(ctx, source)
+		last, _, err = chain{place: place}.last(ctx, source)
 		return err
 	}); err != nil {
 		return found, err

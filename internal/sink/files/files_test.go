@@ -175,17 +175,10 @@ func TestAFileThatTimesOutIsTriedSmaller(t *testing.T) {
 	must(t, try())
 }
 
-// unsure creates files, and then reports that it could not.
-type unsure struct{ place }
-
-func (u unsure) Create(ctx context.Context, name string, data []byte) error {
-	return errors.Join(u.place.Create(ctx, name, data), errors.New("the reply was lost"))
-}
-
 func TestAMarkerThatMayHaveLandedKeepsItsFiles(t *testing.T) {
 	f := newFixture(t, "")
 	w := f.open(1)
-	w.chain.place = unsure{w.chain.place}
+	w.chain.place = intercepted{w.chain.place, func(create func() error) error { return errors.Join(create(), errors.New("the reply was lost")) }}
 	must(t, w.Write(sinktest.Changes("k=1")))
 	sinktest.Fails(t, w.Flush(at("1")), "the reply was lost")
 	w.Close()

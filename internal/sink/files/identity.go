@@ -20,6 +20,9 @@ const nameFile = "_fairfeed-place"
 func (f *files) identify(ctx context.Context, p place, mayName bool) (destination.Identity, error) {
 	name, err := p.Read(ctx, nameFile)
 	if errors.Is(err, fs.ErrNotExist) && mayName {
+		if err := createEmpty(ctx, p, firstIntent); err != nil {
+			return destination.Identity{}, err
+		}
 		// Of several processes that try at once, one wins.
 		if err = p.Create(ctx, nameFile, []byte(rand.Text()+"\n")); err == nil || errors.Is(err, fs.ErrExist) {
 			name, err = p.Read(ctx, nameFile)

@@ -60,14 +60,39 @@ func (w *writer) checkEnd() error {
 	})
 }
 
-// withdrawStray removes the next marker, and fails, if it has landed anywhere but at the end of the chain that it was made for.
-func (w *writer) withdrawStray(ctx context.Context) error {
-	if w.last.Sequence > 0 {
-		if follows, err := w.chain.has(ctx, w.last); follows || err != nil {
+// findEnd finds the marker to go on from. It removes what dead writers have left at it, or above.
+func (w *writer) findEnd() (err error) {
+	var strays []string
+	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err != nil {
+		return err
+	}
+	if len(strays) > 0 {
+		// A successor may have added a marker of its own under such a name.
+		if err := w.part.Confirm(w.ctx); err != nil {
 			return err
 		}
 	}
-	stray, err := w.chain.isStray(ctx, w.next)
+	if err := w.chain.remove(w.ctx, strays); err != nil || w.found.Sequence == 0 {
+		return err
+	}
+	return w.chain.sweep(w.ctx, w.found.Sequence)
+}
+
+// withdrawStray removes the next marker, and fails, if it has landed anywhere but at the end of the chain that it was made for.
+func (w *writer) withdrawStray(ctx context.Context) error {
+	var follows, intended bool
+	if err := together(func() (err error) {
+		if w.last.Sequence > 0 {
+			follows, err = w.chain.has(ctx, w.last)
+		}
+		return err
+	}, func() (err error) {
+		intended, err = exists(ctx, w.chain.place, w.chain.intentName(w.next))
+		return err
+	}); err != nil || follows && intended {
+		return err
+	}
+	stray, err := w.isStray(ctx, follows, intended)
 	if err != nil || !stray {
 		return err
 	}
@@ -78,39 +103,42 @@ func (w *writer) withdrawStray(ctx context.Context) error {
 	return fmt.Errorf("marker %d did not continue the chain, and was withdrawn", w.next.Sequence)
 }
 
-// isStray judges a marker whose predecessor is missing. Readers may have deleted that, but they delete the oldest first.
-func (c chain) isStray(ctx context.Context, m marker) (bool, error) {
+// isStray judges the next marker, whose predecessor or intent is missing. Readers may have deleted the first, but they delete the oldest first.
+func (w *writer) isStray(ctx context.Context, follows, intended bool) (bool, error) {
+	c, m := w.chain, w.next
 	if landed, err := c.has(ctx, m); !landed || err != nil {
 		return false, err
 	}
 	newest, err := c.lastName(ctx, "")
-	if err != nil {
+	switch {
+	case err != nil:
 		return false, err
+	case newest != c.name(m.Sequence):
+		return c.isLate(ctx, m, follows)
+	case intended:
+		return false, nil
 	}
-	if newest == c.name(m.Sequence) {
-		older, err := c.lastName(ctx, newest)
-		return older != "", err
+	if restored, err := c.followsRestore(ctx, m, ""); restored || err != nil {
+		return restored, err
 	}
-	// A writer that went on from m has kept its files. One that wrote its own marker of that number has swept them.
-	_, err = c.place.Read(ctx, c.name(m.Sequence+1))
-	if err != nil {
-		return errors.Is(err, fs.ErrNotExist), ignoreMissing(err)
+	// The backup may be from before there were intents, or from before the place had its name.
+	if found, err := w.identify(ctx, c.place, false); err != nil || found != w.identity {
+		return err == nil, err
+	}
+	older, err := c.lastName(ctx, newest)
+	return !follows && older != "", err
+}
+
+// isLate judges a marker that is not the newest. A writer that went on from m has kept its files. One that wrote its own marker of that number has swept them.
+func (c chain) isLate(ctx context.Context, m marker, follows bool) (bool, error) {
+	if follows {
+		return false, nil
+	}
+	if followed, err := exists(ctx, c.place, c.name(m.Sequence+1)); !followed || err != nil {
+		return err == nil, err
 	}
 	whole, err := c.hasFilesOf(ctx, m)
 	return !whole, err
-}
-
-// sweepFirstLink removes what a former owner has left for the writer's first marker, which is the only one that it could still add.
-func (w *writer) sweepFirstLink() error {
-	first := w.found.Sequence + 1
-	if w.next.Sequence == first {
-		return w.chain.sweep(w.ctx, first)
-	}
-	stored, err := w.chain.read(w.ctx, w.chain.name(first))
-	if err != nil || stored.Session >= w.part.Session {
-		return ignoreMissing(err)
-	}
-	return w.chain.place.Remove(w.ctx, w.chain.name(first))
 }
 
 // together runs requests side by side, and returns the error of the first that has one.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -36,13 +35,16 @@ func deliver(w destination.Writer, position string) error {
 	return errors.Join(w.Write(sinktest.Changes("k="+position)), w.Flush(at(position)))
 }
 
-// intercepted is a place at which something happens around each Create.
+// intercepted is a place at which something happens around the creation of each marker.
 type intercepted struct {
 	place
 	around func(create func() error) error
 }
 
 func (p intercepted) Create(ctx context.Context, name string, data []byte) error {
+	if !markerName.MatchString(filepath.Base(name)) {
+		return p.place.Create(ctx, name, data)
+	}
 	return p.around(func() error { return p.place.Create(context.WithoutCancel(ctx), name, data) })
 }
 
@@ -109,39 +111,81 @@ func TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival(t *testing.T) {
 }
 
 func TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor(t *testing.T) {
-	f := newFixture(t, "")
-	dead := f.open(1)
-	must(t, deliver(dead, "1"))
-	dead.chain.place = intercepted{dead.chain.place, func(create func() error) error {
-		must(t, deliver(f.open(2), "2"), deliver(f.open(3), "3"))
-		f.deleteThrough(2)
-		return errors.Join(create(), errors.New("the writer is dead"))
-	}}
-	sinktest.Fails(t, deliver(dead, "late"), "dead")
-	must(t, deliver(f.open(4), "4"))
-	testtool.KnownIssue(t, "late-marker", f.unwanted(2))
-}
-
-func TestAMarkerOnItsWayDoesNotStayInAPlaceThatIsRestoredToBeforeItsFirst(t *testing.T) {
-	f := newFixture(t, "")
-	w := f.open(1)
-	restore := f.backUp()
-	must(t, deliver(w, "1"))
-	w.chain.place = intercepted{w.chain.place, func(create func() error) error {
-		restore()
-		return create()
-	}}
-	_ = deliver(w, "2")
-	w.Close()
-	testtool.KnownIssue(t, "bucket-restored-under-sink", f.unwanted(2))
-}
-
-// unwanted fails if a marker exists.
-func (f fixture) unwanted(sequence uint64) error {
-	if _, err := os.Stat(f.path(chain{}.name(sequence))); err != nil {
-		return nil
+	for _, restarts := range []bool{false, true} {
+		f, want := newFixture(t, ""), []string{"3-3-00000.ndjson", "3.json", "4-3-00000.ndjson", "4.json"}
+		dead := f.open(1)
+		must(t, deliver(dead, "1"))
+		var heir *writer
+		dead.chain.place = intercepted{dead.chain.place, func(create func() error) error {
+			must(t, deliver(f.open(2), "2"))
+			heir = f.open(3)
+			must(t, deliver(heir, "3"))
+			f.deleteThrough(2)
+			return errors.Join(create(), errors.New("the writer is dead"))
+		}}
+		sinktest.Fails(t, deliver(dead, "late"), "dead")
+		if restarts {
+			heir, want[2] = f.open(4), "4-4-00000.ndjson"
+		}
+		must(t, deliver(heir, "4"))
+		f.expectFiles(want...)
 	}
-	return fmt.Errorf("marker %d lists a file that is gone", sequence)
+}
+
+func TestAMarkerOnItsWayDoesNotStayInARestoredPlace(t *testing.T) {
+	for backedUp := range 3 {
+		for _, dies := range []bool{false, true} {
+			t.Run(fmt.Sprintf("a backup of %d markers, and the writer dies: %t", backedUp, dies), func(t *testing.T) {
+				f := newFixture(t, "")
+				must(t, sinktest.Check(t, f.sink, f.env, sinktest.Source))
+				backups := []func(){f.backUp()}
+				w := f.open(1)
+				for _, position := range []string{"1", "2"} {
+					must(t, deliver(w, position))
+					backups = append(backups, f.backUp())
+				}
+				w.chain.place = intercepted{w.chain.place, func(create func() error) error {
+					backups[backedUp]()
+					if must(t, create()); dies {
+						return errors.New("the writer is dead")
+					}
+					return nil
+				}}
+				if deliver(w, "3") == nil {
+					t.Error("the writer went on")
+				}
+				want := []string{"", "1", "2"}[backedUp]
+				if held, err := holdings(t.Context(), w.chain.place, sinktest.Source); err != nil || string(held.Positions[0]) != want {
+					t.Errorf("other parts take the place to hold %q: %v", held.Positions[0], err)
+				}
+				if got := string(f.open(2).Last().Position); got != want {
+					t.Errorf("the next writer resumes from %q", got)
+				}
+				f.expectFiles([]string{"1-1-00000.ndjson", "1.json", "2-1-00000.ndjson", "2.json"}[:2*backedUp]...)
+			})
+		}
+	}
+}
+
+func TestTheNewestMarkerStaysWhateverElseAReaderDeletes(t *testing.T) {
+	for _, deletesIntents := range []bool{false, true} {
+		f := newFixture(t, "")
+		w := f.open(1)
+		must(t, deliver(w, "1"), deliver(w, "2"))
+		// This one replaces the intent of marker 2, and gets no further.
+		w.part.Confirm = func(context.Context) error { return errors.New("taken over") }
+		sinktest.Fails(t, deliver(w, "3"), "taken over")
+		w.Close()
+		f.deleteThrough(1)
+		must(t, os.Remove(f.path(w.last.Files[0].Path)))
+		if intents, _ := filepath.Glob(f.path(firstIntent + "*")); len(intents) != 2 {
+			t.Errorf("the intents are %q", intents)
+		} else if deletesIntents {
+			must(t, os.Remove(intents[0]), os.Remove(intents[1]))
+		}
+		must(t, deliver(f.open(2), "3"))
+		f.expectFiles("2.json", "3-2-00000.ndjson", "3.json")
+	}
 }
 
 func TestAMarkerStaysWhateverOlderOnesAReaderDeletes(t *testing.T) {

@@ -68,10 +68,7 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 		err = claim(ctx, place, part.Source)
 	}
 	if err == nil {
-		w.found, err = w.chain.last(ctx, part.Source)
-	}
-	if err == nil && w.found.Sequence > 0 {
-		err = w.chain.sweep(ctx, w.found.Sequence)
+		err = w.findEnd()
 	}
 	if err != nil {
 		w.Close()
@@ -127,7 +124,7 @@ func (w *writer) write(c *change.Change) (err error) {
 		return w.part.Refuse(new(*c), misfit.error)
 	}
 	w.next.Files[len(w.next.Files)-1].Rows++
-	if err != nil || w.rows.size() < w.currentLimit {
+	if err != nil || w.rows.size() < w.currentLimit && !w.current.Full() {
 		return err
 	}
 	return w.roll()
@@ -210,23 +207,30 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.finishing.Wait(); err != nil {
 		return err
 	}
+	sequence := w.next.Sequence
+	// The check comes second, so that an intent which was left after a restore gets no marker.
+	replaced, err := w.chain.intend(w.ctx, w.next)
+	if err != nil {
+		return err
+	}
 	if err := w.checkEnd(); err != nil {
 		return err
 	}
 	// The chain would be sound without this, but a former owner could keep winning it.
-	if err := w.part.Confirm(w.ctx); err != nil {
+	confirm := func() error { return w.part.Confirm(w.ctx) }
+	if err := together(confirm, func() error { return w.chain.remove(w.ctx, replaced) }); err != nil {
 		return err
 	}
-	sequence := w.next.Sequence
 	w.next.Position, w.next.ResumeTS, w.next.Watermark = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark
 	w.next.Epoch, w.next.Time, w.offered = w.epoch, time.Now().UTC(), true
+	w.next.Takeovers = w.takeovers(w.next.Time)
 	switch err := w.chain.add(w.ctx, w.next); {
 	case errors.Is(err, fs.ErrExist):
 		return errors.Join(fmt.Errorf("another writer has added marker %d", sequence), w.chain.sweep(w.ctx, sequence))
 	case err != nil:
 		return err
 	}
-	if err := together(func() error { return w.withdrawStray(w.ctx) }, w.sweepFirstLink); err != nil {
+	if err := together(func() error { return w.withdrawStray(w.ctx) }, func() error { return w.chain.removeLateMarkers(w.ctx, w.next) }); err != nil {
 		return err
 	}
 	w.last = w.next

@@ -1,0 +1,103 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+// A marker that lands after a restore lacks its files or its predecessor. So does one that a reader has dealt with.
+// To tell them apart, a writer leaves an empty file, its intent, when all that a marker needs is stored, and removes the part's older ones.
+// A backup that lacks any of that has an older intent in its place, which no reader could bring about.
+
+// firstIntent is as old as the place's name, and stands for the intent of each part that has had none. Intents' names begin with it.
+const firstIntent = "_fairfeed-intent"
+
+func (c chain) intentPrefix() string { return fmt.Sprintf("%s-%d-", firstIntent, c.part) }
+
+// intentStem sorts after the intents of lower numbers, and before those of this one.
+func (c chain) intentStem(sequence uint64) string {
+	return fmt.Sprintf("%s%012d", c.intentPrefix(), sequence)
+}
+
+func (c chain) intentName(m marker) string {
+	return fmt.Sprintf("%s-%d", c.intentStem(m.Sequence), m.Session)
+}
+
+func createEmpty(ctx context.Context, p place, name string) error {
+	if err := p.Create(ctx, name, nil); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+func exists(ctx context.Context, p place, name string) (bool, error) {
+	_, err := p.Read(ctx, name)
+	return err == nil, ignoreMissing(err)
+}
+
+// intend leaves m's intent, and returns those that it replaces. A rival's for the same number stays, since it may yet win.
+func (c chain) intend(ctx context.Context, m marker) (older []string, _ error) {
+	err := together(func() error { return createEmpty(ctx, c.place, c.intentName(m)) }, func() (err error) {
+		older, err = c.place.List(ctx, "", c.intentPrefix())
+		return err
+	})
+	return slices.DeleteFunc(older, func(name string) bool { return name > c.intentStem(m.Sequence) }), err
+}
+
+func (c chain) remove(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if err := c.place.Remove(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayReplace reports whether an intent may be that of a writer who went on from m. An earlier owner's that is far ahead is from before a restore.
+func (c chain) mayReplace(intent string, m marker) bool {
+	var sequence, session uint64
+	_, err := fmt.Sscanf(strings.TrimPrefix(intent, c.intentPrefix()), "%d-%d", &sequence, &session)
+	return err != nil || sequence == m.Sequence+1 || sequence > m.Sequence && session >= m.Session
+}
+
+// followsRestore reports whether m is the marker that lastName finds, and has landed in a place that had lost something which it needs.
+// If the intents were deleted, or its writer left none, it is trusted.
+func (c chain) followsRestore(ctx context.Context, m marker, below string) (bool, error) {
+	if len(m.Takeovers) == 0 {
+		return false, nil
+	}
+	if intended, err := exists(ctx, c.place, c.intentName(m)); intended || err != nil {
+		return false, err
+	}
+	intents, err := c.place.List(ctx, "", c.intentPrefix())
+	if err != nil || slices.ContainsFunc(intents, func(name string) bool { return c.mayReplace(name, m) }) {
+		return false, err
+	}
+	if len(intents) == 0 {
+		if kept, err := exists(ctx, c.place, firstIntent); !kept || err != nil {
+			return false, err
+		}
+	}
+	// A backup that took some time may have a whole marker without its intent.
+	if whole, err := c.hasNeedsOf(ctx, m); whole || err != nil {
+		return false, err
+	}
+	// The listing may have missed the intents of a writer that was going on from m.
+	newest, err := c.lastName(ctx, below)
+	return newest == c.name(m.Sequence), err
+}
+
+// hasNeedsOf reports whether m's files are there, and a predecessor that is not a later owner's.
+func (c chain) hasNeedsOf(ctx context.Context, m marker) (bool, error) {
+	if m.Sequence > 1 {
+		before, err := c.read(ctx, c.name(m.Sequence-1))
+		if err != nil || before.Session > m.Session {
+			return false, ignoreMissing(err)
+		}
+	}
+	return c.hasFilesOf(ctx, m)
+}

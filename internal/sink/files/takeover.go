@@ -1,0 +1,55 @@
+package files
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A writer's first number is the only one that a former owner can still write, which succeeds once a reader has deleted
+// the marker there. Both may be dead by then, so the markers hand those numbers on to later writers.
+const (
+	// takeoverAge is well over the 15 minutes after which S3 refuses a request's signature.
+	takeoverAge   = time.Hour
+	mostTakeovers = 100
+)
+
+// takeover names a writer's first marker.
+type takeover struct {
+	Sequence uint64    `json:"sequence"`
+	Session  uint64    `json:"session"`
+	Time     time.Time `json:"time"`
+}
+
+// takeovers returns those that the next marker lists, which end with the writer's own.
+func (w *writer) takeovers(now time.Time) []takeover {
+	known := slices.Clone(w.last.Takeovers)
+	if w.last.Sequence == w.found.Sequence {
+		// However old they are, nobody may have looked there yet.
+		return append(known[max(0, len(known)+1-mostTakeovers):], takeover{w.next.Sequence, w.part.Session, now})
+	}
+	return slices.DeleteFunc(known, func(t takeover) bool {
+		return t.Session != w.part.Session && w.last.Time.Sub(t.Time) > takeoverAge
+	})
+}
+
+// removeLateMarkers removes the former owners' markers that have landed at the numbers of m's takeovers.
+func (c chain) removeLateMarkers(ctx context.Context, m marker) error {
+	var looking errgroup.Group
+	looking.SetLimit(concurrentReads)
+	for _, t := range m.Takeovers {
+		looking.Go(func() error {
+			if t.Sequence == m.Sequence {
+				return c.sweep(ctx, t.Sequence)
+			}
+			stored, err := c.read(ctx, c.name(t.Sequence))
+			if err != nil || stored.Session >= t.Session {
+				return ignoreMissing(err)
+			}
+			return c.place.Remove(ctx, c.name(t.Sequence))
+		})
+	}
+	return looking.Wait()
+}
