@@ -1,11 +1,11 @@
 package postgres
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -57,9 +57,26 @@ func TestARestoreThatBringsTheGuardButNoRowsIsNotTrusted(t *testing.T) {
 	db := newDatabase(t)
 	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
 	db.dump("--exclude-table-data", "orders")()
-	var wrong error
-	if db.openError(sinktest.Part(2)) == nil && len(db.query("SELECT '' FROM orders_fairfeed WHERE watermark IS NOT NULL")) > 0 {
-		wrong = errors.New("the table reads as whole with 0 rows of 1")
+	if last := db.open(asText, sinktest.Part(2)).Last(); last.Position != nil {
+		t.Errorf("the writer found %+v", last)
 	}
-	testtool.KnownIssue(t, "failed-restore-reads-whole", wrong)
+	db.expectWatermarks("0")
+}
+
+func TestARestoredTableThatWasRightlyEmptyIsTrusted(t *testing.T) {
+	db := newDatabase(t)
+	open := func(number int, session uint64) destination.Ledger {
+		part := partOf(number, 2, session)
+		part.Scope = func() (destination.Scope, error) {
+			own := keys.NewSet(keys.Prefix([]byte{'a' + byte(number)}))
+			return destination.Scope{Territory: keys.Share{Ranges: own}, Followed: keys.Set{keys.Everything}}, nil
+		}
+		return db.open(asText, part)
+	}
+	first, second := open(0, 1), open(1, 1)
+	// The second part last commits while the first one's row is there.
+	sinktest.Must(t, commit(first, 1, "a=1"), commit(second, 1), commit(first, 2, "a"))
+	db.dump()()
+	open(0, 2)
+	db.expectWatermarks("2", "1")
 }

@@ -41,7 +41,7 @@ func TestATableKeepsItsPositionsUnlessTheyAreVouchedFor(t *testing.T) {
 func TestAnUpgradeThatWaitsForOneReaderLetsOthersRead(t *testing.T) {
 	db := newDatabase(t)
 	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
-	db.exec("ALTER TABLE orders_fairfeed DROP left_out, DROP ahead_ts, DROP partial_watermark, DROP home")
+	db.exec("ALTER TABLE orders_fairfeed DROP left_out, DROP ahead_ts, DROP partial_watermark, DROP home, DROP has_rows")
 	long := db.connect()
 	_, err := long.Exec(t.Context(), "BEGIN; SELECT FROM orders_fairfeed")
 	sinktest.Must(t, err)

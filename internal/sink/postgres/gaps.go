@@ -130,7 +130,11 @@ func (w *writer) storeGaps(watermark uint64) (uint64, error) {
 	if g.unstored {
 		list, g.unstored = g.list(), false
 	}
-	_, err = w.conn.Exec(w.ctx, "UPDATE "+w.table.progress()+" SET left_out = coalesce($2, left_out), ahead_ts = $3, partial_watermark = nullif($4::bigint, 0) WHERE part = $1",
-		w.part.Number, list, g.aheadTS, partial)
+	hasRows, err := w.table.hasOwnRow(w.ctx, w.conn, scope.Territory)
+	if err != nil {
+		return 0, err
+	}
+	_, err = w.conn.Exec(w.ctx, "UPDATE "+w.table.progress()+" SET left_out = coalesce($2, left_out), ahead_ts = $3, partial_watermark = nullif($4::bigint, 0), has_rows = $5 WHERE part = $1",
+		w.part.Number, list, g.aheadTS, partial, hasRows)
 	return watermark, err
 }

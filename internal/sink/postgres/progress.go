@@ -92,10 +92,14 @@ func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destinati
 	if err == nil && len(parts) > 0 && !found.Guarded {
 		found.Guarded, err = p.table.guardCopy(ctx, conn)
 	}
+	var lost bool
+	if err == nil {
+		lost, err = p.table.hasLostRows(ctx, conn)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case len(parts) == 0 || !found.Guarded:
+	case len(parts) == 0 || !found.Guarded || lost:
 		return nil, p.table.adopt(ctx, conn)
 	case parts[0].Format > progressFormat:
 		return nil, destination.Permanentf("its progress has format %d, and this fairfeed reads format %d", parts[0].Format, progressFormat)
