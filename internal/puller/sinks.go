@@ -89,7 +89,10 @@ func stillHas(s sink.Sink) func(*catalog.Subscription) error {
 
 func identityOf(sub *catalog.Subscription) destination.Identity {
 	stored := sub.SinkIdentity()
-	return destination.Identity{Place: stored.GetPlace(), Shape: stored.GetShape(), Partitions: int(stored.GetPartitions()), Mark: stored.GetMark()}
+	return destination.Identity{
+		Place: stored.GetPlace(), Shape: stored.GetShape(), Partitions: int(stored.GetPartitions()), Mark: stored.GetMark(),
+		RecordKeys: destination.RecordKeys{SchemaName: stored.GetKeySchemaName(), Spaced: stored.GetSpacedKeys()},
+	}
 }
 
 func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.Turn, error) {
@@ -109,7 +112,10 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.
 }
 
 func (c sinkCatalog) Bind(ctx context.Context, s sink.Sink, found destination.Identity) (destination.Identity, error) {
-	stored := &fairfeedv1.SinkIdentity{Place: found.Place, Shape: found.Shape, Partitions: uint32(found.Partitions), Mark: found.Mark}
+	stored := &fairfeedv1.SinkIdentity{
+		Place: found.Place, Shape: found.Shape, Partitions: uint32(found.Partitions), Mark: found.Mark,
+		KeySchemaName: found.SchemaName, SpacedKeys: found.Spaced,
+	}
 	sub, err := c.BindSink(ctx, s.Name, stored, stillHas(s))
 	if err != nil {
 		return destination.Identity{}, err

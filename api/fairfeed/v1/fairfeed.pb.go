@@ -2570,7 +2570,11 @@ type SinkIdentity struct {
 	// The number of a topic's partitions by which keys are hashed.
 	Partitions uint32 `protobuf:"varint,3,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// Tells apart topics of one place, where brokers give them no ids. Empty if that is not known.
-	Mark          string `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
+	// In Debezium's encoding, the name in the schema of the topic's keys. Empty for the subscription's own.
+	KeySchemaName string `protobuf:"bytes,11,opt,name=key_schema_name,json=keySchemaName,proto3" json:"key_schema_name,omitempty"`
+	// Whether the topic's keys in JSON keep their white space.
+	SpacedKeys    bool `protobuf:"varint,12,opt,name=spaced_keys,json=spacedKeys,proto3" json:"spaced_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2631,6 +2635,20 @@ func (x *SinkIdentity) GetMark() string {
 		return x.Mark
 	}
 	return ""
+}
+
+func (x *SinkIdentity) GetKeySchemaName() string {
+	if x != nil {
+		return x.KeySchemaName
+	}
+	return ""
+}
+
+func (x *SinkIdentity) GetSpacedKeys() bool {
+	if x != nil {
+		return x.SpacedKeys
+	}
+	return false
 }
 
 // One change in place, as it concerns the positions from before it.
@@ -4682,7 +4700,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x02ts\x18\x04 \x01(\x04R\x02ts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"n\n" +
+	"generation\"\xb7\x01\n" +
 	"\fSinkIdentity\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\tR\x05shape\x12\x1e\n" +
@@ -4690,7 +4708,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04mark\x18\n" +
-	" \x01(\tR\x04mark\"\x85\x03\n" +
+	" \x01(\tR\x04mark\x12&\n" +
+	"\x0fkey_schema_name\x18\v \x01(\tR\rkeySchemaName\x12\x1f\n" +
+	"\vspaced_keys\x18\f \x01(\bR\n" +
+	"spacedKeys\"\x85\x03\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +

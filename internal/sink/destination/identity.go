@@ -12,6 +12,15 @@ type Identity struct {
 	Partitions int
 	// Mark tells apart topics of one Place, where brokers give them no ids. It is empty until it is known.
 	Mark string
+	RecordKeys
+}
+
+// RecordKeys is how keys are written in a topic with Debezium's encoding. Earlier releases wrote as the zero value says.
+type RecordKeys struct {
+	// SchemaName stands in for the subscription's name in a key's schema.
+	SchemaName string
+	// Spaced leaves a key in JSON its white space.
+	Spaced bool
 }
 
 // Finding is what a check learns of a destination.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // envelope is the text that all of a subscription's envelopes share.
@@ -48,14 +50,35 @@ func (e *Encoder) RecordKey(written []byte) (key []byte, ok bool) {
 	return key, ok && opened && closed
 }
 
-// AppendKey appends the key of c's Kafka record in Debezium's encoding, and reports whether RecordKey will get c's back from it.
-// A key in JSON loses its spaces here, since other bytes would move it to another partition, away from its rows.
-func (e *Encoder) AppendKey(dst []byte, c *change.Change) (_ []byte, exact bool, _ error) {
+// AppendKey appends the key of c's Kafka record in Debezium's encoding, and reports whether the record must also have c's own.
+// That is so for a key in JSON that has lost its spaces, and wherever keys keep them, which shows the next sink that they do.
+func (e *Encoder) AppendKey(dst []byte, c *change.Change) (_ []byte, needsBytes bool, _ error) {
 	dst = append(append(dst, e.envelope.keyOpening...), `{"key":`...)
 	keyAt := len(dst)
 	dst, err := e.Keys.appendJSON(dst, c.Key)
-	exact = e.Keys != JSON || len(dst)-keyAt == len(c.Key)
-	return append(append(dst, '}'), e.envelope.closing...), exact, misfit(theKey, err)
+	needsBytes = e.Keys == JSON && (e.recordKeys.Spaced || len(dst)-keyAt < len(c.Key))
+	if needsBytes && e.recordKeys.Spaced {
+		dst = append(dst[:keyAt], c.Key...)
+	}
+	return append(append(dst, '}'), e.envelope.closing...), needsBytes, misfit(theKey, err)
+}
+
+// SetRecordKeys makes AppendKey and RecordKey go by how a topic has its keys.
+func (e *Encoder) SetRecordKeys(as destination.RecordKeys) {
+	if as.SchemaName != "" && as.SchemaName != e.recordKeys.SchemaName {
+		e.envelope.keyOpening = newEnvelope(e.Options, as.SchemaName).keyOpening
+	}
+	e.recordKeys = as
+}
+
+var keySchemaOpening = regexp.MustCompile(`^\{"schema":\{"type":"struct","name":"([A-Za-z0-9._-]{1,128})\.Key"`)
+
+// SchemaName returns the subscription's name from the schema in a Kafka record's key, or "".
+func SchemaName(recordKey []byte) string {
+	if found := keySchemaOpening.FindSubmatch(recordKey); found != nil {
+		return string(found[1])
+	}
+	return ""
 }
 
 func (e *Encoder) appendEnvelope(dst []byte, c *change.Change) ([]byte, error) {

@@ -60,6 +60,7 @@ type Encoder struct {
 	// wholeCharacters keeps half a surrogate pair from fitting the format json.
 	wholeCharacters bool
 	envelope        envelope
+	recordKeys      destination.RecordKeys
 }
 
 // New returns an encoder for source.

@@ -224,19 +224,6 @@ func TestTheSpreadOfAGrownTopicIsFoundBehindOtherRecords(t *testing.T) {
 	}
 }
 
-func TestAClearDeletesAPredecessorsRowsWithSchemas(t *testing.T) {
-	const params = debezium + "&schemas=true"
-	f := newFixture(t)
-	must(t, deliver(f.begin(params, 8), "k=1"))
-	before := len(f.records())
-	must(t, f.begin(params, 9, withID(9), func(part *destination.Part) { part.Name = "successor" }).Clear(prefix("k"), 0))
-	var wrong error
-	if len(f.records()) == before {
-		wrong = errors.New("the clear has deleted nothing")
-	}
-	testtool.KnownIssue(t, "schemas-hide-predecessors-rows", wrong)
-}
-
 // Earlier releases repeated a clear's delete after a put of a higher version.
 func TestAClearDeletesARowThatOutlivedAnOlderDelete(t *testing.T) {
 	f := newFixture(t)
@@ -265,11 +252,14 @@ func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
 }
 
 func TestAClearFindsKeysInJSONByTheirOwnBytes(t *testing.T) {
-	const params = "protocol=debezium&key-format=json"
-	f := newFixture(t)
-	must(t, deliver(f.begin(params, 8), `{"t": "gone"}=1`, `{"t": "kept"}=1`))
-	must(t, f.begin(params, 9).Clear(prefix(`{"t": "g`), 0), f.begin(params, 9).ClearOwn(prefix(`{"t":"`)))
-	f.expectRows(`{"key":{"t":"kept"}}`)
+	for want, age := range map[string]func(*destination.Part){`{"key":{"t":"kept"}}`: fromEarlierRelease, `{"key":{"t": "kept"}}`: withID(7)} {
+		t.Run(want, func(t *testing.T) {
+			f := newFixture(t)
+			must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin(jsonKeys, 8, age), `{"t": "gone"}=1`, `{"t": "kept"}=1`))
+			must(t, f.begin(jsonKeys, 9).Clear(prefix(`{"t": "g`), 0), f.begin(jsonKeys, 9).ClearOwn(prefix(`{"t":"`)))
+			f.expectRows(want)
+		})
+	}
 }
 
 func TestAClearDeletesItsOwnRowsOfAnotherShape(t *testing.T) {
@@ -429,14 +419,4 @@ func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
 	if seen != 2000 || peak-before > 32<<20 {
 		t.Errorf("reading %d rows of 2000 took %d bytes", seen, peak-before)
 	}
-}
-
-func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
-	f := newFixture(t)
-	must(t, deliver(f.begin("protocol=debezium&key-format=json", 8), `[1,2]=1`, `[1, 2]=2`))
-	var wrong error
-	if records := f.records(); string(records[0].Key) == string(records[1].Key) {
-		wrong = errors.New("they have one record key, so compaction keeps only one")
-	}
-	testtool.KnownIssue(t, "json-keys-escape-clear", wrong)
 }

@@ -32,7 +32,7 @@ func (w *writer) identify() (err error) {
 	known := w.part.Identity
 	w.identity = destination.Identity{
 		Place: fmt.Sprintf("topic %s (id %s) of cluster %s", w.topic, w.topicID, w.cluster), Shape: w.shape(),
-		Partitions: min(cmp.Or(known.Partitions, w.allPartitions), w.allPartitions),
+		Partitions: min(cmp.Or(known.Partitions, w.allPartitions), w.allPartitions), RecordKeys: known.RecordKeys,
 	}
 	if !w.hasID() {
 		w.foundMark, err = w.readMark()

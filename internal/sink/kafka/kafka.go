@@ -57,6 +57,7 @@ type kafka struct {
 
 	tallyBytes int
 	bookmarks  bookmarks
+	keySearch  keySearch
 	learned    learnedLimit
 }
 
@@ -155,10 +156,17 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 			return err
 		})
 	}
+	if err == nil && part.Identity.Place == "" {
+		err = w.withTimeout(func() (err error) {
+			w.identity.RecordKeys, err = w.findRecordKeys()
+			return err
+		})
+	}
 	if err != nil {
 		w.Close()
 		return nil, err
 	}
+	w.records.encoder.SetRecordKeys(w.identity.RecordKeys)
 	return w, nil
 }
 

@@ -117,7 +117,7 @@ func (m *recordMaker) encode(encoder *encoding.Encoder, c *change.Change) (*kgo.
 }
 
 func (m *recordMaker) envelope(encoder *encoding.Encoder, c *change.Change) (*kgo.Record, error) {
-	key, exact, err := encoder.AppendKey(m.room(len(c.Key)), c)
+	key, needsBytes, err := encoder.AppendKey(m.room(len(c.Key)), c)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (m *recordMaker) envelope(encoder *encoding.Encoder, c *change.Change) (*kg
 	}
 	m.claim(value)
 	record := m.newRecord(key, value, encoding.OpName(c.Op), c.CommitTS)
-	if !exact {
+	if needsBytes {
 		record.Headers = append(record.Headers, kgo.RecordHeader{Key: keyBytesHeader, Value: c.Key})
 	}
 	return record, nil

@@ -1,0 +1,59 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+const (
+	jsonKeys    = "protocol=debezium&key-format=json"
+	withSchemas = debezium + "&schemas=true"
+)
+
+// fromEarlierRelease gives a part an identity that does not say how keys are written.
+func fromEarlierRelease(part *destination.Part) { part.Identity.Place = "a topic" }
+
+func named(name, followed string) func(*destination.Part) {
+	return func(part *destination.Part) {
+		part.Name, part.ID = name, uint64(len(name))
+		part.Followed = func(context.Context) (_, _ keys.Set, _ error) { return prefix(followed).Ranges, nil, nil }
+	}
+}
+
+func TestAClearDeletesAPredecessorsRowsWithSchemas(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k")), "k1=1", "k2=1"))
+	records := f.records()
+	kept := records[slices.IndexFunc(records, func(record *kgo.Record) bool { return strings.Contains(string(record.Key), "k2") })].Key
+	// A neighbour buries those rows, and its name must not be taken for theirs.
+	must(t, deliver(f.begin(withSchemas, 81, named("neighbour", "n")), slices.Repeat([]string{"n=1"}, 2*searchOffsets)...))
+	w := f.begin(withSchemas, 90, named("successor-2", "k"))
+	must(t, w.Clear(prefix("k"), 0), deliver(w, "k2=2"))
+	must(t, f.begin(withSchemas, 91, named("neighbour", "n")).Clear(prefix("n"), 0))
+	f.expectRows(string(kept))
+}
+
+func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin(jsonKeys, 8), `[1,2]=1`))
+	must(t, deliver(f.begin(jsonKeys, 9, withID(9)), `[1, 2]=2`, `[1,  2]=3`, `[1,  2]`))
+	f.expectRows(`{"key":[1,2]}`, `{"key":[1, 2]}`)
+}
+
+func TestASinkThatIsNewToAnEarlierReleasesTopicLeavesKeysInJSONAsTheyAre(t *testing.T) {
+	for _, earlier := range []string{`[1,2]`, `[1, 2]`} {
+		t.Run(earlier, func(t *testing.T) {
+			f := newFixture(t)
+			must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin(jsonKeys, 8, fromEarlierRelease), earlier+"=1"))
+			must(t, deliver(f.begin(jsonKeys, 9, withID(9)), `[3, 4]=1`))
+			f.expectRows(`{"key":[1,2]}`, `{"key":[3,4]}`)
+		})
+	}
+}
