@@ -21,7 +21,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
-- [A full or read-only `--data-dir` stopped a file sink for good](full-data-disk-stops-sinks.md) (partly fixed)
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md)
 
 ### Memory
@@ -52,20 +51,15 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Destinations that are behind, or another's
 
-- [A bucket that was restored under a running sink got a hole](bucket-restored-under-sink.md) (partly fixed)
-- [A former owner's late marker landed once its rival had been deleted](late-marker.md) (partly fixed)
 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
-- [With Debezium and `key-format=json`, a clear missed keys that have spaces](json-keys-escape-clear.md) (partly fixed)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
-- [With `schemas=true`, a clear deletes no row that a subscription of another name wrote](schemas-hide-predecessors-rows.md)
 
 ### PostgreSQL, files and their readers
 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
-- [A database that was restored without a table's rows reads as whole](failed-restore-reads-whole.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 
 ### Statuses and alerts
@@ -249,6 +243,12 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
 - [A delete that PostgreSQL refused was dropped without a word](delete-dropped-in-silence.md)
 - [A moved table whose rows had failed to load read as whole](failed-copy-reads-whole.md)
+- [A full or read-only `--data-dir` stopped a file sink for good](full-data-disk-stops-sinks.md)
+- [A bucket that was restored under a running sink got a hole](bucket-restored-under-sink.md)
+- [A former owner's late marker landed once its rival had been deleted](late-marker.md)
+- [With Debezium and `key-format=json`, a clear missed keys that have spaces](json-keys-escape-clear.md)
+- [With `schemas=true`, a clear deleted no row that a subscription of another name wrote](schemas-hide-predecessors-rows.md)
+- [A database that was restored without a table's rows read as whole](failed-restore-reads-whole.md)
 - [NDJSON with `key-format=json` changed keys, so the readers' rule gave a wrong copy](json-keys-merge-in-ndjson.md)
 - [A large marker could never be read or written over a slow link](large-marker-outlasts-timeout.md)
 - [A copy that lacked a refused row still read as whole](left-out-row-reads-as-whole.md)

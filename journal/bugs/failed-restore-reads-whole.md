@@ -1,4 +1,4 @@
-# A database that was restored without a table's rows reads as whole
+# A database that was restored without a table's rows read as whole
 
 **Found by** a search for the mistake behind [a failed move](failed-copy-reads-whole.md) elsewhere.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The progress does not say whether the table had rows.
 
-**Open.** Distrusting every restored table that is empty would stop a sink whose backup was rightly empty, where the manual says that it catches up. Telling the two apart needs each commit to record whether there are rows, which was not tried. Restore with `ON_ERROR_STOP=1`, or after a failed restore `TRUNCATE` the table and seek with a snapshot.
+**Fix.** Each commit records, in `has_rows`, whether the table's first row is in the part's own territory. A table that is empty although some part says so is treated as if it were truncated: it loses its progress, and the sink stops and asks for a snapshot.
+That happens when the sink resumes. Until then nothing of fairfeed's runs in the database.
 
-**Test.** `test/postgres.TestARestoreThatBringsTheGuardButNoRowsIsNotTrusted` is expected to fail.
+Distrusting every restored table that is empty would stop a sink whose backup was rightly empty. So would recording whether the table has any row, since another part may delete the last one afterwards. It costs one look-up in the primary key for each commit.
+
+**Test.** `test/postgres.TestARestoreThatBringsTheGuardButNoRowsIsNotTrusted` and `TestARestoredTableThatWasRightlyEmptyIsTrusted`.

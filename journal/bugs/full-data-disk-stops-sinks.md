@@ -8,6 +8,6 @@
 
 **Fix.** They go ahead on any failure to spill.
 
-**Open.** A sink to S3 gathers every file under `--data-dir`, outside `--disk-limit`. With that directory read-only, one stopped at its next row although it was not behind. Nothing has been tried. Left to try: gather a small file in memory when the disk fails.
+A sink to S3 also gathers every file under `--data-dir`. With that directory read-only, one stopped at its next row although it was not behind. What the disk does not take of a file now stays in memory, and the file ends once that is 1 MiB. In Parquet it can be a whole row group, of up to 16 MiB.
 
-**Test.** `client.TestADiskThatFailsSplitsABatchAsAFullOneDoes`. For S3, `files.TestAFileForABucketIsBegunThoughTheDataDiskFails` is expected to fail.
+**Test.** `client.TestADiskThatFailsSplitsABatchAsAFullOneDoes`, `files.TestFilesReachABucketThoughTheDataDiskFails` and `TestAFileIsWholeThoughTheDataDiskFailsInItsMiddle`.

@@ -8,6 +8,9 @@
 
 **Fix** Such a record has the store's bytes in the header `key_bytes`, which the sweep goes by. Records of earlier releases have lost their spaces for good, and the changelog says how to rebuild.
 
-**Open** Two keys that differ only in spaces are still one key to compaction and to a clear, as they are to any reader that parses them. Keeping the spaces in the record's key would have moved every such key to another partition at the upgrade, away from its rows.
+**Second fix** Two keys that differ only in spaces were still one key to compaction and to a clear. Keeping the spaces everywhere would have moved every such key to another partition at the upgrade, away from its rows.
+So they are kept in a topic that had no rows when the sink came to it, and the sink's identity records that. Every record there has `key_bytes`, by which a later subscription knows to do the same.
 
-**Test** `TestAClearFindsKeysInJSONByTheirOwnBytes`, and `TestKeysInJSONThatDifferOnlyInSpaces`, which is expected to fail.
+A topic with an earlier release's rows keeps its form, and the changelog says to move to a new one. Hashing the key without its spaces would have kept the partition, but only a tombstone could remove the old record, and that may be the twin's.
+
+**Test** `TestAClearFindsKeysInJSONByTheirOwnBytes`, `TestKeysInJSONThatDifferOnlyInSpaces` and `TestASinkThatIsNewToAnEarlierReleasesTopicLeavesKeysInJSONAsTheyAre`.

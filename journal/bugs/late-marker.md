@@ -13,8 +13,11 @@ A reader can see the marker until then. Its rows are repeats, which the readers'
 
 The first rerun of the reproduction seemed to hang. That was the minute for which a successor waits when the only other puller is frozen, as it did before.
 
-**Open.** The marker stays if its writer is dead, and the successor has been replaced as well before the request lands. A third writer could tell it from an old marker whose files a reader has deleted only by a list of all takeovers. `TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor` is expected to fail.
+**Second fix.** The marker still stayed if its writer was dead, and the successor had been replaced as well before the request landed. So each marker now lists the `takeovers` of the last hour, at most 100: each writer's first number, and its session.
+Every writer looks at all of those numbers with each marker, and removes one of an older session. S3 refuses a request's signature after 15 minutes. It costs one read for each marker and takeover.
 
-**Test.** `files.TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival`.
+Two ways were rejected. Removing whatever lies below a gap could remove a sound marker, since the released manual lets readers delete in any order. A multipart upload, which a successor could abort, needs rights that users have not given.
+
+**Test.** `files.TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival` and `TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor`.
 
 The first reproduction allowed 60 s for a wait that the manual gives as a minute. An independent check found it wrong; with 90 s it shows the bug on `9d9df55`, and not after the fix.

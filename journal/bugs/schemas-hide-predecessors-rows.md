@@ -1,4 +1,4 @@
-# With `schemas=true`, a clear deletes no row that a subscription of another name wrote
+# With `schemas=true`, a clear deleted no row that a subscription of another name wrote
 
 **Found by** an independent model-run test of the fixes to the Kafka and webhook sinks.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A record's key holds its schema's name, which has the subscription's. So the same row has another record key, and another partition, under each name, and the sweep takes the old ones for foreign.
 
-**Open.** Accepting any name is a small change, and was not made. The deletes would go to the old partitions and the new rows to others, so a reader without versions could apply a delete after its row: lost rows in place of stale ones. Left to try: keep the first name in the topic's identity, as its number of partitions is kept.
+**Fix.** A sink that is new to a topic looks for the latest row of a key that it follows, and takes the name from there. Its identity keeps that name, as it does the number of partitions. The record keys then stay the same, byte for byte.
 
-**Test.** `kafka.TestAClearDeletesAPredecessorsRowsWithSchemas`, which is expected to fail.
+Accepting any name in the sweep was rejected. The deletes would go to the old partitions and the new rows to others, so a reader without versions could apply a delete after its row. Taking the name from the topic's first rows was rejected too, since in a shared topic those may be a neighbour's.
+
+The search goes backward, and goes on from where it was after a failure. A newcomer to a shared topic reads all of it once. A sink has one name, so one that takes over the keys of two predecessors with different names still misses the rows of one.
+
+**Test.** `kafka.TestAClearDeletesAPredecessorsRowsWithSchemas`.
