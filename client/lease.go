@@ -18,7 +18,10 @@ import (
 )
 
 const (
-	renewInterval = time.Second
+	// A lease is asked for as long as renewalsPerLease intervals.
+	minRenewInterval, maxRenewInterval, renewalsPerLease = 80 * time.Millisecond, time.Second, 5
+	// A lease is about one part in agePerLease of the time that the client has run.
+	agePerLease = 5
 	// renewPatience is how long a puller has to answer. It leaves time to turn to another before the leases lapse.
 	renewPatience, maxTakePatience = 2 * time.Second, 8 * time.Second
 	// farewellPatience is how long a release waits for a puller to hear of it. If none does, the successor waits for the lease to lapse.
@@ -46,7 +49,7 @@ type lease struct {
 // valid reads the clock, so it is right even as a frozen process wakes.
 func (l *lease) valid() bool { return int64(time.Since(origin)) < l.lapses.Load() }
 
-// leaseHolder renews the leases of all of a client's streams, with one message a second.
+// leaseHolder renews the leases of all of a client's streams, with one message at a time.
 type leaseHolder struct {
 	pullers *anyPuller
 	// pool is its own, so that a renewal never queues behind rows.
@@ -58,6 +61,10 @@ type leaseHolder struct {
 	taking wait.Patience
 	// calling is the address that the current call goes to, or nil.
 	calling atomic.Pointer[string]
+	// relays says that rows go on to other programs, whose buffers outlast a crash of this one.
+	relays atomic.Bool
+	// firstHeld is when it first had a lease. run owns it.
+	firstHeld time.Time
 
 	mu     sync.Mutex
 	lastID uint64
@@ -131,6 +138,9 @@ func (h *leaseHolder) run(ctx context.Context) {
 	for h.awaitLeases(ctx) {
 		address, _ := h.pullers.pick()
 		began := time.Now()
+		if h.firstHeld.IsZero() {
+			h.firstHeld = began
+		}
 		h.calling.Store(&address)
 		err := h.holdAt(ctx, address)
 		h.calling.Store(nil)
@@ -189,6 +199,15 @@ func (h *leaseHolder) each(do func(*lease)) {
 	}
 }
 
+// renewInterval is short while the client is young. A successor waits out the lease of one that has
+// crashed, so with long leases a program that keeps crashing would spend all its lives waiting.
+func (h *leaseHolder) renewInterval(roundTrip time.Duration) time.Duration {
+	if h.relays.Load() {
+		return maxRenewInterval
+	}
+	return min(max(time.Since(h.firstHeld)/agePerLease/renewalsPerLease, 2*roundTrip, minRenewInterval), maxRenewInterval)
+}
+
 // holdAt keeps the leases at one puller, until it fails or there are none.
 func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -224,16 +243,20 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		}
 	}()
 
-	renewals := time.NewTicker(renewInterval)
-	defer renewals.Stop()
-	for renew := false; ; {
+	var roundTrip, renewAt time.Duration
+	for renew := true; ; {
 		request, due, answered := h.nextRequest(renew)
 		if request == nil {
 			return nil
 		}
-		sent := time.Since(origin)
+		sent, interval := time.Since(origin), h.renewInterval(roundTrip)
+		request.WantedMs = uint32((renewalsPerLease * interval).Milliseconds())
+		if renew || sent+interval < renewAt {
+			renewAt = sent + interval
+		}
 		_ = stream.Send(request) // Recv gives the reason.
 		answer, open := <-answers
+		roundTrip = time.Since(origin) - sent
 		answered()
 		tookLeases()
 		if !open {
@@ -250,10 +273,10 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		}
 		h.grant(due, sent+time.Duration(answer.ValidMs)*time.Millisecond, answer.Displaced)
 		select {
-		case <-renewals.C:
+		case <-time.After(renewAt - time.Since(origin)):
 			renew = true
 		case <-h.changed:
-			renew = false
+			renew = time.Since(origin) >= renewAt
 		case <-answers:
 			return broken
 		}

@@ -169,3 +169,27 @@ func TestSuccessorAsksForItsTurnWhereItHoldsItsLease(t *testing.T) {
 		}
 	}
 }
+
+// A program that crashes every three seconds gets no turn if each life leaves a lease of five.
+func TestANewClientAsksForAShortLeaseAndThenForLongerOnes(t *testing.T) {
+	f := newFixture(t, 1)
+	f.subscribe(client.Options{})
+	f.eventually(func() bool { return len(f.wantedMs) > 0 })
+	var first uint32
+	f.locked(func() { first = f.wantedMs[0] })
+	if first == 0 || first >= 5000 {
+		t.Fatalf("it asked for %d ms", first)
+	}
+	f.eventually(func() bool { return f.wantedMs[len(f.wantedMs)-1] > first })
+}
+
+func TestALeaseOutlastsASlowRoundTrip(t *testing.T) {
+	f := newFixture(t, 1)
+	f.locked(func() { f.holdDelay = 600 * time.Millisecond })
+	f.until(f.subscribe(client.Options{}), isRows)
+	f.locked(func() {
+		if len(f.wantedMs) > 1 && f.wantedMs[1] != 5000 {
+			t.Errorf("it asked for %v ms", f.wantedMs)
+		}
+	})
+}

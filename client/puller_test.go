@@ -64,6 +64,9 @@ type fakeCluster struct {
 	// frozen is the address of a puller that answers no Open. readErr ends every leg, and holdErr the next call of Hold.
 	frozen           string
 	readErr, holdErr error
+	// wantedMs is what each request of Hold asked for. With a holdDelay, it gets that much after so long.
+	wantedMs  []uint32
+	holdDelay time.Duration
 }
 
 // startPuller is for examples, which have no test to hold their ports.
@@ -193,7 +196,9 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 			return err
 		}
 		response := &pullerv1.HoldResponse{ValidMs: 60_000}
+		var delay time.Duration
 		c.locked(func() {
+			c.wantedMs, delay = append(c.wantedMs, request.WantedMs), c.holdDelay
 			c.leases -= len(held)
 			for id := range request.Take {
 				held[id] = true
@@ -202,6 +207,9 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 				delete(held, id)
 			}
 			c.leases += len(held)
+			if delay > 0 {
+				response.ValidMs = request.WantedMs
+			}
 			if c.withheld {
 				response.ValidMs = 1
 			}
@@ -209,6 +217,7 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 				response.Displaced = slices.Collect(maps.Keys(held))
 			}
 		})
+		time.Sleep(delay)
 		if err := stream.Send(response); err != nil {
 			return err
 		}

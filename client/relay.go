@@ -50,6 +50,7 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		return err
 	}
 	request.ReplacesSession = nil // A new plan, after a change in place, is for the same session.
+	c.leases.relays.Store(true)
 	s := c.newStream(ctx, request, plan)
 	s.relayed = true
 	defer context.AfterFunc(ctx, func() { s.cancel(status.FromContextError(ctx.Err()).Err()) })()

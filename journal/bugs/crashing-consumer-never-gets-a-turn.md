@@ -4,11 +4,21 @@
 
 **How it showed.** The consumer got no watermark for as long as it kept crashing, in four runs of four.
 
-**Cause.** Each life renewed its lease while it waited for its predecessor's to lapse. So every successor waited five seconds, and none lived that long.
+**Cause.** Every successor waited out a lease of five seconds, and none lived that long. Each life also renewed its own lease while it waited.
 
 **Fix.** The client says which leases are waiting for their turn. Those get no time, and are taken again when the turn comes, which costs a takeover one round trip.
+That alone gave every second life a second or two, and the scenario still ended with a lag of 17 s.
 
-**Open.** Every second life now gets one or two seconds. That is progress, but the scenario's `recovered` check still fails, with a lag of 17 s where the last release passed.
-The wait is the price of not taking a reset for a crash. Left to try: let a client ask for only as much time as its round trips need, so that a quick one's lease lapses in a second or two.
+So the client also says how much time it wants: a fifth of what it has run for, or ten round trips, between 0.4 and 5 s. If its call breaks, the successor waits that long, and a quarter of a second for the row in hand.
+However often a program crashes, it now loses about a fifth of each life, and half a second at least.
 
-**Test.** `lease.TestNobodyWaitsForAConsumerThatCrashedBeforeItsTurn`. For what is left, `lease.TestAConsumerThatCrashesEveryThreeSecondsGetsATurnInEachLife` is expected to fail.
+| Option | Why not |
+|---|---|
+| Short leases for all, by round trips alone | A frozen puller would pause every client's rows, and 50,000 leases would be renewed ten times as often for ever |
+| Let the puller count only the short time | A displaced consumer that is still connected would have 0.4 s to store the batch in hand. It keeps the whole 5 s |
+| Short leases in a gateway too | Its consumers' buffers outlast its crash. It asks for 5 s from the start |
+
+**Cost.** In its first 25 s a client renews about 80 times instead of 25. If the puller that has its leases freezes in that time, its rows can pause for up to 2 s.
+
+**Tests.** `lease.TestNobodyWaitsForAConsumerThatCrashedBeforeItsTurn`, `TestACrashedConsumerIsWaitedForOnlyAsLongAsItAsked` and `TestAConnectedConsumerHasTheWholeTermToFinishHoweverLittleItAsked`;
+`client.TestANewClientAsksForAShortLeaseAndThenForLongerOnes` and `TestALeaseOutlastsASlowRoundTrip`. The three flapping scenarios pass again.

@@ -1,30 +1,47 @@
 package lease
 
 import (
-	"fmt"
+	"context"
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
-// The lease sets the least that the wait can be, so a slow machine changes nothing.
-func TestAConsumerThatCrashesEveryThreeSecondsGetsATurnInEachLife(t *testing.T) {
-	const life = 3 * time.Second
-	w := newWorld(t, Term, forever)
-	crashing := w.takeOver(0)
-	began := time.Now()
-	w.round(w.a)
-	h, _ := w.hold(w.a, crashing)
+// holdFor takes a lease of so many milliseconds.
+func (w *world) holdFor(wantedMs uint32) *holder {
+	ctx, cancel := context.WithCancel(w.t.Context())
+	h := &holder{catalogtest.Must(pullerv1.NewLeasesClient(w.pool.Conn(w.a.address)).Hold(ctx)), cancel}
+	if answer := h.ask(&pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{1: w.takeOver(0)}, WantedMs: wantedMs}); answer.ValidMs != wantedMs {
+		w.t.Errorf("a client that asked for %d ms got %d", wantedMs, answer.ValidMs)
+	}
+	return h
+}
+
+// The client may never get the last answer, so the longer one before it counts.
+func TestACrashedConsumerIsWaitedForOnlyAsLongAsItAsked(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	asked := time.Now()
+	h := w.holdFor(1000)
+	h.ask(&pullerv1.HoldRequest{Renew: true, WantedMs: 1})
 	h.crash()
 	select {
 	case <-w.awaitTurn(w.takeOver(0)):
 	case <-time.After(time.Minute):
-		t.Fatal("the crashed consumer's lease never lapses")
+		t.Fatal("the successor waits for the whole term")
 	}
-	var wrong error
-	if waited := time.Since(began); waited > life {
-		wrong = fmt.Errorf("the turn came after %s, when the successor would have crashed too", waited)
+	if waited := time.Since(asked); waited < time.Second+partingTime {
+		t.Errorf("the turn came after %s, when the predecessor may have had a row in hand", waited)
 	}
-	testtool.KnownIssue(t, "crashing-consumer-never-gets-a-turn", wrong)
+}
+
+func TestAConnectedConsumerHasTheWholeTermToFinishHoweverLittleItAsked(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	h := w.holdFor(1)
+	turn := w.awaitTurn(w.takeOver(0))
+	time.Sleep(2 * partingTime)
+	w.wantWaiting(turn)
+	h.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
+	<-turn
 }

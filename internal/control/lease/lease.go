@@ -94,12 +94,12 @@ func New(config Config) *Service {
 // be the work of a proxy, and leave the client handing out rows for as long as it was told to.
 func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 	held := map[uint64]*lease{}
-	err := s.hold(stream, held)
+	usedUntil, err := s.hold(stream, held)
 	givenUp := errors.Is(err, io.EOF)
 	for _, l := range held {
 		after := partingTime // for the row in hand
 		if !givenUp {
-			after = s.timeLeft(l)
+			after = min(s.timeLeft(l), max(time.Until(usedUntil), 0)+partingTime)
 		}
 		s.leave(l, after, nil)
 	}
@@ -115,12 +115,14 @@ func (s *Service) timeLeft(l *lease) time.Duration {
 	return time.Until(l.lapses)
 }
 
-func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease) error {
+// hold returns until when the client may hand out rows. Its leases can last longer than it asked for,
+// so that one that is displaced, and still there, has the whole term to finish what it was handed.
+func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease) (usedUntil time.Time, _ error) {
 	waiting := map[uint64]bool{}
 	for {
 		request, err := stream.Recv()
 		if err != nil {
-			return err
+			return usedUntil, err
 		}
 		due := map[uint64]*lease{}
 		for id, reader := range request.Take {
@@ -145,8 +147,15 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 		if request.Renew {
 			due = held
 		}
-		if err := stream.Send(s.renew(due, waiting)); err != nil {
-			return err
+		response := s.renew(due, waiting)
+		if request.WantedMs > 0 {
+			response.ValidMs = min(response.ValidMs, request.WantedMs)
+		}
+		if end := time.Now().Add(time.Duration(response.ValidMs) * time.Millisecond); end.After(usedUntil) {
+			usedUntil = end
+		}
+		if err := stream.Send(response); err != nil {
+			return usedUntil, err
 		}
 	}
 }

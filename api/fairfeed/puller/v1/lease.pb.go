@@ -31,7 +31,9 @@ type HoldRequest struct {
 	// For the released leases that a successor has displaced.
 	Handed map[uint64]*Handed `protobuf:"bytes,4,rep,name=handed,proto3" json:"handed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Those of take whose turn has not come. They get no time until they are taken again, so no successor waits for them.
-	Waiting       []uint64 `protobuf:"varint,5,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []uint64 `protobuf:"varint,5,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	// The most that valid_ms may be, unless 0. If the call breaks, a successor waits only that long.
+	WantedMs      uint32 `protobuf:"varint,6,opt,name=wanted_ms,json=wantedMs,proto3" json:"wanted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *HoldRequest) GetWaiting() []uint64 {
 		return x.Waiting
 	}
 	return nil
+}
+
+func (x *HoldRequest) GetWantedMs() uint32 {
+	if x != nil {
+		return x.WantedMs
+	}
+	return 0
 }
 
 // The last batch of changes that a consumer took, and may have stored. These are as in its position.
@@ -654,13 +663,14 @@ var File_fairfeed_puller_v1_lease_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\x87\x03\n" +
+	"\x1efairfeed/puller/v1/lease.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\"\xa4\x03\n" +
 	"\vHoldRequest\x12=\n" +
 	"\x04take\x18\x01 \x03(\v2).fairfeed.puller.v1.HoldRequest.TakeEntryR\x04take\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\x12\x14\n" +
 	"\x05renew\x18\x03 \x01(\bR\x05renew\x12C\n" +
 	"\x06handed\x18\x04 \x03(\v2+.fairfeed.puller.v1.HoldRequest.HandedEntryR\x06handed\x12\x18\n" +
-	"\awaiting\x18\x05 \x03(\x04R\awaiting\x1aS\n" +
+	"\awaiting\x18\x05 \x03(\x04R\awaiting\x12\x1b\n" +
+	"\twanted_ms\x18\x06 \x01(\rR\bwantedMs\x1aS\n" +
 	"\tTakeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x05value:\x028\x01\x1aU\n" +
