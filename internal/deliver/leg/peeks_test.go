@@ -1,12 +1,10 @@
 package leg
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
@@ -27,12 +25,10 @@ func TestAPeekLeavesAnotherPeeksRefillAlone(t *testing.T) {
 		})
 		first.readUntil(t, until)
 		<-peeked
-		var wrong error
 		m.locked(func() {
 			if reads := m.fetches["a"]; reads > 2 {
-				wrong = fmt.Errorf("the store was read %d times for two peeks", reads)
+				t.Errorf("the store was read %d times for two peeks", reads)
 			}
 		})
-		testtool.KnownIssue(t, "peek-ends-consumers-refill", wrong)
 	})
 }

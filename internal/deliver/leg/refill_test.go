@@ -10,7 +10,6 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -34,6 +33,7 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 		gapIn rune
 	}{
 		"ample disk":             {diskBytes: 1 << 30},
+		"no disk":                {},
 		"a sixth of the debt":    {diskBytes: 200 << 10},
 		"one shard is not there": {diskBytes: 1 << 30, gapIn: 'f'},
 	} {
@@ -83,11 +83,9 @@ func TestAConsumerThatKeepsCrashingCatchesUpWithHardlyAnyDisk(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		var wrong error
-		if behind := tso.Sub(now(), r.ts); behind > 2*time.Minute {
-			wrong = fmt.Errorf("it has lost ground, and is %v behind", behind)
+		if behind := tso.Sub(now(), r.ts); behind > 5*time.Second {
+			t.Errorf("it is %v behind", behind)
 		}
-		testtool.KnownIssue(t, "restarting-consumer-outgrows-the-disk", wrong)
 		time.Sleep(time.Minute)
 	})
 }
@@ -109,6 +107,23 @@ func TestOneCrashDoesNotCondemnAConsumerToSlowRefills(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAConsumerThatStopsCrashingIsNotHeldToShortStrides(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 2, 1<<30, 300*time.Millisecond, 0)
+		r := &reader{model: m, service: service, ts: now()}
+		time.Sleep(5 * time.Minute)
+		known := refill.Reader{Start: subscribed[0].Start}
+		service.config.Refills.NoteDebt(known, now())
+		service.config.Refills.SwapStride(known, refill.Stride{Length: minStride})
+		r.readUntil(t, now())
+		m.locked(func() {
+			if reads := m.fetches["a"]; reads < 3 || reads > 7 {
+				t.Errorf("its debt was read %d times", reads)
+			}
+		})
+	})
 }
 
 // A leg that waits for its turn at the gate is still there, and its refill is still wanted.

@@ -3,6 +3,7 @@ package leg
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -92,8 +93,11 @@ func (r *repair) run(ctx context.Context) (err error) {
 				"shards", r.service.config.Feed.Count(r.ranges).Total, "debt", debt, "in_time_order", inTimeOrder, "took", time.Since(began), "error", err)
 		}()
 	}
-	if inTimeOrder {
-		return r.sendRefills(ctx)
+	switch {
+	case r.stream == streamCameBack:
+		return r.sendToRestarter(ctx)
+	case inTimeOrder:
+		return r.sendRefill(ctx)
 	}
 	return r.sendInKeyOrder(ctx)
 }
@@ -142,39 +146,35 @@ func (r *repair) request() backfill.Request {
 }
 
 func (r *repair) sendInKeyOrder(ctx context.Context) error {
-	request, progress := r.request(), r.progress()
-	request.Source = &backfill.History{From: progress.TS, Ahead: progress.Ahead, PreviousValues: r.sub.Load().PreviousValues, Resolved: r.resolved}
-	// Each shard's page is taken to cover an equal share of the debt.
-	unsent := r.resolvedDebt()
-	perPage := unsent / time.Duration(max(r.service.config.Feed.Count(r.ranges).Total, 1))
-	err := r.fetch(ctx, request, &r.status.history, func(ctx context.Context, bytes, pages int) error {
-		covered := min(time.Duration(pages)*perPage, unsent)
-		unsent -= covered
-		return r.pace.await(ctx, bytes, covered)
-	})
+	err := r.fetchHistory(ctx, math.MaxUint64)
 	if errors.Is(err, errRecalled) {
 		return nil // the leg's next repair takes the keys that are still lacking
 	}
 	return err
 }
 
-// sendRefills sends the debt in time order, as far as that is worth it. The leg's next repair sends any rest in key order.
-// Each refill costs a read of the whole debt, so a second is only for a consumer that keeps restarting, and only while the debt shrinks.
-func (r *repair) sendRefills(ctx context.Context) error {
-	for {
-		owed := r.wholeDebt()
-		if err := r.sendRefill(ctx); err != nil || r.stream != streamCameBack || r.from() >= r.upTo || r.wholeDebt() >= owed {
-			return err
-		}
-	}
+// fetchHistory sends in key order what the store has resolved, up to end.
+func (r *repair) fetchHistory(ctx context.Context, end uint64) error {
+	request, progress := r.request(), r.progress()
+	resolved := func() uint64 { return min(r.resolved(), end) }
+	request.Source = &backfill.History{From: progress.TS, Ahead: progress.Ahead, PreviousValues: r.sub.Load().PreviousValues, Resolved: resolved}
+	// Each shard's page is taken to cover an equal share of the debt.
+	unsent := tso.Sub(min(r.highestResolved, end), r.from())
+	perPage := unsent / time.Duration(max(r.service.config.Feed.Count(r.ranges).Total, 1))
+	return r.fetch(ctx, request, &r.status.history, func(ctx context.Context, bytes, pages int) error {
+		covered := min(time.Duration(pages)*perPage, unsent)
+		unsent -= covered
+		return r.pace.await(ctx, bytes, covered)
+	})
 }
 
+// sendRefill sends as much of the debt in time order as the disk holds. It costs a read of the whole debt.
 func (r *repair) sendRefill(ctx context.Context) (err error) {
 	refills := r.service.config.Refills
 	order := refill.Order{Request: r.request(), From: r.from(), To: r.resolved(), PreviousValues: r.sub.Load().PreviousValues}
 	_, order.NotBefore = r.sub.Load().FromStore(order.From) // for the reason in Service.missing
 	claimed := refills.Claim(r.reader(), order)
-	defer func() { refills.Unclaim(r.reader(), r.stream == streamCameBack || err != nil) }()
+	defer func() { refills.Unclaim(r.reader(), claimed, r.stream == streamCameBack || err != nil) }()
 	if claimed == nil {
 		return nil
 	}

@@ -86,7 +86,7 @@ func (r *Refill) bufferLocked(ts uint64, encoded []byte) {
 	}
 }
 
-// writeLocked empties a period's buffer. At the disk's limit, whichever refill has the most gives up its latest periods.
+// writeLocked empties a period's buffer. At the disk's limit, a refill gives up its latest periods.
 func (r *Refill) writeLocked(i int) {
 	for i < len(r.periods) && len(r.periods[i].buffer) > 0 {
 		victim := r
@@ -94,7 +94,7 @@ func (r *Refill) writeLocked(i int) {
 		case err == nil:
 			return
 		case errors.Is(err, scratch.ErrFull):
-			victim = r.shelf.largest(r)
+			victim = r.shelf.yielder(r)
 		}
 		victim.dropLatestLocked()
 	}

@@ -32,8 +32,9 @@ type Refill struct {
 	to    atomic.Uint64
 	bytes atomic.Int64
 
-	claims  int      // under Shelf.mu
-	periods []Period // under Shelf.diskMu
+	claims         int      // under Shelf.mu
+	servesConsumer bool     // under Shelf.mu
+	periods        []Period // under Shelf.diskMu
 }
 
 func (s *Shelf) start(order Order) *Refill {

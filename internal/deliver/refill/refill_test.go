@@ -104,14 +104,14 @@ func run(t *testing.T, seed uint64, diskBytes int64, test func(*fixture)) {
 
 // Claim is that of a leg which ends at once, and leaves its refill for the next.
 func (f *fixture) Claim(reader Reader, order Order) *Refill {
-	defer f.Unclaim(reader, true)
-	return f.Shelf.Claim(reader, order)
+	claimed := f.Shelf.Claim(reader, order)
+	f.Unclaim(reader, claimed, true)
+	return claimed
 }
 
-// release has the first reader's next leg finish with its refill.
-func (f *fixture) release(order Order) {
-	f.Shelf.Claim(Reader{}, order)
-	f.Unclaim(Reader{}, false)
+// release has reader's next leg finish with its refill.
+func (f *fixture) release(reader Reader, order Order) {
+	f.Unclaim(reader, f.Shelf.Claim(reader, order), false)
 }
 
 func order(start, end string, from uint64) Order {
@@ -176,7 +176,7 @@ func TestReadersShareARefillThatCoversThem(t *testing.T) {
 				t.Errorf("order %d: shares is %t", i, shares)
 			}
 		}
-		f.release(order("b", "h", from+5))
+		f.release(Reader{}, order("b", "h", from+5))
 		if err := f.check(first); err != nil || first.To() != to {
 			t.Errorf("it ended with its first reader: %v", err)
 		}

@@ -26,7 +26,7 @@ import (
 const (
 	// linger is how long a reader that has gone is remembered, and its refill kept.
 	linger = 30 * time.Second
-	// maxRefills bounds the open files.
+	// maxRefills bounds the open files. Peeks leave half of them to consumers.
 	maxRefills = 256
 )
 
@@ -48,6 +48,7 @@ type Reader struct {
 }
 
 // Shelf holds a puller's refills. Each reader claims at most one, and one that nobody claims ends.
+// Peeks cannot be told apart, so each of their legs also claims the one that it is using.
 type Shelf struct {
 	config  Config
 	passes  *prometheus.CounterVec
@@ -68,8 +69,17 @@ type claim struct {
 	refill *Refill
 	// owedTo is the timestamp that NoteDebt was given.
 	owedTo uint64
+	stride Stride
 	legs   int
 	used   time.Time
+}
+
+// Stride is a stretch of a reader's debt that is read in key order, and ends with a watermark.
+type Stride struct {
+	Length time.Duration
+	// From is where a leg began to take such strides, and At when. Both are zero until one does.
+	From uint64
+	At   time.Time
 }
 
 // NewShelf returns an empty shelf. Run must be called for its refills to end.
@@ -107,25 +117,39 @@ func (s *Shelf) Claim(reader Reader, order Order) *Refill {
 	defer s.mu.Unlock()
 	c := s.useLocked(reader)
 	c.legs++
-	if c.refill != nil && c.refill.serves(order) {
-		return c.refill
+	if c.refill == nil || !c.refill.serves(order) {
+		s.assignLocked(c, nil)
+		s.assignLocked(c, s.findOrStartLocked(reader, order))
 	}
-	s.assignLocked(c, nil)
-	switch i := slices.IndexFunc(s.refills, func(r *Refill) bool { return r.claims > 0 && r.serves(order) }); {
-	case i >= 0:
-		s.assignLocked(c, s.refills[i])
-	case len(s.refills) < maxRefills && !s.closed:
-		r := s.start(order)
-		s.refills = append(s.refills, r)
-		s.assignLocked(c, r)
+	switch {
+	case c.refill == nil:
+	case reader.Consumer:
+		c.refill.servesConsumer = true
+	default:
+		c.refill.claims++
 	}
 	return c.refill
 }
 
-// Unclaim follows each Claim. If the reader's next leg may want the refill too, it is kept for a while.
-func (s *Shelf) Unclaim(reader Reader, keep bool) {
+func (s *Shelf) findOrStartLocked(reader Reader, order Order) *Refill {
+	if i := slices.IndexFunc(s.refills, func(r *Refill) bool { return r.claims > 0 && r.serves(order) }); i >= 0 {
+		return s.refills[i]
+	}
+	if s.closed || len(s.refills) >= maxRefills || !reader.Consumer && len(s.refills) >= maxRefills/2 {
+		return nil
+	}
+	r := s.start(order)
+	s.refills = append(s.refills, r)
+	return r
+}
+
+// Unclaim follows each Claim, with what that returned. If the reader's next leg may want the refill too, it is kept for a while.
+func (s *Shelf) Unclaim(reader Reader, claimed *Refill, keep bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !reader.Consumer {
+		claimed.releaseLocked()
+	}
 	c := s.useLocked(reader)
 	c.legs--
 	if !keep && c.legs == 0 {
@@ -150,6 +174,15 @@ func (s *Shelf) Debt(reader Reader) (ts uint64) {
 	return ts
 }
 
+// SwapStride remembers stride for reader's next leg, and returns the last.
+func (s *Shelf) SwapStride(reader Reader, stride Stride) (last Stride) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.useLocked(reader)
+	last, c.stride = c.stride, stride
+	return last
+}
+
 func (s *Shelf) useLocked(reader Reader) *claim {
 	c := s.claims[reader]
 	if c == nil {
@@ -167,12 +200,16 @@ func (s *Shelf) assignLocked(c *claim, r *Refill) {
 	if r != nil {
 		r.claims++
 	}
-	if old == nil {
+	old.releaseLocked()
+}
+
+func (r *Refill) releaseLocked() {
+	if r == nil {
 		return
 	}
-	old.claims--
-	if old.claims == 0 {
-		old.cancel()
+	r.claims--
+	if r.claims == 0 {
+		r.cancel()
 	}
 }
 
@@ -184,12 +221,13 @@ func (s *Shelf) remove(r *Refill) {
 	s.refills = slices.DeleteFunc(s.refills, func(other *Refill) bool { return other == r })
 }
 
-// largest returns the refill that has the most of the disk, which is r unless another has more.
-func (s *Shelf) largest(r *Refill) *Refill {
+// yielder returns the refill that gives up disk when r needs some: the one that has the most, but a peek's before a consumer's.
+func (s *Shelf) yielder(r *Refill) *Refill {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, other := range s.refills {
-		if other.bytes.Load() > r.bytes.Load() {
+		bytes := other.bytes.Load()
+		if other.servesConsumer == r.servesConsumer && bytes > r.bytes.Load() || r.servesConsumer && !other.servesConsumer && bytes > 0 {
 			r = other
 		}
 	}

@@ -9,15 +9,40 @@ import (
 func TestAShelfRefusesRefillsPastItsLimitUntilOneEnds(t *testing.T) {
 	run(t, 1, plenty, func(f *fixture) {
 		// Each begins before the last, so none can share.
-		claim := func(n uint64) *Refill { return f.Claim(Reader{Subscription: n}, order("b", "c", to-1-n)) }
+		claim := func(n uint64) *Refill {
+			return f.Claim(Reader{Subscription: n, Consumer: true}, order("b", "c", to-1-n))
+		}
 		var granted uint64
 		for granted < 1000 && claim(granted) != nil {
 			granted++
 		}
-		f.release(order("b", "c", to-1))
+		f.release(Reader{Consumer: true}, order("b", "c", to-1))
 		time.Sleep(time.Second)
 		if granted == 1000 || claim(granted) == nil {
 			t.Errorf("after %d refills and a release, it gave no other", granted)
+		}
+	})
+}
+
+func TestPeeksLeavePlacesForConsumers(t *testing.T) {
+	run(t, 1, plenty, func(f *fixture) {
+		var begins uint64 = to - 1
+		for ; f.Claim(Reader{Subscription: begins}, order("b", "c", begins)) != nil; begins-- {
+		}
+		if f.Claim(Reader{Consumer: true}, order("b", "c", begins)) == nil {
+			t.Error("the consumer got no refill")
+		}
+	})
+}
+
+func TestAPeekTakesNoDiskFromAConsumer(t *testing.T) {
+	run(t, 1, debtBytes/4, func(f *fixture) {
+		consumers := f.Claim(Reader{Consumer: true}, order("a", "b", from))
+		<-consumers.Ready()
+		before := consumers.To()
+		<-f.Claim(Reader{}, order("b", "c", from)).Ready()
+		if err := f.check(consumers); err != nil || consumers.To() != before {
+			t.Errorf("the consumer's refill keeps up to %d after %d: %v", consumers.To(), before, err)
 		}
 	})
 }
