@@ -54,6 +54,7 @@ On real processes, one run each, `consume --take-over` took 0.2 s with every pul
 It assumes that one address is one process at a time. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` plays five such partitions.
 
 A closed connection was taken for a crash, so that crashes would not delay successors. [That was wrong](bugs/reset-frees-go-clients-lease.md), and now holds only for plain consumers.
+A client that has only just started [asks for shorter leases](bugs/crashing-consumer-never-gets-a-turn.md), so that a program which keeps crashing still gets its turns.
 
 ## Stopping in the midst of an event
 

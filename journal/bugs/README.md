@@ -45,9 +45,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Consumers, takeovers and gateways
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
-- [A consumer that crashed every three seconds never got a row](crashing-consumer-never-gets-a-turn.md) (partly fixed)
 - [A seek took effect again after its command had returned](late-seek-skips-changes.md) (partly fixed)
-- [A peek ended the consumer's refill](peek-ends-consumers-refill.md) (partly fixed)
 
 ### Destinations that are behind, or another's
 
@@ -175,6 +173,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
+- [A peek ended the consumer's refill](peek-ends-consumers-refill.md)
+- [A consumer that crashed every three seconds never got a row](crashing-consumer-never-gets-a-turn.md)
 - [A batch was handed out long after a successor had begun](batch-goes-on-after-takeover.md)
 - [With `Batches`, a change of parts applied changes twice](batches-applied-twice-after-change-of-parts.md)
 - [With `Batches`, a rolling deploy applied changes twice](batches-applied-twice-after-takeover.md)

@@ -8,6 +8,6 @@
 
 **Fix.** A lease ends early only if its holder releases it or closes its side of the call. The client now waits up to half a second for a puller to hear of a release, since its program may exit next.
 
-The cost is that a Go consumer's crash delays its successor by up to 5 s, where it took a quarter of a second. A plain consumer holds no lease of its own and has no way to say that it is done but to hang up, so that still counts.
+The cost is that a Go consumer's crash delays its successor by [up to 5 s](crashing-consumer-never-gets-a-turn.md), where it took a quarter of a second. A plain consumer holds no lease of its own and has no way to say that it is done but to hang up, so that still counts.
 
 **Test.** `lease.TestABrokenCallKeepsItsLeasesUntilTheyLapse` and `TestACrashedPredecessorIsNotTakenForConnected`. Two tests that ended a lease with a crash now close the call.
