@@ -10,6 +10,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -66,27 +67,44 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 	}
 }
 
-// It owes two minutes, the disk holds about a second, and it crashes whenever it has read about six.
+// lagOfRestarter returns how far behind a consumer is after three minutes, in which it crashes whenever it has read so
+// many changes. It began two minutes behind. The disk holds about a second, and a read of the debt takes 1.4 s.
+func lagOfRestarter(t *testing.T, life int) time.Duration {
+	m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+	giveDisk(t, m, service, 16<<10)
+	r := &reader{model: m, service: service, life: life, ts: now(), latest: make(map[string]uint64)}
+	time.Sleep(2 * time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	for ctx.Err() == nil {
+		r.got, r.ahead = make(map[string][]uint64), nil
+		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: r.ts}}
+		l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, r.receive)
+		if err := l.serve(ctx, service.config.Feed.(feedOf)); ctx.Err() == nil && !errors.Is(err, errCrashed) && !errors.Is(err, errRefillLost) {
+			t.Fatal(err)
+		}
+	}
+	defer time.Sleep(time.Minute) // for its refill to end
+	return tso.Sub(now(), r.ts)
+}
+
+// Each life is about six seconds of changes.
 func TestAConsumerThatKeepsCrashingCatchesUpWithHardlyAnyDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
-		giveDisk(t, m, service, 16<<10)
-		r := &reader{model: m, service: service, life: 300, ts: now(), latest: make(map[string]uint64)}
-		time.Sleep(2 * time.Minute)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-		defer cancel()
-		for ctx.Err() == nil {
-			r.got, r.ahead = make(map[string][]uint64), nil
-			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: r.ts}}
-			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, r.receive)
-			if err := l.serve(ctx, service.config.Feed.(feedOf)); ctx.Err() == nil && !errors.Is(err, errCrashed) && !errors.Is(err, errRefillLost) {
-				t.Fatal(err)
-			}
-		}
-		if behind := tso.Sub(now(), r.ts); behind > 5*time.Second {
+		if behind := lagOfRestarter(t, 300); behind > 5*time.Second {
 			t.Errorf("it is %v behind", behind)
 		}
-		time.Sleep(time.Minute)
+	})
+}
+
+// Each life is about a second of changes.
+func TestAConsumerWhoseLivesAreShorterThanAReadOfItsDebtCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wrong error
+		if behind := lagOfRestarter(t, 45); behind > 2*time.Minute {
+			wrong = fmt.Errorf("it has lost ground, and is %v behind", behind)
+		}
+		testtool.KnownIssue(t, "restarting-consumer-outgrows-the-disk", wrong)
 	})
 }
 
