@@ -148,6 +148,8 @@ func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard f
 		time.AfterFunc(r.job.request.Source.grace(), ticket.Release)
 	case refusal != nil && refusal.Reason == tikv.Busy:
 		ticket.Refused()
+	case err == nil:
+		ticket.Served()
 	default:
 		ticket.Release()
 	}

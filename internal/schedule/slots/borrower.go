@@ -40,7 +40,7 @@ type backlog struct {
 	// The home has allowed a wide window until wideUntil. It takes the window for wide until it hears that wide is false.
 	wideUntil time.Duration
 	wide      bool
-	// took is how long the last task of each class spent at the node, or 0 if that is unknown. ended is when it ended.
+	// took is how long the last served task of each class spent at the node, or 0 if that is unknown. ended is when it ended.
 	took, ended [queue.Classes]time.Duration
 	home        *link // nil until members are known
 	probe       probe
@@ -76,7 +76,7 @@ func (b *borrower) submit(node uint64, t *Ticket) {
 	}
 }
 
-// release ends a task. If it was a registration, served says whether the node saw it through.
+// release ends a task. served says whether the node saw it through.
 func (b *borrower) release(t *Ticket, served bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -88,10 +88,13 @@ func (b *borrower) release(t *Ticket, served bool) {
 	}
 	n.probe.finished()
 	now := b.now()
-	n.took[class], n.ended[class] = max(now-t.startedAt-n.window.Wire(), 1), now
-	if served {
-		n.window.Served(int(t.outstanding), now-t.startedAt, now)
-	} else if class.Registers() {
+	t.held = now - t.startedAt
+	switch {
+	case served && class.Registers():
+		n.window.Served(int(t.outstanding), t.held, now)
+	case served:
+		n.measure(t)
+	case class.Registers():
 		n.window.Shrink()
 	}
 	if t.inWindow {
@@ -102,6 +105,17 @@ func (b *borrower) release(t *Ticket, served bool) {
 		n.handOn(t, now)
 	}
 	n.fillWindow()
+}
+
+// measure follows a task that proved to be served only after its release.
+func (b *borrower) measure(t *Ticket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t.node.measure(t)
+}
+
+func (n *backlog) measure(t *Ticket) {
+	n.took[t.task.Class], n.ended[t.task.Class] = max(t.held-n.window.Wire(), 1), n.borrower.now()
 }
 
 // refuse follows the node's answer of "busy" to a task. If it has a slot, that counts as a page's from now on.
@@ -116,6 +130,19 @@ func (b *borrower) refuse(t *Ticket) {
 		t.task.Class, t.termEnd = queue.Page, 0
 		n.touch()
 	}
+}
+
+// holdsUpAQueue reports whether t has a place in the window, for which many registrations wait.
+func (b *borrower) holdsUpAQueue(t *Ticket) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	waiting := 0
+	for class := range queue.Classes {
+		if class.Registers() {
+			waiting += t.node.waiting.Len(class)
+		}
+	}
+	return t.inWindow && waiting > longQueue
 }
 
 // takeStarting returns the tickets that were given a slot since the last call.

@@ -120,7 +120,11 @@ func (a *actor) probe(answered bool) {
 func (a *actor) finishAll() {
 	for _, t := range a.running {
 		t.termEnd = 0
-		t.Release()
+		if t.task.Class.Registers() {
+			t.Release()
+		} else {
+			t.Served()
+		}
 	}
 	a.running = nil
 }

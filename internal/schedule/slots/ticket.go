@@ -8,8 +8,15 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-// closedFor outlasts the pause before a refused task tries again.
-const closedFor = time.Second
+const (
+	// closedFor outlasts the pause before a refused task tries again.
+	closedFor = time.Second
+	// A closed window sends the next registration to a slot, where it displaces a page. But the windows themselves can fill
+	// a node, and get every place closed while it stands idle. So one opens after reopenAfter if over longQueue registrations
+	// wait, which leaves enough of them to claim the slots.
+	reopenAfter = 50 * time.Millisecond
+	longQueue   = 8
+)
 
 // LongOwner is the Owner of registrations that are known to bring a long catch-up.
 // They start only on a slot, and only while no puller's window is wide.
@@ -35,8 +42,9 @@ type Ticket struct {
 	start func(*Ticket)
 	// termEnd is when its slot must go back to the home.
 	termEnd time.Duration
+	// held is how long it had its slot, once it has been released.
+	startedAt, held time.Duration
 	// outstanding is how many registrations the puller had at the node at startedAt, this one included.
-	startedAt   time.Duration
 	outstanding uint16
 	// inWindow says that it started without a slot, and crowded that the window then held several.
 	inWindow, crowded bool
@@ -56,10 +64,14 @@ func (t *Ticket) Release() {
 	}
 }
 
-// Served is Release for a registration that has caught up. How long that took sizes the node's window.
+// Served is Release for a task that the node has done. Only such a task says how long the next will take, since an error
+// comes at once. That sizes the node's window, and decides how many reads may run beside it.
+// A read that gave up its slot before it knew the outcome may call Served after Release.
 func (t *Ticket) Served() {
 	if !t.released.Swap(true) {
 		t.node.borrower.release(t, true)
+	} else {
+		t.node.borrower.measure(t)
 	}
 }
 
@@ -68,8 +80,19 @@ func (t *Ticket) Served() {
 func (t *Ticket) Refused() {
 	if !t.released.Swap(true) {
 		t.node.borrower.refuse(t)
-		time.AfterFunc(closedFor, func() { t.node.borrower.release(t, false) })
+		t.reopen(closedFor)
 	}
+}
+
+// reopen frees a refused task's place, at the latest after left.
+func (t *Ticket) reopen(left time.Duration) {
+	time.AfterFunc(reopenAfter, func() {
+		if b := t.node.borrower; left <= reopenAfter || b.holdsUpAQueue(t) {
+			b.release(t, false)
+		} else {
+			t.reopen(left - reopenAfter)
+		}
+	})
 }
 
 // Reclassify gives a task that is still waiting another class and due time. It never blocks.
