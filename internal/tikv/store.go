@@ -108,15 +108,17 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	// The placement client lives as long as its context, which must outlast ctx.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, stop)()
+	redial := &redialer{dial: dialTCP}
 	s.pd, err = pd.NewClientWithContext(life, cfg.PD,
 		pd.SecurityOption{CAPath: cfg.TLS.CA, CertPath: cfg.TLS.Cert, KeyPath: cfg.TLS.Key},
 		opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(connectAttempts), opt.WithCustomTimeoutOption(placementTimeout),
-		opt.WithGRPCDialOptions(Reconnect, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes))))
+		opt.WithGRPCDialOptions(redial.option(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes))))
 	if err != nil {
 		stop()
 		return nil, fmt.Errorf("cannot reach the store's placement server at %s: %w", strings.Join(cfg.PD, ","), err)
 	}
 	s.stop = stop
+	redial.conns.Store(s.pd.GetServiceDiscovery().GetClientConns())
 	s.statistics = pdhttp.NewClientWithServiceDiscovery("fairfeed", s.pd.GetServiceDiscovery(), pdhttp.WithHTTPClient(&http.Client{
 		Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: statisticsConnections, MaxIdleConnsPerHost: statisticsConnections},
 	}))
