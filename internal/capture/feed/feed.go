@@ -118,6 +118,8 @@ type Feed struct {
 	// split is the keys that any puller has seen past version 1, and newlySplit those that this one has lately. mu guards both.
 	split      keys.Set
 	newlySplit []keys.Range
+	// newestUnsplit is the highest id of the shards that it has followed at version 1, under mu.
+	newestUnsplit uint64
 
 	mu      sync.Mutex
 	table   keyspace.Table[*shard]

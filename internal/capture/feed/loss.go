@@ -30,6 +30,7 @@ func (f *Feed) TakeSplit() keys.Set {
 func (f *Feed) noteVersionLocked(route tikv.Route) {
 	switch last := len(f.newlySplit) - 1; {
 	case route.Version <= 1:
+		f.newestUnsplit = max(f.newestUnsplit, route.Shard)
 	case last >= 0 && f.newlySplit[last].End == route.Range.Start:
 		f.newlySplit[last].End = route.Range.End
 	default:
@@ -37,10 +38,12 @@ func (f *Feed) noteVersionLocked(route tikv.Route) {
 	}
 }
 
-// suspectLossLocked is called when a look-up gives s an older route than its keys have had. Usually
-// the placement server is only behind, so the route goes to detectLoss only if that lasts.
+// suspectLossLocked is called when a look-up gives s an older route than its keys have had. Usually the placement server
+// is only behind, so the route goes to detectLoss only if that lasts. But a new shard at version 1 goes at once:
+// it is empty, so the store may soon merge it away, and no sign of the loss is left then.
 func (f *Feed) suspectLossLocked(s *shard, route tikv.Route) {
-	if s.State() == lookingUp && time.Since(s.attempt.began) > flapWindow {
+	isNew := route.Version == 1 && route.Shard > f.newestUnsplit
+	if s.State() == lookingUp && (isNew || time.Since(s.attempt.began) > flapWindow) {
 		select {
 		case f.outdatedRoutes <- route:
 		default: // it will be looked up again

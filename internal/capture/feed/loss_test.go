@@ -94,3 +94,26 @@ func TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss(t *testing.T) {
 		r.wantRegistrations(2, "9 from 100")
 	})
 }
+
+func TestEmptyShardIsALossThoughItIsSoonMergedAway(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		old, neighbour := route(1, 7, 1, "a", "m"), route(2, 7, 1, "m", "q")
+		r.startLive(old, neighbour)
+		var failed []keys.Range
+		r.store = answeringStore{r.store, nil}
+		r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
+			failed = append(failed, lost)
+			return nil
+		}
+		go r.detectLoss(r.t.Context())
+		r.settle()
+		r.directory = []tikv.Route{route(9, 1, 2, "a", "m"), neighbour}
+		r.reject(old, tikv.ShardError{Reason: tikv.ShardNotFound})
+		r.routerTurn(tikv.MaxLookup)
+		r.directory = []tikv.Route{route(2, 8, 1, "a", "q")}
+		r.reroute()
+		if len(failed) != 1 || failed[0] != old.Range {
+			t.Fatalf("the subscriptions of %v were failed", failed)
+		}
+	})
+}
