@@ -68,6 +68,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [A merge or split soon after an unsafe recovery hid the loss](lost-shard-hidden-by-merge.md)
 - [Transactions that work for a while before they commit delay other shards' subscriptions](old-transactions-hold-other-shards.md)
 - [An open transaction on an `r` key still stops its shard's changes, once 40 MB have been written since](long-lock-stops-polled-shard-again.md)
 - [A busy node's refusal was taken to mean that the store has no keyspaces](busy-node-decides-api-version.md)
@@ -112,6 +113,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Memory
 
+- [While a consumer was away, the log's index grew past the memory limit](log-index-outgrows-memory.md)
 - [A compressed message stopped counting before it was read](compressed-messages-not-counted.md)
 - [The Go client's streams were never rationed](go-client-streams-pass-memory-limit.md)
 - [One small delete of large rows took a puller to twice its memory limit](large-delete-breaks-memory-limit.md)

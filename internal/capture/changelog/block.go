@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -28,6 +29,18 @@ type block struct {
 	chunks []chunk
 }
 
+// indexBytes is the memory that it takes wherever its rows are. The list of blocks may be half empty.
+func (b *block) indexBytes() int64 {
+	bytes := int(unsafe.Sizeof(*b)+2*unsafe.Sizeof(b)) + cap(b.chunks)*int(unsafe.Sizeof(chunk{})) + cap(b.stamp)*int(unsafe.Sizeof(b.stamp[0]))
+	for i := range b.chunks {
+		bytes += len(b.chunks[i].firstKey)
+	}
+	for _, step := range b.stamp {
+		bytes += len(step.Start)
+	}
+	return int64(bytes)
+}
+
 // rows is encoded changes in key order.
 type rows struct {
 	data []byte
@@ -42,7 +55,7 @@ type rows struct {
 }
 
 func (r rows) count() int   { return max(len(r.starts)-1, 0) }
-func (r rows) bytes() int64 { return int64(cap(r.data) + 4*cap(r.starts) + 8*cap(r.abbreviations)) }
+func (r rows) bytes() int64 { return int64(cap(r.data) + len(r.prefix) + 4*cap(r.starts) + 8*cap(r.abbreviations)) }
 
 func (r rows) key(i int) []byte { return change.Key(r.data[r.starts[i]:]) }
 

@@ -29,11 +29,15 @@ var ErrTruncated = errors.New("the change log no longer holds this position")
 
 var errSlowDisk = errors.New("it does not keep up with the changes")
 
+// uncountedIndexBytes lets even a log with next to no memory use its disk for a minute or so.
+const uncountedIndexBytes = 2 << 20
+
 // Config sizes a log.
 type Config struct {
 	// Disk may have parts with other users. The log takes what they leave.
 	Disk *scratch.Disk
 	// MemoryBytes may be passed by a quarter, and by one block, while the disk catches up with a burst.
+	// The index of the blocks counts, and the oldest fall off rather than let it take over half.
 	MemoryBytes int64
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
@@ -54,6 +58,8 @@ type Log struct {
 		first uint64
 		// blocks[:spilled] are on disk or lost, and the rest in memory.
 		spilled int
+		// indexBytes is the sum of the blocks'.
+		indexBytes int64
 		// spares is oldest first. Its bytes fit in what the blocks leave of the memory.
 		spares []spare
 		// floor is the highest commit timestamp that has fallen off or been lost.
@@ -89,11 +95,13 @@ func (l *Log) Append(encoded ...[]byte) (touches func(keys.Range) bool) {
 		b.highTS = max(b.highTS, l.mu.blocks[n-1].highTS)
 	}
 	// A disk that cannot keep up must not slow the feeds.
-	for l.mu.MemoryBytes > l.config.MemoryBytes/4*5 {
+	for l.mu.MemoryBytes > l.roomLocked(l.config.MemoryBytes/4*5) {
 		l.loseLocked(l.mu.first+uint64(l.mu.spilled), "disk_slow", errSlowDisk)
 	}
 	l.mu.blocks = append(l.mu.blocks, b)
 	l.mu.MemoryBytes += b.rows.bytes()
+	l.mu.indexBytes += b.indexBytes()
+	l.trimIndexLocked()
 	l.trimSparesLocked()
 	if l.crowdedLocked() {
 		l.crowded.Raise()
@@ -107,7 +115,8 @@ func (l *Log) Stamp(resolved keys.Timeline) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := len(l.mu.blocks); n > 0 {
-		l.mu.blocks[n-1].stamp = resolved
+		b := l.mu.blocks[n-1]
+		l.reindexLocked(b, func() { b.stamp = resolved })
 	}
 }
 
@@ -119,7 +128,7 @@ func (l *Log) Retract(span keys.Range, ts uint64) {
 	for _, b := range l.mu.blocks {
 		for i, step := range b.stamp {
 			if step.TS > ts && !step.Intersect(span).Empty() {
-				b.stamp = slices.Clone(b.stamp) // a cursor may be reading it
+				l.reindexLocked(b, func() { b.stamp = slices.Clone(b.stamp) }) // a cursor may be reading it
 				b.stamp[i].TS = ts
 			}
 		}
@@ -164,10 +173,30 @@ func (l *Log) searchLocked(ts uint64) int {
 	return sort.Search(len(l.mu.blocks), func(i int) bool { return l.mu.blocks[i].highTS > ts })
 }
 
+// roomLocked returns what the index leaves of limit for rows.
+func (l *Log) roomLocked(limit int64) int64 {
+	return limit - min(max(l.mu.indexBytes-uncountedIndexBytes, 0), l.config.MemoryBytes/2)
+}
+
+func (l *Log) reindexLocked(b *block, change func()) {
+	before := b.indexBytes()
+	change()
+	l.mu.indexBytes += b.indexBytes() - before
+}
+
+// trimIndexLocked keeps a log of many small blocks, or of long keys, from outgrowing its memory before its disk.
+func (l *Log) trimIndexLocked() {
+	for l.mu.indexBytes-uncountedIndexBytes > l.config.MemoryBytes/2 && len(l.mu.blocks) > 1 {
+		l.dropped.WithLabelValues("memory_limit").Add(float64(l.mu.blocks[0].size))
+		l.dropLocked(1)
+	}
+}
+
 // dropLocked lets the n oldest blocks fall off.
 func (l *Log) dropLocked(n int) {
 	for _, b := range l.mu.blocks[:n] {
 		l.mu.floor = max(l.mu.floor, b.highTS)
+		l.mu.indexBytes -= b.indexBytes()
 		l.vacateLocked(b)
 	}
 	clear(l.mu.blocks[:n])
@@ -187,7 +216,7 @@ func (l *Log) loseLocked(seq uint64, reason string, err error) {
 	l.dropped.WithLabelValues(reason).Add(float64(b.size))
 	l.mu.floor, l.mu.spilled = max(l.mu.floor, b.highTS), max(l.mu.spilled, at+1)
 	l.vacateLocked(b)
-	*b = block{highTS: b.highTS, lost: true}
+	l.reindexLocked(b, func() { *b = block{highTS: b.highTS, lost: true} })
 	if at == 0 {
 		l.dropLocked(1)
 	}

@@ -44,7 +44,7 @@ func (l *Log) takeSpare(size int) (taken rows) {
 
 // trimSparesLocked leaves to the garbage collector those that are old, or that the log's share has no room for.
 func (l *Log) trimSparesLocked() {
-	for len(l.mu.spares) > 0 && (l.mu.MemoryBytes+l.mu.SpareBytes > l.config.MemoryBytes || time.Since(l.mu.spares[0].since) > spareFor) {
+	for len(l.mu.spares) > 0 && (l.mu.MemoryBytes+l.mu.SpareBytes > l.roomLocked(l.config.MemoryBytes) || time.Since(l.mu.spares[0].since) > spareFor) {
 		l.mu.SpareBytes -= l.mu.spares[0].rows.bytes()
 		l.mu.spares[0], l.mu.spares = spare{}, l.mu.spares[1:]
 	}

@@ -72,7 +72,7 @@ func (l *Log) checkDisk() {
 }
 
 // crowdedLocked leaves room for what arrives during a write.
-func (l *Log) crowdedLocked() bool { return l.mu.MemoryBytes > l.config.MemoryBytes/4*3 }
+func (l *Log) crowdedLocked() bool { return l.mu.MemoryBytes > l.roomLocked(l.config.MemoryBytes/4*3) }
 
 func (l *Log) dropUnwanted() {
 	l.mu.Lock()
@@ -124,8 +124,9 @@ func (s *spiller) spillOldest() bool {
 		defer s.mu.Unlock()
 		if seq >= s.mu.first && !b.lost {
 			s.vacateLocked(b)
-			b.file, b.chunks = file, chunks
+			s.reindexLocked(b, func() { b.file, b.chunks = file, chunks })
 			s.mu.spilled++
+			s.trimIndexLocked()
 		}
 	}
 	return true
