@@ -161,7 +161,7 @@ func (p *Printer) Sync(ctx context.Context) error {
 	case lineFile:
 		return out.Sync()
 	case pipe:
-		return awaitDrained(ctx, int(out.Fd()))
+		return out.awaitDrained(ctx)
 	}
 	return nil
 }
@@ -174,7 +174,11 @@ type file interface {
 	Fd() uintptr
 }
 
-type pipe struct{ file }
+// pipe may be a pair of sockets, which is what Node and some shells give a child.
+type pipe struct {
+	file
+	socket bool
+}
 
 // byKind returns out as a lineFile or a pipe, if it is one.
 func byKind(out io.Writer) io.Writer {
@@ -185,8 +189,8 @@ func byKind(out io.Writer) io.Writer {
 	switch info, err := f.Stat(); {
 	case err != nil || info.Mode().IsRegular():
 		return lineFile{f}
-	case info.Mode().Type() == fs.ModeNamedPipe:
-		return pipe{f}
+	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
+		return pipe{f, info.Mode().Type() == fs.ModeSocket}
 	}
 	return out
 }
