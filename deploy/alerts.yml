@@ -95,7 +95,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.puller }} can store no position, and its streams stop: etcd does not answer it, or is nearly full. `fairfeed cluster status` says which."
+          summary: "{{ $labels.puller }} can store no position, and its streams stop: etcd does not answer it, is nearly full, or has raised an alarm. `fairfeed cluster status` says which."
 
       - alert: FairfeedStatusUnknown
         expr: fairfeed_status_up == 0

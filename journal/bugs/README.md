@@ -272,6 +272,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The command line and HTTP
 
+- [The manual said that a gateway makes a late seek harmless](late-seek-through-gateway.md)
+- [`consume --ack` acknowledged rows that lay unread in a socket](consume-acknowledges-unread-socket.md)
 - [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)
 - [Over HTTP, a key that is not base64 was accepted, and followed other keys](http-key-not-in-base64.md)
 - [`consume --ack` acknowledged rows that were still in a pipe](consume-acknowledges-unread-pipe.md)
@@ -286,6 +288,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [While an alarm of etcd stood, the status blamed consumers](etcd-nospace-alarm-unnoticed.md)
+- [A hung consumer fired no alert once one puller had restarted](stuck-consumer-fires-no-alert.md)
 - [A stopped sink silenced HoldExpiring, and a scan silenced the alerts on lag](alerts-skip-scans-and-stopped-sinks.md)
 - [A status that overlapped a change gave the start as the position](describe-during-change.md)
 - [While etcd was down, every status blamed the consumer](etcd-outage-blames-consumer.md)

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,15 +19,26 @@ const (
 )
 
 // etcdHealth is what this puller has lately seen of etcd.
-type etcdHealth struct{ silent atomic.Bool }
+type etcdHealth struct {
+	silent atomic.Bool
+	// alarmed says that etcd refuses writes until somebody disarms an alarm, even if its cause is gone.
+	alarmed atomic.Bool
+}
 
 // probeEtcd reads from etcd until ctx ends. The watch would not do: it is as quiet while etcd hangs as while nothing changes.
 func (c *Catalog) probeEtcd(ctx context.Context) {
 	for answered := time.Now(); wait.Sleep(ctx, probeInterval); {
 		if _, err := c.get(ctx, metaKey, clientv3.WithCountOnly()); err == nil {
 			answered = time.Now()
+			c.readAlarms(ctx)
 		}
 		c.health.silent.Store(time.Since(answered) > silentAfter)
+	}
+}
+
+func (c *Catalog) readAlarms(ctx context.Context) {
+	if state, err := c.etcdStatus(ctx); err == nil {
+		c.health.alarmed.Store(slices.ContainsFunc(state.Errors, func(e string) bool { return strings.Contains(e, "alarm:") }))
 	}
 }
 
@@ -36,6 +49,8 @@ func (c *Catalog) EtcdError() string {
 		return "etcd does not answer"
 	case c.budget.checkRoom(0) != nil:
 		return "etcd is nearly full"
+	case c.health.alarmed.Load():
+		return "etcd has raised an alarm, which `etcdctl alarm list` shows"
 	}
 	return ""
 }

@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -51,6 +53,20 @@ func TestAnOutageOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
 	wantConsumerSpared(t, w.show("orders"), "etcd does not answer")
 }
 
+func TestAnAlarmOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
+	w.leaveUnacknowledged(10, time.Minute)
+	must(etcdserverpb.NewMaintenanceClient(w.etcd.ActiveConnection()).Alarm(t.Context(), &etcdserverpb.AlarmRequest{
+		Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: etcdserverpb.AlarmType_NOSPACE,
+	}))
+	for deadline := time.Now().Add(time.Minute); w.cfg.Catalog.EtcdError() == "" && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	wantConsumerSpared(t, w.show("orders"), "etcd has raised an alarm")
+}
+
 func TestAConsumerIsNotBlamedWhileSomeOfItsKeysAreNotSent(t *testing.T) {
 	w := newWorld(t)
 	w.consume("orders", must(w.create(snapshotOf("orders", 1000))).StartTs)
@@ -58,6 +74,16 @@ func TestAConsumerIsNotBlamedWhileSomeOfItsKeysAreNotSent(t *testing.T) {
 	wantConsumerSpared(t, w.show("orders"), "its stream to reach the pullers")
 	w.frozen = "b"
 	wantConsumerSpared(t, w.show("orders"), "no answer from puller b")
+}
+
+// The alerts on lag go by the watermark. A consumer that hangs does not open its leg again after a puller's restart.
+func TestKeysWithNoLegCountInTheWatermarkAsFarAsTheyAreAcknowledged(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders", must(w.create(snapshotOf("orders", 1000))).StartTs)
+	w.leaveUnacknowledged(boundary, time.Minute)
+	if sub := w.show("orders"); sub.WatermarkTs != sub.CheckpointTs {
+		t.Errorf("the watermark is %d, and the checkpoint %d", sub.WatermarkTs, sub.CheckpointTs)
+	}
 }
 
 // patientSinks has every sink deliver, and flush every ten minutes.

@@ -28,7 +28,7 @@ func (o *observation) runningReason() string {
 		return fmt.Sprintf("waiting for an acknowledgement of the last %s that were sent", unacknowledged.Round(time.Second))
 	}
 	watermark := o.watermark()
-	if watermark == 0 {
+	if watermark == 0 || o.unreached() {
 		return "waiting for its stream to reach the pullers of some of its keys"
 	}
 	if unsent := tso.Sub(o.resolved, watermark); unsent > HeldAfter {

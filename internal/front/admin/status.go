@@ -208,7 +208,7 @@ func (o *observation) watermark() uint64 {
 	return lowest
 }
 
-// partWatermark is 0 unless all of the part's keys are past their snapshot, and have a leg or a silent puller.
+// partWatermark is 0 unless all of the part's keys are past their snapshot. Those with no leg count as far as they are acknowledged.
 func (o *observation) partWatermark(part int) uint64 {
 	lowest, ranges := uint64(math.MaxUint64), o.sub.Parts[part].Ranges
 	for _, leg := range o.legs[part] {
@@ -221,10 +221,20 @@ func (o *observation) partWatermark(part int) uint64 {
 	switch {
 	case !overlap(withoutLeg, ranges):
 		return lowest
-	case overlap(withoutLeg.Subtract(o.unseen), ranges) || len(acked.Owed) > 0:
+	case len(acked.Owed) > 0:
 		return 0
 	}
 	return min(lowest, acked.TS)
+}
+
+// unreached reports whether a part that has a consumer lacks a leg at some puller that answers.
+func (o *observation) unreached() bool {
+	for part, legs := range o.legs {
+		if len(legs) > 0 && overlap(o.withoutLeg(part).Subtract(o.unseen), o.sub.Parts[part].Ranges) {
+			return true
+		}
+	}
+	return false
 }
 
 // withoutLeg returns the keys for which no puller reports a leg of part.

@@ -23,7 +23,7 @@ var (
 	subscriptions = describe("subscriptions", "Subscriptions in the cluster.", "state")
 	lossFits      = describe("puller_loss_fits", "Whether live changes would fit 70% of each link and CPU after the loss of any one puller. Absent while a link's speed is not known.")
 	diskFailing   = describe("disk_failing", "1 while a puller's log cannot use its disk.", "puller")
-	etcdFailing   = describe("etcd_failing", "1 while a puller can store no position, since etcd does not answer it or is nearly full.", "puller")
+	etcdFailing   = describe("etcd_failing", "1 while a puller can store no position, since etcd does not answer it, is nearly full or has raised an alarm.", "puller")
 	resourceFull  = describe("over_capacity", "1 while a puller's live work alone does not fit in a resource.", "puller", "resource")
 	headroom      = describe("headroom_ratio", "The share of a resource that live work leaves free. Absent until its limit is known.", "puller", "resource")
 	unlabelled    = describe("subscriptions_unlabelled", "Subscriptions past the limit of those with series of their own.")
