@@ -18,31 +18,32 @@ SET VARIABLE marker_bytes = (SELECT greatest(max(size), 16777216)::UINTEGER FROM
 -- Markers of version 1 have no epoch. Their rank serves as one, and is below every real epoch.
 CREATE OR REPLACE TEMP TABLE markers AS
 SELECT * REPLACE (coalesce(epoch, rank() OVER (ORDER BY epoch NULLS FIRST, generation, session, sequence)::UBIGINT) AS epoch)
-FROM read_json(getvariable('marker_paths'), maximum_object_size = getvariable('marker_bytes'), columns = {
+FROM read_json(getvariable('marker_paths'), hive_partitioning = false, maximum_object_size = getvariable('marker_bytes'), columns = {
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'UBIGINT', epoch: 'UBIGINT',
     files: 'STRUCT(path VARCHAR)[]', clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
     left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]'});
 
 -- Lists are unnested in the SELECT. In a FROM, DuckDB would copy the whole list for each of its elements.
 CREATE OR REPLACE TEMP VIEW files AS
-SELECT getvariable('place') || '/' || file.path AS filename, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
+SELECT file.path AS path, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
 
 CREATE OR REPLACE TEMP VIEW clears AS
 SELECT from_base64(r.start) AS start_key, from_base64(r."end") AS end_key, coalesce(r.hashed, false) AS hashed, part, parts,
     {epoch: epoch, ts: coalesce(r.before_ts, 0)} AS version
 FROM (SELECT part, parts, epoch, unnest(clear) AS r FROM markers);
 
--- read_parquet refuses an empty list, which a subscription with no rows has.
-SET VARIABLE paths = (SELECT list(filename) FROM files);
+-- read_parquet refuses an empty list, which a subscription with no rows has. It may spell the place in another way.
+SET VARIABLE paths = (SELECT list(getvariable('place') || '/' || path) FROM files);
 CREATE OR REPLACE TEMP VIEW changes AS
 FROM query(if(getvariable('paths') IS NULL,
-    $$SELECT '' AS filename, '' AS op, '' AS key, '' AS value, 0::BIGINT AS commit_ts LIMIT 0$$,
-    $$FROM read_parquet(getvariable('paths'), filename = true)$$));
+    $$SELECT '' AS path, '' AS op, '' AS key, '' AS value, 0::BIGINT AS commit_ts LIMIT 0$$,
+    $$SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, *
+      FROM read_parquet(getvariable('paths'), filename = true, hive_partitioning = false)$$));
 
 -- A change that was left out counts as one with no value. A row of the same version is one that a later try did deliver.
 CREATE OR REPLACE TEMP VIEW latest AS
 WITH versions AS (
-    SELECT key_bytes(key) AS bytes, key, op, value, epoch, commit_ts FROM changes JOIN files USING (filename)
+    SELECT key_bytes(key) AS bytes, key, op, value, epoch, commit_ts FROM changes JOIN files USING (path)
     UNION ALL
     SELECT from_base64(c.key), NULL, 'left out', NULL, epoch, c.commit_ts FROM (SELECT epoch, unnest(left_out) AS c FROM markers)),
 newest AS (

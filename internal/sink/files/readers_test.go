@@ -89,3 +89,14 @@ func TestAReaderLearnsWhichKeysWereLeftOut(t *testing.T) {
 	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte("a")))}, 0), w.Flush(at("2")))
 	f.expectFromDuckDB(query, "b=2 c=1 JSON")
 }
+
+func TestDuckDBFindsTheRowsHoweverThePlaceIsSpelled(t *testing.T) {
+	f := parquetFixture(t, "key-format=text")
+	f.env.FileDir = filepath.Join(f.env.FileDir, "key=7", "epoch=x")
+	must(t, os.MkdirAll(f.env.FileDir, 0o700))
+	must(t, deliver(f.open(1), "1"))
+	for _, scheme := range []string{"", "file://"} {
+		f.env.FileDir = scheme + f.env.FileDir
+		f.expectFromDuckDB("SELECT key FROM rows", "k")
+	}
+}
