@@ -138,13 +138,27 @@ func (p *postgres) connect(ctx context.Context, env destination.Environment, app
 	if p.sslMode == sslPrefer {
 		config.Fallbacks = []*pgconn.FallbackConfig{{Host: p.host, Port: p.port}}
 	}
-	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, sessionSettings).Close() }
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return setUpSession(ctx, conn, applicationName) }
 	conn, err := pgx.ConnectConfig(ctx, config)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	if untrusted || err != nil && strings.Contains(err.Error(), "server refused TLS") {
 		err = fmt.Errorf("%w; in the URI, ca=secret:NAME names the server's authority, sslmode=require does without the check, and sslmode=disable without TLS", err)
 	}
 	return conn, err
+}
+
+var errNoSession = errors.New("the login was accepted, but no statement is answered, as when a pooler has no connection to spare")
+
+// setUpSession gives the name again, since a pooler may have added to the one of the login.
+func setUpSession(ctx context.Context, conn *pgconn.PgConn, applicationName string) error {
+	_, err := conn.ExecParams(ctx, "SELECT set_config('application_name', $1, false)", [][]byte{[]byte(applicationName)}, nil, nil, nil).Close()
+	if pgconn.Timeout(err) {
+		return fmt.Errorf("%w: %w", errNoSession, err)
+	}
+	if err != nil {
+		return err
+	}
+	return conn.Exec(ctx, sessionSettings).Close()
 }
 
 // sessionSettings undoes those of the server's defaults that a sink cannot work with.

@@ -16,6 +16,8 @@ const (
 	inquiryInterval = 5 * time.Second
 	// firstPatience is how long a writer and the server may wait for each other before their connection is first given up.
 	firstPatience = 2 * inquiryInterval
+	// firstBlindPatience is the same for a server behind a full pooler, which may be slow or dead.
+	firstBlindPatience = time.Minute
 )
 
 // watch runs work, which must end with w.ctx. It sets no deadline, since a slow server is silent
@@ -25,13 +27,14 @@ func (w *writer) watch(work func() error) error {
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		var last sighting
+		began := time.Now()
 		for {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(inquiryInterval):
 			}
-			if err := w.inquire(ctx, &last); err != nil && ctx.Err() == nil {
+			if err := w.inquire(ctx, began, &last); err != nil && ctx.Err() == nil {
 				w.fail(err)
 			}
 		}
@@ -65,11 +68,16 @@ type sighting struct {
 }
 
 // inquire fails if the server is gone, or no longer hears the writer. Any other wait is only reported, since starting again would not shorten it.
-func (w *writer) inquire(ctx context.Context, last *sighting) error {
+func (w *writer) inquire(ctx context.Context, began time.Time, last *sighting) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := w.connect(ctx, w.env, "fairfeed inquiry")
-	if _, answered := errors.AsType[*pgconn.PgError](err); answered {
+	queued := errors.Is(err, errNoSession)
+	if lasted := time.Since(began).Round(time.Second); queued && lasted >= firstBlindPatience<<w.givenUp {
+		w.givenUp++
+		return fmt.Errorf("PostgreSQL has been silent for %s, and gets twice as long at the next try: %w", lasted, errNoSession)
+	}
+	if _, answered := errors.AsType[*pgconn.PgError](err); answered || queued {
 		// It is alive, though it may have no connection to spare.
 		w.part.Report(w.explain(fmt.Errorf("waiting for PostgreSQL, which cannot be asked why: %w", err)))
 		return nil
