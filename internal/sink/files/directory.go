@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -26,6 +27,17 @@ const (
 type directory struct {
 	root *os.Root
 	base string
+	// report, unless nil, is told of a call that hangs. None can be given a deadline.
+	report func(error)
+}
+
+// watch covers a call about name, until its result is called.
+func (d *directory) watch(name string) (done func() bool) {
+	return time.AfterFunc(callTimeout, func() {
+		if d.report != nil {
+			d.report(fmt.Errorf("waiting for the file system of --sink-dir, which has spent over %s on %s", callTimeout, name))
+		}
+	}).Stop
 }
 
 // parseDirectory takes file:NAME and file://NAME to be below the operator's directory. So must file:///PATH be.
@@ -58,6 +70,7 @@ func openDirectory(allowed, name string) (place, error) {
 
 func (d *directory) Begin(name string) (upload, error) {
 	name = path.Join(d.base, name)
+	defer d.watch(name)()
 	if err := d.root.MkdirAll(path.Dir(name), folderMode); err != nil {
 		return nil, err
 	}
@@ -66,7 +79,7 @@ func (d *directory) Begin(name string) (upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &localFile{File: file, root: d.root, name: name, temporary: temporary}, nil
+	return &localFile{File: file, directory: d, name: name, temporary: temporary}, nil
 }
 
 func (d *directory) Create(ctx context.Context, name string, data []byte) error {
@@ -82,10 +95,12 @@ func (d *directory) Create(ctx context.Context, name string, data []byte) error 
 }
 
 func (d *directory) Read(_ context.Context, name string) ([]byte, error) {
+	defer d.watch(path.Join(d.base, name))()
 	return d.root.ReadFile(path.Join(d.base, name))
 }
 
 func (d *directory) List(_ context.Context, folder, prefix string) (names []string, _ error) {
+	defer d.watch(path.Join(d.base, folder))()
 	entries, err := fs.ReadDir(d.root.FS(), path.Join(d.base, folder))
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), prefix) {
@@ -96,6 +111,7 @@ func (d *directory) List(_ context.Context, folder, prefix string) (names []stri
 }
 
 func (d *directory) Remove(_ context.Context, name string) error {
+	defer d.watch(path.Join(d.base, name))()
 	return ignoreMissing(d.root.Remove(path.Join(d.base, name)))
 }
 
@@ -110,23 +126,29 @@ func ignoreMissing(err error) error {
 
 type localFile struct {
 	*os.File
-	root            *os.Root
+	directory       *directory
 	name, temporary string
+}
+
+func (f *localFile) Write(data []byte) (int, error) {
+	defer f.directory.watch(f.name)()
+	return f.File.Write(data)
 }
 
 // Finish links the file to its name, because a rename would replace one that is there.
 func (f *localFile) Finish(context.Context) error {
+	defer f.directory.watch(f.name)()
 	defer f.Abandon()
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	if err := f.root.Link(f.temporary, f.name); err != nil {
+	if err := f.directory.root.Link(f.temporary, f.name); err != nil {
 		return err
 	}
 	// The folders above it may be new too.
 	for folder := f.name; folder != "."; {
 		folder = path.Dir(folder)
-		opened, err := f.root.Open(folder)
+		opened, err := f.directory.root.Open(folder)
 		if err != nil {
 			return err
 		}
@@ -141,5 +163,5 @@ func (*localFile) Full() bool { return false }
 
 func (f *localFile) Abandon() {
 	_ = f.Close()
-	_ = f.root.Remove(f.temporary)
+	_ = f.directory.root.Remove(f.temporary)
 }

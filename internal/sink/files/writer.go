@@ -58,6 +58,9 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
+	if folder, local := place.(*directory); local {
+		folder.report = part.Report
+	}
 	w := &writer{files: f, chain: chain{place: place, part: part.Number}, part: part, rows: newRowWriter(f.format, encoding.New(f.encoding, part.Source))}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.finishing.SetLimit(concurrentFinishes)
