@@ -109,8 +109,10 @@ func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest
 	defer cancel()
 	var found destination.Finding
 	target, err := Parse(request.GetUri())
-	if err == nil {
+	if err == nil && !finishes(ctx, checkPatience, func() {
 		found, err = target.Check(ctx, c.env, destination.Source{Name: request.Subscription, ID: request.SubscriptionId})
+	}) {
+		return &peerv1.CheckSinkResponse{Problem: describe(context.Cause(ctx))}, nil
 	}
 	if err != nil {
 		return &peerv1.CheckSinkResponse{Problem: describe(err)}, nil

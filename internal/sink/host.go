@@ -126,9 +126,14 @@ func (h *Host) Ready() error {
 
 // Run works until ctx ends. A process that loses etcd sees an empty roster, and so stops its parts.
 func (h *Host) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	workers.Go(func() { h.roster.Run(ctx) })
+	var listing, workers sync.WaitGroup
+	defer listing.Wait()
+	defer func() {
+		if !finishes(ctx, exitPatience, workers.Wait) {
+			h.Logger.Warn("leaving behind a sink that hangs at its destination")
+		}
+	}()
+	listing.Go(func() { h.roster.Run(ctx) })
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	running := map[task]*delivery{}

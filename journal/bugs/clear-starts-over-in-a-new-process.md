@@ -8,5 +8,7 @@
 
 **Open** A repeat no longer deletes or announces anything twice, and loses nothing, but it reads from the start. Offsets alone cannot be resumed from, since no key is judged before its partition's end.
 An aborted record could mark a finished partition, but would have to be searched for, and would not help a topic of one partition.
+Reading backward would judge a key at its first sight, but must then remember every key seen, to spare its older records. In either direction the progress is a set of keys, which is as large as the compacted partition.
+The topic is the only place that another process is sure to reach, and reading the set back from there would take about as long as starting again. So only the repeat of a finished clear could be made cheap, and a wrong mark there would lose deletes, where today only time is lost.
 
 **Test** `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`, which is expected to fail.

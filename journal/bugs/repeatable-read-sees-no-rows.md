@@ -6,6 +6,18 @@
 
 **Cause** A rewritten table looks empty to an earlier snapshot, which still sees the progress. The manual's transaction took its snapshot and then waited for the table's lock.
 
-**Open.** The manual's transaction now takes the lock first, and gets the right total. A reader in `REPEATABLE READ` or `SERIALIZABLE` who leaves out that `LOCK` still gets the wrong answer. The sink takes no part in that read, and four ways to protect a reader who omits the lock were rejected. An event trigger needs a superuser. A row policy that compares the table's file with the snapshot's does not bind owners. A view that does so would replace the progress table, which running pullers write. Having the guard truncate the progress covers only `TRUNCATE`, and can deadlock with a reader.
+**Open.** The manual's statement is now right at every isolation level: it also compares the table's file with the one that its snapshot knows. Its transaction takes the lock first. A reader in `REPEATABLE READ` or `SERIALIZABLE` who does neither still gets the wrong answer.
+
+The sink never rewrites or truncates the table, and takes no part in that read. To help such a reader it must either prevent the user's rewrite, or have code run when the progress is read:
+
+| Way | Outcome |
+|---|---|
+| Give the progress table a column of the table's row type | Tried on PostgreSQL 15. It does prevent the rewrite, but so refuses every new generated column and every one with a default, which the manual allows, and `DROP TABLE`. `TRUNCATE` still passes |
+| Have the guard truncate the progress | Covers only `TRUNCATE`, and deadlocks with the manual's statement, which locks the two tables in the other order |
+| An event trigger | Needs a superuser |
+| A row policy that compares the files | Binds no superuser, and makes `pg_dump` fail for the others |
+| A view that compares them, in the progress table's place | Breaks the manual's `pg_dump -t` and `DROP TABLE`, and the readers' grants |
+
+A plain table's column runs no other code, so each way breaks a step that the released manual gives.
 
 **Test** `TestTheManualsReadersAreRightWhileTheTableIsRewritten` runs the manual's own SQL. `TestAReaderInRepeatableReadWhoTakesNoLockIsRightAfterARewrite` is expected to fail.

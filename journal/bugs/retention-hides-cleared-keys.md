@@ -10,6 +10,8 @@
 
 **Open** A topic that exists already with `cleanup.policy=delete`, and has no notices. Once retention and the store have both dropped a key, nobody knows it. The part's last error now says so, with the remedy.
 Stopping the sink would bring no key back, and would stop streams of events that keep no copy. A second, compacted topic of keys would work from then on, but needs rights that users have not given.
+No fix exists for a key that is already gone. It is then only in the readers' copies, and Debezium's encoding has no record for a range that stock readers take: Flink's fails on any `op` but the four of rows.
+What remains is to change the policy of a topic that is not the sink's, which would end the retention that its owner chose, or to refuse such topics, which released users have.
 kfake applies retention to compacted topics too, so the first reproduction still shows there. Kafka does not, but the fix has not been run against it.
 
 **Test** `TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear`, `TestLeftoversThatRetentionHasDroppedGetANotice`, and `TestAClearOfKeysThatAnExistingTopicHasDropped`, which is expected to fail.

@@ -18,9 +18,9 @@ func TestTheManualsReadersAreRightWhileTheTableIsRewritten(t *testing.T) {
 	if query == nil || begin == nil {
 		t.Fatal("the manual lacks its query or its transaction")
 	}
-	for _, opening := range []string{"BEGIN;", string(begin)} {
+	for opening, afterAlter := range map[string]string{"BEGIN;": "70 t", string(begin): "70 t", "BEGIN ISOLATION LEVEL REPEATABLE READ;": " f"} {
 		for rewrite, want := range map[string]string{
-			"ALTER TABLE orders ADD total numeric GENERATED ALWAYS AS ((value->>'total')::numeric) STORED": "70 t",
+			"ALTER TABLE orders ADD total numeric GENERATED ALWAYS AS ((value->>'total')::numeric) STORED": afterAlter,
 			"TRUNCATE orders": " f",
 		} {
 			t.Run(opening+rewrite, func(t *testing.T) {

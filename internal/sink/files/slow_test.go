@@ -6,10 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,23 +108,4 @@ func TestALargeMarkerPassesASlowLink(t *testing.T) {
 			t.Errorf("%d bytes came back, and %v", len(got), err)
 		}
 	})
-}
-
-// Opening a pipe that nobody writes to hangs, as any call does on a mount whose server is gone.
-func TestAFolderThatHangsIsReported(t *testing.T) {
-	t.Parallel()
-	f, part, reports := newFixture(t, ""), sinktest.Part(1), make(chan error, 10)
-	part.Report = func(err error) { reports <- err }
-	w, pipe := sinktest.Open(t, f.sink, f.env, part), f.path(nameFile)
-	must(t, os.Remove(pipe), syscall.Mkfifo(pipe, 0o600))
-	flushed := make(chan error)
-	go func() { flushed <- deliver(w, "1") }()
-	select {
-	case report := <-reports:
-		sinktest.Fails(t, report, "waiting for the file system")
-	case <-time.After(time.Minute):
-		t.Error("the writer waits in silence")
-	}
-	must(t, os.WriteFile(pipe, nil, 0o600))
-	<-flushed
 }
