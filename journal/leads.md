@@ -60,10 +60,11 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - A name that was created after a backup of etcd, and again after its restore, probably gets no `Clear`.
 - Once an import has replaced a subscription, a newer export from before that import no longer does.
 - Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
-- A table that `9d9df55` made with no snapshot, and then sought or exported, reads as whole after the upgrade. The changelog says to rebuild it.
+- A table that `9d9df55` made with no snapshot, and then sought or exported, reads as whole after the upgrade. Its record is the same as that of a table which a seek has filled, so distrusting it would take the watermark from sound tables too. The changelog says to rebuild it.
 
 ## Kafka and webhooks
 
+- In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
 - Simultaneous requests, imports and other clusters get past the refusal of overlaps in a topic. Only the sweep's sparing protects them.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - A leftover row stays if another sink follows its key and the store has deleted it.
@@ -78,11 +79,9 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## PostgreSQL and files
 
 - A PostgreSQL rule that redirects one sink's statement to another's table passes the guard.
-- PgBouncer with a full pool, or with `application_name_add_host`, may make `inquire` end slow statements.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
 - What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
 - Readers of over 500 ms that keep overlapping could keep an upgraded PostgreSQL sink from ever adding its columns.
-- A hung sink says `delivering` until its interval and 30 s more have passed.
 - In an upgrade, an old puller that mends a key which was left out may leave the table's watermark null.
 
 ## Checks that are looser than they need be
@@ -99,7 +98,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Real TiKV, real Kafka, and Kafka Connect.
 - Kafka with TLS or SCRAM.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
-- A hung `--sink-dir`.
 - Restoring an etcd that is nearly full.
 - Replacing certificates under load.
 - The unit under systemd itself.
