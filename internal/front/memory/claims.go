@@ -117,7 +117,15 @@ func (r *workroom) addLocked(to *call, bytes int64) {
 // fitsLocked lets in a message of any size once the room is nearly empty.
 func (g *Guard) fitsLocked(bytes int64) bool {
 	used, limit := g.room.used+g.wanted.Load(), g.room.limit.Load()
-	return (used+bytes <= limit || used <= limit/8) && (bytes < largeClaimBytes || !g.heap.awaitsCollection(used+bytes))
+	if used > limit/8 && used+bytes > limit {
+		return false
+	}
+	if bytes < largeClaimBytes {
+		return true
+	}
+	// The room's limit is as old as the last collection, so the heap's present state has the last word.
+	crowded, littered := g.heap.outlook(used + bytes)
+	return !littered && (!crowded || used <= limit/8)
 }
 
 func (g *Guard) grantLocked() {
@@ -140,8 +148,10 @@ func (g *Guard) grant() {
 
 // resizeRoom gives it half of what the heap has free, beside the transit budget. Requests and the puller's own work need the rest.
 func (g *Guard) resizeRoom() {
-	if asked := g.room.asked.Load(); asked >= largeClaimBytes && g.heap.awaitsCollection(asked) {
-		g.heap.collect()
+	if asked := g.room.asked.Load(); asked >= largeClaimBytes {
+		if _, littered := g.heap.outlook(asked + g.room.limit.Load()/8); littered {
+			g.heap.sweep()
+		}
 	}
 	g.room.limit.Store(max(g.transitBytes, (g.heap.unused()-g.transitBytes)/2))
 	g.grant()

@@ -96,6 +96,8 @@ type conn struct {
 	holders map[*call]struct{}
 	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
 	relayed int64
+	// jsonCalls counts the requests that the JSON API is answering.
+	jsonCalls int
 }
 
 // localAddr carries a conn through TLS, gRPC and net/http to the calls that arrive on it.
@@ -122,6 +124,10 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 			return 0, status.FromContextError(err).Err()
 		}
 	}
+	// Encoding makes more garbage. The bytes are not the connection's yet, so this wait is no stall of its own.
+	if bytes >= largeClaimBytes {
+		g.heap.awaitSweep(ctx, bytes)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open.Err() != nil {
@@ -135,7 +141,7 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 	return bytes, nil
 }
 
-// giveBackLocked does nothing once the connection is closed, since that gave back everything.
+// giveBackLocked does nothing once a closed connection has given back everything.
 func (c *conn) giveBackLocked(bytes int64) {
 	bytes = min(bytes, c.held)
 	if bytes > 0 {
@@ -199,7 +205,14 @@ func (c *conn) Close() error {
 	c.guard.mu.Unlock()
 	c.mu.Lock()
 	c.markClosed()
-	c.giveBackLocked(c.held)
+	c.settleIfClosedLocked()
 	c.mu.Unlock()
 	return c.Conn.Close()
+}
+
+// settleIfClosedLocked gives back all that a closed connection held, once the JSON API has stopped making copies for it.
+func (c *conn) settleIfClosedLocked() {
+	if c.open.Err() != nil && c.jsonCalls == 0 {
+		c.giveBackLocked(c.held)
+	}
 }

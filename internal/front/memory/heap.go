@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -26,7 +27,8 @@ const (
 // heap promises room in the Go heap. What a promise was spent on shows only after
 // a collection, so it goes on counting until then.
 type heap struct {
-	limit int64
+	limit     int64
+	footprint func() footprint
 
 	mu sync.Mutex
 	// promised is to work in progress. The two sums in spent are of work that has ended
@@ -41,7 +43,7 @@ type heap struct {
 }
 
 func newHeap(limit int64) *heap {
-	return &heap{limit: limit, samples: []metrics.Sample{
+	return &heap{limit: limit, footprint: measureFootprint, samples: []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 	}}
 }
@@ -61,12 +63,48 @@ func (h *heap) unused() int64 {
 	return int64(usableShare*float64(h.limit)) - h.measured
 }
 
-// awaitsCollection reports whether so many more bytes would come near the limit beside garbage that is worth collecting.
-func (h *heap) awaitsCollection(bytes int64) bool {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+// footprint is the memory that the runtime has from the system at one moment.
+type footprint struct {
+	// inUse counts garbage too, and the runtime's own memory, which is a quarter of a small limit. idle is resident, and unused.
+	inUse, garbage, idle int64
+}
+
+// overdraws is true when a runtime that is short of CPU has given up its limit. It then keeps idle pages beside the new ones that it takes.
+func (f footprint) overdraws(limit int64) bool { return f.inUse+f.idle > limit+limit/16 }
+
+func measureFootprint() footprint {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
 	metrics.Read(samples)
-	objects, live := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-	return objects+bytes > h.limit/4*3 && objects-live > h.limit/8
+	at := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return footprint{inUse: at(0) - at(1) - at(2), garbage: at(3) - at(4), idle: at(2)}
+}
+
+// outlook says whether so many more bytes would come near the limit, and whether a sweep would then be worth waiting for.
+func (h *heap) outlook(bytes int64) (crowded, littered bool) {
+	now := h.footprint()
+	overdrawn := now.overdraws(h.limit)
+	crowded = overdrawn || now.inUse+bytes > int64(usableShare*float64(h.limit))
+	return crowded, crowded && now.garbage > h.limit/8 || overdrawn && now.idle > h.limit/16
+}
+
+// sweep collects, and returns idle pages to the system if they pass the limit. It reports false if that was done too lately.
+func (h *heap) sweep() bool {
+	if h.footprint().overdraws(h.limit) {
+		return h.collectBy(debug.FreeOSMemory)
+	}
+	return h.collect()
+}
+
+// awaitSweep returns once no litter is in the way of so many bytes, or a sweep has done what it can.
+func (h *heap) awaitSweep(ctx context.Context, bytes int64) {
+	for {
+		if _, littered := h.outlook(bytes); !littered || h.sweep() || !wait.Sleep(ctx, retryInterval) {
+			return
+		}
+	}
 }
 
 func (h *heap) measureLocked() {
@@ -123,7 +161,9 @@ func (h *heap) tryPromise(bytes, spare int64) (free int64, busy bool) {
 }
 
 // collect measures the heap afresh, unless that was done too lately.
-func (h *heap) collect() bool {
+func (h *heap) collect() bool { return h.collectBy(runtime.GC) }
+
+func (h *heap) collectBy(collect func()) bool {
 	began := time.Now()
 	h.mu.Lock()
 	if began.Before(h.mayCollectAt) {
@@ -134,7 +174,7 @@ func (h *heap) collect() bool {
 	h.spent = [2]int64{0, h.spent[0] + h.spent[1]}
 	h.mu.Unlock()
 
-	runtime.GC()
+	collect()
 
 	h.mu.Lock()
 	defer h.mu.Unlock()

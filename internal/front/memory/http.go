@@ -28,6 +28,8 @@ func Annotate(_ context.Context, r *http.Request) metadata.MD {
 // there is room to decode it. If it returns an error, nothing has been written.
 func (g *Guard) ServeJSON(api http.Handler, w http.ResponseWriter, r *http.Request) error {
 	c := connOf(r)
+	c.countJSONCall(1)
+	defer c.countJSONCall(-1)
 	defer c.writtenOut()
 	from, leave := g.enter(r.Header.Get("Authorization"), c)
 	defer leave()
@@ -55,6 +57,13 @@ func (g *Guard) readJSON(u *upload, r *http.Request) ([]byte, error) {
 		u.conn.work.add(done)
 	}
 	return body, err
+}
+
+func (c *conn) countJSONCall(change int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.jsonCalls += change
+	c.settleIfClosedLocked()
 }
 
 // writtenOut ends what the JSON API was promised and charged for the lines that it has written.
