@@ -56,7 +56,7 @@ func (r *repair) recallStride() (length time.Duration, gaining bool) {
 
 // sendStrides lengthens them ever faster, so that a consumer which now stays up costs the store few more reads.
 func (r *repair) sendStrides(ctx context.Context, length time.Duration) error {
-	for growth := time.Duration(2); r.from() < r.upTo; growth *= 2 {
+	for growth := 2; r.from() < r.upTo; growth *= 2 {
 		end := tso.Add(r.from(), length)
 		if end >= r.resolved() {
 			return r.sendInKeyOrder(ctx)
@@ -71,7 +71,7 @@ func (r *repair) sendStrides(ctx context.Context, length time.Duration) error {
 		if err != nil {
 			return err
 		}
-		length *= growth
+		length *= time.Duration(growth)
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func TestAShelfRefusesRefillsPastItsLimitUntilOneEnds(t *testing.T) {
 
 func TestPeeksLeavePlacesForConsumers(t *testing.T) {
 	run(t, 1, plenty, func(f *fixture) {
-		var begins uint64 = to - 1
+		begins := to - 1
 		for ; f.Claim(Reader{Subscription: begins}, order("b", "c", begins)) != nil; begins-- {
 		}
 		if f.Claim(Reader{Consumer: true}, order("b", "c", begins)) == nil {
