@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const (
@@ -154,6 +155,11 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 			return nil, b.err
 		}
 		batch.guard = &batchGuard{stream: b.stream, abandoned: ctx.Err}
+	}
+	if checkpoint.Position != nil && checkpoint.TS < b.ahead.Max() { // or it would take back what the stored one covers
+		if checkpoint.Position, b.err = position.WithAhead(checkpoint.Position, b.ahead); b.err != nil {
+			return nil, b.err
+		}
 	}
 	batch.After = b.position
 	if checkpoint.Position != nil {

@@ -12,10 +12,12 @@ import (
 
 	"pgregory.net/rapid"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 func playEvents(events ...Event) func(context.Context) (Event, error) {
@@ -189,5 +191,29 @@ func TestBatchesDropWhatTheGivenPositionCovers(t *testing.T) {
 	stream.events <- Event{Kind: Checkpoint, TS: 9}
 	if _, got := nextBatch(t, stream.Batches(BatchOptions{})); !slices.Equal(got, []string{"a@006", "b@004", "moved@005"}) {
 		t.Errorf("the batch holds %v", got)
+	}
+}
+
+func TestAPositionFromWithinAReplayStillCoversWhatWasStored(t *testing.T) {
+	reader := &pullerv1.Reader{Generation: 1, Division: 9}
+	batchAt := func(ts uint64, ahead keys.Timeline, changes ...Change) (*Batch, []string) {
+		token, _ := position.Encode(reader, position.Position{TS: ts})
+		batches := newBatches(playEvents(rowsEvent(changes...), Event{Kind: Checkpoint, TS: ts, Position: token}), BatchOptions{})
+		batches.ahead = ahead
+		return nextBatch(t, batches)
+	}
+	stored, _ := batchAt(3, keys.Timeline{{Range: keys.Range{Start: "a", End: "m"}, TS: 5}})
+
+	plan := &pullerv1.Plan{Reader: reader, Unscanned: keys.Set{{Start: "e", End: "f"}}.Proto()}
+	next, got := batchAt(6, position.Ahead(stored.Position, plan), putAt("a", 5), putAt("a", 6), putAt("e", 5), putAt("moved", 5))
+	if !slices.Equal(got, []string{"a@006", "e@005", "moved@005"}) {
+		t.Errorf("after a crash the batch holds %v", got)
+	}
+	if ahead := position.Ahead(next.Position, plan); len(ahead) > 0 {
+		t.Errorf("after the replay the position still notes %v", ahead)
+	}
+	// The stream may then begin at the acknowledgement, and clear anything.
+	if ahead := position.Ahead(stored.Position, &pullerv1.Plan{Reader: &pullerv1.Reader{Generation: 1, Division: 10}}); len(ahead) > 0 {
+		t.Errorf("under other parts it drops %v", ahead)
 	}
 }

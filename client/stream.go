@@ -18,6 +18,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const (
@@ -112,7 +113,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 		return nil, err
 	}
 	s := c.newStream(ctx, request, plan)
-	s.ahead = keys.TimelineFromProto(plan.Ahead)
+	s.ahead = position.Ahead(options.Position, plan)
 	s.given, s.unchecked = options.Position, options.Load == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)

@@ -30,6 +30,8 @@ type Token struct {
 	Unscanned     []*v1.KeyRange         `protobuf:"bytes,3,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
 	SnapshotRows  uint64                 `protobuf:"varint,4,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
 	SnapshotBytes uint64                 `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// Added by Batches, while the changes that it has handed over go beyond ts for some keys.
+	Ahead *Timeline `protobuf:"bytes,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Added by a sink that stores the position with its rows.
 	Receipt       *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -101,6 +103,13 @@ func (x *Token) GetSnapshotBytes() uint64 {
 	return 0
 }
 
+func (x *Token) GetAhead() *Timeline {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 func (x *Token) GetReceipt() *v1.SinkReceipt {
 	if x != nil {
 		return x.Receipt
@@ -112,13 +121,14 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\x80\x02\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xb4\x02\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
 	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12#\n" +
 	"\rsnapshot_rows\x18\x04 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x122\n" +
+	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x122\n" +
 	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceiptB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
@@ -138,17 +148,19 @@ var file_fairfeed_puller_v1_position_proto_goTypes = []any{
 	(*Token)(nil),          // 0: fairfeed.puller.v1.Token
 	(*Reader)(nil),         // 1: fairfeed.puller.v1.Reader
 	(*v1.KeyRange)(nil),    // 2: fairfeed.v1.KeyRange
-	(*v1.SinkReceipt)(nil), // 3: fairfeed.v1.SinkReceipt
+	(*Timeline)(nil),       // 3: fairfeed.puller.v1.Timeline
+	(*v1.SinkReceipt)(nil), // 4: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_puller_v1_position_proto_depIdxs = []int32{
 	1, // 0: fairfeed.puller.v1.Token.reader:type_name -> fairfeed.puller.v1.Reader
 	2, // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
-	3, // 2: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
+	4, // 3: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_position_proto_init() }
