@@ -106,7 +106,7 @@ func (a *anyPuller) try(call func(grpc.ClientConnInterface) error) error {
 }
 
 func (a *anyPuller) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	return sendAtCurrentEpoch(request, func(request any) error {
+	return sendConditionally(request, func(request any) error {
 		return a.try(func(conn grpc.ClientConnInterface) error { return conn.Invoke(ctx, method, request, reply, options...) })
 	})
 }

@@ -1,47 +1,53 @@
 package client
 
 import (
+	"maps"
+
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-// sendAtCurrentEpoch has a request that would do harm if it arrived late name its subscription's epoch, unless it does.
-// Once one try has succeeded the epoch is another, so those that are still on their way are void.
-func sendAtCurrentEpoch(request any, send func(request any) error) error {
+// sendConditionally has a request that would do harm if it arrived late name its subscription's state, unless it does.
+// Once one try has succeeded the state is another, so those that are still on their way are void.
+func sendConditionally(request any, send func(request any) error) error {
 	message, ok := request.(proto.Message)
-	if !ok || !needsEpoch(message) {
+	if !ok || len(unsetConditions(message)) == 0 {
 		return send(request)
 	}
 	message = proto.Clone(message)
-	for epoch := uint64(0); ; {
-		*epochField(message) = new(epoch)
-		err := send(message)
-		var stale bool
-		if epoch, stale = position.CurrentEpoch(err); !stale {
+	fields := unsetConditions(message)
+	for _, field := range fields {
+		*field = new(uint64)
+	}
+	for {
+		err, stale := send(message), false
+		for condition, field := range fields {
+			if current, failed := condition.Current(err); failed {
+				*field, stale = &current, true
+			}
+		}
+		if !stale {
 			return err
 		}
 	}
 }
 
-func needsEpoch(request proto.Message) bool {
-	field := epochField(request)
-	return field != nil && *field == nil
-}
-
-func epochField(request proto.Message) **uint64 {
+func unsetConditions(request proto.Message) (fields map[position.Condition]**uint64) {
 	switch r := request.(type) {
 	case *fairfeedv1.SeekSubscriptionRequest:
-		return &r.IfEpoch
+		fields = map[position.Condition]**uint64{position.IfEpoch: &r.IfEpoch}
 	case *fairfeedv1.ChangeSubscriptionRequest:
-		return &r.IfEpoch
+		fields = map[position.Condition]**uint64{position.IfEpoch: &r.IfEpoch}
 	case *fairfeedv1.DeleteSubscriptionRequest:
-		return &r.IfEpoch
+		fields = map[position.Condition]**uint64{position.IfEpoch: &r.IfEpoch}
 	case *fairfeedv1.UpdateSubscriptionRequest:
+		fields = map[position.Condition]**uint64{position.IfRevision: &r.IfRevision}
 		if r.GetSink() != "" {
-			return &r.IfEpoch
+			fields[position.IfEpoch] = &r.IfEpoch
 		}
 	}
-	return nil
+	maps.DeleteFunc(fields, func(_ position.Condition, field **uint64) bool { return *field != nil })
+	return fields
 }

@@ -49,16 +49,12 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Unrelated replies on a connection keep the watchdog of `Open` from firing.
 - A revoked token, or a stream that is ended for memory, probably frees a plain consumer's lease at once.
 - Reconnecting with only a session writes to etcd, which may be full.
-- A `Batches` consumer that crashes in the replay after a change of parts gets some changes twice. That replay starts at the slowest part's acknowledgement, so it can be long.
 
 ## Exports and imports
 
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. None has been seen.
-- Restoring etcd from a snapshot of its volume keeps the Raft index, so it probably goes unnoticed.
-- A name that was created after a backup of etcd, and again after its restore, probably gets no `Clear`.
-- Once an import has replaced a subscription, a newer export from before that import no longer does.
 - Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
 - A table that `9d9df55` made with no snapshot, and then sought or exported, reads as whole after the upgrade. Its record is the same as that of a table which a seek has filled, so distrusting it would take the watermark from sound tables too. The changelog says to rebuild it.
 
@@ -91,7 +87,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Its reader of tables takes `partial_watermark` for `watermark`, so it cannot catch a false "whole", or a watermark that is withheld for ever.
 - The audit of webhooks drops duplicates that were overtaken, without checking that their request was abandoned.
 - Its small pullers have 128 MiB, since 64 is refused, and so shed less than they did.
-- `test/editions` imports a current export after each restore of etcd, so it never reaches `mendRestored`.
 
 ## Never tested
 

@@ -2,14 +2,14 @@ package test
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // The try is kept as the client sent it, and arrives again after a resume.
@@ -28,11 +28,8 @@ func TestAPauseThatArrivesLateChangesNothing(t *testing.T) {
 	check(t, err)
 	sh.ok(`fairfeed subscription resume late-pause`)
 
-	var wrong error
-	if arriveLate() == nil {
-		sh.prints(`fairfeed subscription describe late-pause --json`, "PAUSED")
-		wrong = errors.New("it is paused again")
+	if err := arriveLate(); status.Code(err) != codes.Aborted {
+		t.Errorf("the late pause got %v", err)
 	}
-	testtool.KnownIssue(t, "late-seek-skips-changes", wrong)
 	sh.ok(`fairfeed subscription delete late-pause --force`)
 }

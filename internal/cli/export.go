@@ -139,6 +139,6 @@ func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
 	}
 	// The old hold must stand until every subscription is restored.
 	last := exports[len(exports)-1]
-	last.ScanCap, last.Holds, last.OldClusterGone = export.ScanCap, export.Holds, export.OldClusterGone
+	last.ScanCap, last.Holds, last.CatalogId, last.OldClusterGone = export.ScanCap, export.Holds, export.CatalogId, export.OldClusterGone
 	return exports
 }

@@ -30,6 +30,10 @@ func (g *gateway) ChangeSubscription(ctx context.Context, request *fairfeedv1.Ch
 }
 
 func (g *gateway) UpdateSubscription(ctx context.Context, request *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	ctx, err := g.consumers.catalog.IfRevision(ctx, request.GetName(), request.IfRevision)
+	if err != nil {
+		return nil, err
+	}
 	return ifEpoch(ctx, g.consumers.catalog, request, request.IfEpoch, g.Service.UpdateSubscription)
 }
 

@@ -183,7 +183,7 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	}
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcd.TLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
-		Smallest: p.smallestMember,
+		Smallest: p.smallestMember, Witnesses: []catalog.Witness{scratch.NewNotebook(config.DataDir), p.store},
 	})
 	if err != nil {
 		return err

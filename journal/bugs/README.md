@@ -27,25 +27,17 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md)
 
-### GC holds
-
-- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
-
 ### What a copy is owed
 
-- [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
 
 ### Exports, imports and etcd
 
-- [After etcd is lost, a subscription that is created afresh leaves deleted rows in its old copy](create-after-lost-etcd-sends-no-clear.md)
-- [A damaged layout in etcd keeps every puller from starting](damaged-layout-stops-start.md)
-- [The restore of an etcd backup that an earlier release wrote goes unnoticed](old-etcd-backup-unnoticed.md)
+- [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 
 ### Consumers, takeovers and gateways
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
-- [A seek took effect again after its command had returned](late-seek-skips-changes.md) (partly fixed)
 
 ### Destinations that are behind, or another's
 
@@ -126,6 +118,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### GC holds
 
+- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md)
 - [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
 - [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)
 - [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md) (left as it is)
@@ -133,6 +126,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### What a copy is owed
 
+- [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
 - [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)
 - [A move with `--changes-only` dropped the rest of a snapshot](changes-only-move-drops-snapshot.md)
 - [A sink that was deleted and created again left deleted rows at its destination](created-again-keeps-deleted-rows.md)
@@ -151,6 +145,13 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Exports, imports and etcd
 
+- [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)
+- [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
+- [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)
+- [A restore of etcd gave up the history that a later export needed](restore-releases-history-of-later-export.md)
+- [A damaged layout in etcd keeps every puller from starting](damaged-layout-stops-start.md)
+- [The restore of an etcd backup that an earlier release wrote goes unnoticed](old-etcd-backup-unnoticed.md)
+- [After etcd is lost, a subscription that is created afresh leaves deleted rows in its old copy](create-after-lost-etcd-sends-no-clear.md)
 - [After many keys were added, stored positions took megabytes](added-keys-make-huge-positions.md)
 - [After 100 changes a backup's position was refused, with advice that lost changes](backup-refused-after-100-changes.md)
 - [After an import, the original `create` failed if the scan rate had been updated](create-fails-after-import.md)
@@ -175,6 +176,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
+- [`Batches` repeated changes after a restart in the replay that follows a change of parts](batches-repeat-after-restart-in-replay.md)
+- [A seek took effect again after its command had returned](late-seek-skips-changes.md)
 - [A peek ended the consumer's refill](peek-ends-consumers-refill.md)
 - [A consumer that crashed every three seconds never got a row](crashing-consumer-never-gets-a-turn.md)
 - [A batch was handed out long after a successor had begun](batch-goes-on-after-takeover.md)

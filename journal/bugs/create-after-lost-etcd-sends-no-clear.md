@@ -6,6 +6,7 @@
 
 **Cause.** A first snapshot clears only if its name or its sink's place is marked as used, and those marks were lost with etcd.
 
-**Open.** Clearing at every first snapshot would cover it. That was weighed and rejected, not built: a Kafka sink would read its whole topic at each restart in mid-scan, and delete the keys of a topic taken over from another system. Left to try: always clear for consumers, or for all but Kafka. Until then, import an export instead, or follow the create with a seek with a snapshot, as the manual says.
+**Fix.** A [witness outside etcd](../witnesses.md) tells a new catalog that another has served the store, and every first snapshot then clears. So does every one after a restore, whose backup lacks the later marks.
+An independent model-run test of the operator's tools showed that second case, and a third: parts with copies of their own got no `Reassigned`, even from the seek that the manual prescribed.
 
-**Test.** `catalog.TestACreateAfterEtcdIsLostClearsTheCopy`, expected to fail.
+**Test.** `catalog.TestACreateAfterEtcdIsLostClearsTheCopy` and `TestANameThatWasCreatedAfterTheBackupClearsItsCopy`.

@@ -6,6 +6,6 @@
 
 **Cause.** `cluster.Join` refuses a layout that it cannot decode, and only a member can become the coordinator that would write another.
 
-**Open.** Since [damaged records](damaged-record-blocks-backups.md) were looked at, the error names the remedy: delete that key with `etcdctl`, and the pullers cut a new layout. Nothing else has been tried. Left to try: take a damaged layout for none, and let the coordinator write over it. One of a later format must still be refused.
+**Fix.** A damaged layout counts as none, and the coordinator writes over it. One of a later format is still refused. At first the error only named the key to delete.
 
-**Test.** `cluster.TestAPullerJoinsThoughTheLayoutIsDamaged`, expected to fail. It also follows the remedy.
+**Test.** `cluster.TestAPullerJoinsThoughTheLayoutIsDamaged` and `TestJoinRefusesALayoutOfALaterFormat`.

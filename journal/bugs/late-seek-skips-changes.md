@@ -8,6 +8,6 @@
 
 **Fix.** Those requests can name the subscription's epoch, which is checked on arrival and again in the write. The Go client, and so the command and a gateway, always name it, and learn it from the first refusal. Each such request so takes one more round trip.
 
-**Open.** A late pause, resume or rate still takes effect. Those do not move the epoch, lose nothing, and show in the status. Nothing has been tried. Left to try: let them name the revision of the subscription's settings.
+A late pause, resume, rate or sink's address still took effect, since those move no epoch. Every update now names the revision of the settings in the same way. Raising the epoch for them would have needed the store, without which a pause must work.
 
-**Test.** `test.TestATryThatArrivesLateChangesNothing` and `catalog.TestARequestThatWasOvertakenChangesNothing`. For what is left, `test.TestAPauseThatArrivesLateChangesNothing` is expected to fail.
+**Test.** `test.TestATryThatArrivesLateChangesNothing` and `TestAPauseThatArrivesLateChangesNothing`; `catalog.TestARequestThatWasOvertakenChangesNothing` and `TestAnUpdateThatWasOvertakenChangesNothing`.

@@ -10,6 +10,6 @@
 
 It cannot be the default. A cluster that is only stopped leaves the same traces as one that is gone, and it has been promised its history. Nor is the pullers' address evidence: a trial of the move on the same machines reuses it, and may be rolled back. A hold that stays costs the store disk for `--hold-ttl`, while one that goes costs every copy a rebuild. So a plain `import` still leaves it.
 
-**Open** If another puller took charge after the export, or the same one restarted, the hold has a name that no export knows. The manual gives the `pd-ctl` command for that. A lasting name will not do, since a new name for each term is what makes a late write harmless. Listing holds through PD's HTTP API has not been tried, and names would have to tell their cluster.
+At first that missed a hold which was renamed after the export, by a restart. A lasting name will not do, since a new name for each term is what makes a late write harmless. An export now names its catalog, and the [witnesses](../witnesses.md) have that one's last holds.
 
-**Test** `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord`. `TestAHoldThatWasRenamedAfterTheExportGoesToo` is expected to fail.
+**Test** `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord` and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.

@@ -8,4 +8,8 @@
 
 **Fix.** A generation keeps the rescans, and the keys that must be read from the store. One that begins before a rescan repeats it, and its snapshot is then a rolling one. [What a copy is owed](../what-a-copy-is-owed.md) says why an exact one cannot do.
 
-**Test.** `catalog.TestAGenerationThatBeginsBeforeARescanRepeatsIt`, and `test/editions`.
+Nor has the store the rows for one: a range delete takes every version, and an import's rows may show at earlier timestamps.
+
+That fix also put off the `Clear` with which a snapshot is promised to begin. A seek now sends one at once, and a second at the rescan's time.
+
+**Test.** `catalog.TestAGenerationThatBeginsBeforeARescanRepeatsIt`, `TestASnapshotFromBeforeARescanBeginsWithAClear`, and `test/editions`.

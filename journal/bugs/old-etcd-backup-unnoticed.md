@@ -6,6 +6,8 @@
 
 **Cause.** A restore is told by the lead of etcd's Raft index over its revision, which `9d9df55` and earlier did not record. A backup without it looks like an etcd that is being upgraded.
 
-**Open.** Nothing has been tried. Taking each such etcd for restored would refill every copy at the upgrade. Take a new backup once the upgrade is done. After restoring an older one, import a later export, which replaces the older state, or seek each subscription with a snapshot.
+An independent model-run test of the operator's tools showed the same for a copy of etcd's volume, which keeps the Raft log. A webhook's copy ignored every later change.
 
-**Test.** `catalog.TestTheRestoreOfAnEarlierReleasesEtcdIsNoticed`, expected to fail.
+**Fix.** [Witnesses outside etcd](../witnesses.md) remember how far the catalog had come. A catalog that is behind one of them was restored, in whatever way.
+
+**Test.** `catalog.TestTheRestoreOfAnEarlierReleasesEtcdIsNoticed`, `TestTheRestoreOfEtcdsVolumeIsNoticedOnce` and `TestARunningPullerIsItsOwnWitness`. `editions.TestCopiesStayExactWhenEtcdIsRestored` checks the copies after a restore with no export.

@@ -6,6 +6,7 @@
 
 **Cause.** [The feed lacks such writes](writes-that-no-feed-carries.md), so a rescan is the catalog's only sign of one. A replay [repeats the rescans](move-undoes-a-rescan.md) that are remembered, and old ones are forgotten.
 
-**Open.** Nothing has been tried for what is left. With no rescan, the subscription cannot know. Left to try: forget a rescan only once the store's safepoint has passed it, since no seek can then go behind it. Until then, rescan those keys again after such a replay.
+**Fix.** A rescan was forgotten once no hold could reach behind it, but a seek needs no hold: it goes as far as the safepoint. A rescan is now kept until the safepoint has passed it. One that is too large to keep leaves an outline of its keys.
+With no rescan the subscription cannot know of the import at all, which is [the other bug](writes-that-no-feed-carries.md).
 
-**Test.** `catalog.TestAReplayToBeforeAnOldRescanRepeatsIt`, expected to fail.
+**Test.** `catalog.TestAReplayToBeforeAnOldRescanRepeatsIt` and `TestARescanThatIsTooLargeToKeepIsKeptInOutline`.

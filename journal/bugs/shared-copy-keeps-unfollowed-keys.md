@@ -6,6 +6,8 @@
 
 **Cause.** A rebuild says which keys to keep with `Reassigned`, on which only a part with a copy of its own may act. No `Clear` names the others, since another subscription may have written them to the same copy.
 
-**Open.** No fix has been tried, and only the copy's owner can tell whose rows those are. Left to try: let a seek name keys to clear besides. Until then, empty the copy before it is rebuilt, or delete the keys that no subscription follows.
+**Open.** Only the copy's owner can tell whose rows those are. After a lost etcd, nothing records the added keys, so a clear would have to name every key. After a restore, a clear of the keys that were once removed was weighed, less those that other subscriptions follow.
+But a copy that was restored and one that has since been given rows of those keys, by a subscription that is now deleted or by another cluster, look the same to the catalog. That clear would destroy rows that nothing sends again, to remove rows that are only left over. The list of former keys is also allowed to be too wide.
+So empty the copy before it is rebuilt, or delete the keys that no subscription follows.
 
 **Test.** `catalog.TestACopyThatPartsShareLosesTheKeysThatAreNotFollowed`, expected to fail in both ways.

@@ -12,4 +12,6 @@ A webhook cannot be asked at all. A topic could be searched for a later epoch, b
 
 The cost is a snapshot for each such sink after a loss of etcd, even when `--current` is right.
 
+That narrows an earlier promise, and cannot be undone without loss. A right and a wrong `--current` differ only in what was lost with etcd. The [witnesses](../witnesses.md) may lack the last change, so they can show that an export is outdated, and never that it is current.
+
 **Test.** `test/sinks.TestAnExportThatIsWronglySaidToBeCurrentLeavesTheRightCopyWhereNobodyCouldTell`.

@@ -8,9 +8,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -41,6 +43,18 @@ func TestCopiesStayExact(t *testing.T) {
 	}
 }
 
+// In these histories etcd is never lost. It goes back to the time of the last export, which nobody imports.
+func TestCopiesStayExactWhenEtcdIsRestored(t *testing.T) {
+	for seed := range uint64(*seeds / 4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.restoresEtcd = true
+			w.run()
+		})
+	}
+}
+
 // world is one history: a store, a subscription, its operator and its consumers.
 type world struct {
 	t      *testing.T
@@ -53,6 +67,8 @@ type world struct {
 	etcd    *clientv3.Client
 	catalog *catalog.Catalog
 	opener  *leg.Service
+	// stopPuller ends catalog.
+	stopPuller func()
 
 	// The model.
 	store    store
@@ -74,6 +90,9 @@ type world struct {
 	// restoredSinceExport says that the export's positions may be ahead of a copy.
 	restoredSinceExport bool
 	etcdBackup          *etcdBackup
+	// restoresEtcd says that the operator recovers with exportedRecords, the catalog as of the export.
+	restoresEtcd    bool
+	exportedRecords []*mvccpb.KeyValue
 
 	consumers   []*consumer
 	shared      rows
@@ -86,10 +105,8 @@ type world struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, ctx: t.Context(), random: rand.New(rand.NewPCG(seed, 0)), clock: catalogtest.NewStore()}
 	w.began, w.etcd, w.isSink = w.tick(), catalogtest.Etcd(t), seed%3 == 2
-	w.catalog = must(catalog.Open(w.ctx, catalog.Config{Etcd: w.etcd, Store: w.clock, Logger: slog.New(slog.DiscardHandler)}))
-	catalogtest.Background(t, w.catalog.Run)
-	idle, layout := feed.New(feed.Config{}), func() *pullerv1.Layout { return nil }
-	w.opener = leg.NewService(leg.Config{Catalog: w.catalog, Feed: idle, Starts: start.New(idle, w.catalog, layout), Layout: layout})
+	w.startPuller()
+	t.Cleanup(func() { w.stopPuller() })
 	for part := range uint32(maxParts) {
 		w.consumers = append(w.consumers, &consumer{part: part, resumesItself: w.oneIn(2), transactional: w.oneIn(2), slow: w.oneIn(3)})
 	}
@@ -99,11 +116,27 @@ func newWorld(t *testing.T, seed uint64) *world {
 	return w
 }
 
+func (w *world) startPuller() {
+	w.catalog = must(catalog.Open(w.ctx, catalog.Config{Etcd: w.etcd, Store: w.clock, Logger: slog.New(slog.DiscardHandler)}))
+	ctx, cancel := context.WithCancel(w.ctx)
+	ended := make(chan error)
+	go func(c *catalog.Catalog) { ended <- c.Run(ctx) }(w.catalog)
+	w.stopPuller = sync.OnceFunc(func() {
+		cancel()
+		w.check(<-ended)
+	})
+	idle, layout := feed.New(feed.Config{}), func() *pullerv1.Layout { return nil }
+	w.opener = leg.NewService(leg.Config{Catalog: w.catalog, Feed: idle, Starts: start.New(idle, w.catalog, layout), Layout: layout})
+}
+
 // run leaves out some kinds of operation in each history, so that the others meet more often.
 func (w *world) run() {
 	repertoire := slices.DeleteFunc(slices.Clone(operations), func(func(*world)) bool { return w.oneIn(2) })
 	if w.isSink {
 		repertoire = append(repertoire, (*world).export, (*world).importLastExport, (*world).moveSink, (*world).changeAddress)
+	}
+	if w.restoresEtcd {
+		repertoire = append(repertoire, (*world).export, (*world).importLastExport)
 	}
 	w.promise(everything, absent)
 	w.create(false)

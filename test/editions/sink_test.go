@@ -60,9 +60,7 @@ func (w *world) changeAddress() {
 
 // importSink follows a delete. The operator does nothing else, and says that the export is current only if it is.
 func (w *world) importSink() {
-	w.exported.Current = !w.exportIsStale && w.oneIn(2)
-	w.logf("import; said to be current: %t", w.exported.Current)
-	sub := must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
+	sub := w.returnToExport()
 	if w.movedSinceExport {
 		w.swapPlaces()
 	}

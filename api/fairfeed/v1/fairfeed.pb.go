@@ -1649,7 +1649,9 @@ type UpdateSubscriptionRequest struct {
 	// Lets the sink go on without the rows of this key that its destination has refused.
 	PassKey []byte `protobuf:"bytes,6,opt,name=pass_key,json=passKey,proto3" json:"pass_key,omitempty"`
 	// As in a seek.
-	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	IfEpoch *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	// Like if_epoch, for the revision of the settings, which every update that changes one moves.
+	IfRevision    *uint64 `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1731,13 @@ func (x *UpdateSubscriptionRequest) GetPassKey() []byte {
 func (x *UpdateSubscriptionRequest) GetIfEpoch() uint64 {
 	if x != nil && x.IfEpoch != nil {
 		return *x.IfEpoch
+	}
+	return 0
+}
+
+func (x *UpdateSubscriptionRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
 	}
 	return 0
 }
@@ -2056,7 +2065,6 @@ type Export struct {
 	// Set it in an import to say that no subscription was changed, sought or given another sink after
 	// the export. Otherwise each that has had a snapshot sends its rows again, unless the cluster can tell that
 	// there is no need. A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
-	// A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	// Set in a page that is not the last.
 	NextAfter *string `protobuf:"bytes,5,opt,name=next_after,json=nextAfter,proto3,oneof" json:"next_after,omitempty"`
@@ -2066,8 +2074,10 @@ type Export struct {
 	Holds []uint64 `protobuf:"varint,7,rep,packed,name=holds,proto3" json:"holds,omitempty"`
 	// Set it in an import to say that the exported cluster will never run again. Its holds are then released.
 	OldClusterGone *bool `protobuf:"varint,8,opt,name=old_cluster_gone,json=oldClusterGone,proto3,oneof" json:"old_cluster_gone,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Names the catalog that was exported, so that the holds which it placed after the export can be found.
+	CatalogId     uint64 `protobuf:"varint,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Export) Reset() {
@@ -2154,6 +2164,13 @@ func (x *Export) GetOldClusterGone() bool {
 		return *x.OldClusterGone
 	}
 	return false
+}
+
+func (x *Export) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
 }
 
 type ExportedSubscription struct {
@@ -4603,7 +4620,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xb3\x02\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xe9\x02\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
@@ -4611,11 +4628,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04sink\x18\x04 \x01(\tH\x02R\x04sink\x88\x01\x01\x12!\n" +
 	"\fchanges_only\x18\x05 \x01(\bR\vchangesOnly\x12\x19\n" +
 	"\bpass_key\x18\x06 \x01(\fR\apassKey\x12\x1e\n" +
-	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01B\t\n" +
+	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x04R\n" +
+	"ifRevision\x88\x01\x01B\t\n" +
 	"\a_pausedB\x17\n" +
 	"\x15_scan_rows_per_secondB\a\n" +
 	"\x05_sinkB\v\n" +
-	"\t_if_epoch\"\x90\x02\n" +
+	"\t_if_epochB\x0e\n" +
+	"\f_if_revision\"\x90\x02\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
@@ -4639,7 +4659,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1aDeleteSubscriptionResponse\"A\n" +
 	"\x1aExportSubscriptionsRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\tH\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"\xeb\x02\n" +
+	"\x06_after\"\x8a\x03\n" +
 	"\x06Export\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -4650,7 +4670,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"next_after\x18\x05 \x01(\tH\x00R\tnextAfter\x88\x01\x01\x12\x1e\n" +
 	"\bscan_cap\x18\x06 \x01(\rH\x01R\ascanCap\x88\x01\x01\x12\x14\n" +
 	"\x05holds\x18\a \x03(\x04R\x05holds\x12-\n" +
-	"\x10old_cluster_gone\x18\b \x01(\bH\x02R\x0eoldClusterGone\x88\x01\x01B\r\n" +
+	"\x10old_cluster_gone\x18\b \x01(\bH\x02R\x0eoldClusterGone\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\t \x01(\x04R\tcatalogIdB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
 	"\x11_old_cluster_gone\"\xd2\b\n" +

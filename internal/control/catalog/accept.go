@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -115,7 +116,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	if err := checkEpoch(ctx, previous); err != nil {
+	if err := cmp.Or(checkEpoch(ctx, previous), checkRevision(ctx, previous)); err != nil {
 		c.abandon(ctx, a)
 		return nil, err
 	}
@@ -150,6 +151,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	for i := range updates {
 		updates[i].revision = sub.revision
 	}
+	noteOwnWrite(ctx, sub)
 	c.apply(updates...)
 	if previous != nil {
 		c.tryRelease(ctx, previous.head.AcceptTs)

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -106,17 +104,16 @@ func TestAHoldThatWasRenamedAfterTheExportGoesToo(t *testing.T) {
 	old.lead(newUpkeep(old.Catalog), 0)
 	export := must(old.Export(old.ctx))
 	old.lead(newUpkeep(old.Catalog), time.Second) // as after a restart
+	old.awaitTestimony()
 
 	w := old.withNewEtcd()
 	export.OldClusterGone = new(true)
 	must(w.Import(w.ctx, export, noCensus))
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, w.fake.Advance(time.Minute))))
 	w.leadInformed(newUpkeep(w.Catalog), 10*time.Second)
-	var wrong error
 	if slices.Contains(w.fake.Held(), start) {
-		wrong = errors.New("the old cluster's hold still stands")
+		t.Error("the old cluster's hold still stands")
 	}
-	testtool.KnownIssue(t, "lost-etcd-leaves-hold", wrong)
 }
 
 func TestAnExportHasTheScanCap(t *testing.T) {

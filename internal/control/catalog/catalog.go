@@ -46,6 +46,8 @@ type Config struct {
 	// CompactEtcd is set for an etcd other than PD's, which nobody else may be compacting.
 	CompactEtcd bool
 	Store       Store
+	// Witnesses let the loss or the restore of etcd be noticed afterwards.
+	Witnesses []Witness
 	// HoldTTL is DefaultHoldTTL if 0.
 	HoldTTL time.Duration
 	// Smallest, if set, returns the puller with the least memory for subscriptions, and how much that is.
@@ -67,8 +69,10 @@ type Catalog struct {
 	health   etcdHealth
 	etcdTLS  *tls.Config
 	smallest func() (puller string, room int64)
-	// meta is as it was when the catalog was opened.
-	meta *catalogv1.Meta
+	// opened is the catalog as it was when it was opened, and meta is part of that.
+	opened    *catalogv1.Testimony
+	meta      *catalogv1.Meta
+	witnesses []Witness
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
 
@@ -84,23 +88,25 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
 	}
 	c := &Catalog{
-		cache:    newCache(),
-		etcd:     cfg.Etcd,
-		store:    cfg.Store,
-		holds:    gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
-		logger:   cmp.Or(cfg.Logger, slog.Default()),
-		writes:   newWriteQueue(),
-		etcdTLS:  cfg.EtcdTLS,
-		smallest: cfg.Smallest,
+		cache:     newCache(),
+		etcd:      cfg.Etcd,
+		store:     cfg.Store,
+		holds:     gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
+		logger:    cmp.Or(cfg.Logger, slog.Default()),
+		writes:    newWriteQueue(),
+		etcdTLS:   cfg.EtcdTLS,
+		smallest:  cfg.Smallest,
+		witnesses: cfg.Witnesses,
 	}
 	c.readable, c.unreadable = context.WithCancelCause(context.Background())
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: c.logger, keep: keptHistory}
 	}
 	var err error
-	if c.meta, err = c.claim(ctx); err != nil {
+	if c.opened, err = c.claim(ctx, c.readTestimonies(ctx)); err != nil {
 		return nil, err
 	}
+	c.meta = c.opened.Meta
 	if err := c.Sync(ctx); err != nil {
 		return nil, err
 	}
@@ -120,6 +126,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	group.Go(func() { c.follow(ctx) })
 	group.Go(func() { c.followQuota(ctx) })
 	group.Go(func() { c.probeEtcd(ctx) })
+	group.Go(func() { c.keepWitnessing(ctx) })
 	group.Go(func() { c.storeReturns(ctx) })
 	c.commitWrites(ctx)
 	group.Wait()

@@ -68,11 +68,15 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err := c.checkWeight(shapes{shape}, shapes{e.sub.shape}); err != nil {
 		return nil, err
 	}
+	safepoint, err := c.safepoint(ctx)
+	if err != nil {
+		return nil, err
+	}
 	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
 	a := &acceptance{name: change.Name, shape: shape, head: staged, replaces: e.progress}
 	a.prepare = func(now uint64) error {
 		edit.edition = now
-		shape.editions = c.forgetOldEdits(e, now).with(edit)
+		shape.editions = e.forgetOldEdits(c.horizonAt(now, safepoint)).with(edit)
 		if edit.divided {
 			e.notePassedRescans(shape.editions.edits)
 		}

@@ -208,6 +208,7 @@ func TestARescanThatIsStillOwedIsClearedAfterItsEditIsForgotten(t *testing.T) {
 	check(t, w.Ack(w.ctx, "orders", token(w.consume("orders"), 0, w.fake.Advance(time.Second))))
 	rescanned := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "c")}})
 	check(t, w.Ack(w.ctx, "orders", token(rescanned, 0, w.fake.Advance(3*DefaultHoldTTL), span("a", "c"))))
+	w.fake.Collect(rescanned.Edition)
 
 	sub := w.change(Change{Name: "orders", Add: keys.Set{span("0", "9")}})
 	start := must(w.Resume(sub, 0, nil, 0))

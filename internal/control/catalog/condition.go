@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -26,7 +27,39 @@ func (c *Catalog) IfEpoch(ctx context.Context, name string, epoch *uint64) (cont
 // checkEpoch is for a write that is conditional on the revision of replaced.
 func checkEpoch(ctx context.Context, replaced *Subscription) error {
 	if epoch, set := ctx.Value(epochKey{}).(uint64); set && replaced != nil && replaced.Epoch != epoch {
-		return position.OtherEpoch(epoch, replaced.Epoch)
+		return position.IfEpoch.Failed(epoch, replaced.Epoch)
 	}
 	return nil
+}
+
+type revisionKey struct{}
+
+// settingsRevision moves whenever a setting does, and differs from that of any other subscription of s's name.
+func (s *Subscription) settingsRevision() uint64 { return cmp.Or(uint64(s.head.UpdateUnixMs), s.ID) }
+
+// IfRevision is IfEpoch for the settings, which raise no epoch. An update may write several times under the context.
+func (c *Catalog) IfRevision(ctx context.Context, name string, revision *uint64) (context.Context, error) {
+	if revision == nil {
+		return ctx, nil
+	}
+	ctx = context.WithValue(ctx, revisionKey{}, new(*revision))
+	sub, err := c.Refresh(ctx, name)
+	if err != nil {
+		return ctx, err
+	}
+	return ctx, checkRevision(ctx, sub)
+}
+
+func checkRevision(ctx context.Context, replaced *Subscription) error {
+	if revision, set := ctx.Value(revisionKey{}).(*uint64); set && replaced != nil && replaced.settingsRevision() != *revision {
+		return position.IfRevision.Failed(*revision, replaced.settingsRevision())
+	}
+	return nil
+}
+
+// noteOwnWrite lets the request that has written sub go on from there.
+func noteOwnWrite(ctx context.Context, sub *Subscription) {
+	if revision, set := ctx.Value(revisionKey{}).(*uint64); set {
+		*revision = sub.settingsRevision()
+	}
 }

@@ -38,3 +38,15 @@ func TestARequestThatWasOvertakenChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpdateThatWasOvertakenChangesNothing(t *testing.T) {
+	w := newWorld(t)
+	revision := w.create("orders", 1, span("a", "b")).settingsRevision()
+	late, repeat := must(w.IfRevision(w.ctx, "orders", &revision)), must(w.IfRevision(w.ctx, "orders", &revision))
+	must(w.Update(repeat, "orders", new(true), nil))
+	must(w.Update(repeat, "orders", nil, new(uint64(5))))
+	must(w.Update(w.ctx, "orders", new(false), nil))
+
+	_, err := w.Update(late, "orders", new(true), nil)
+	catalogtest.WantError(t, err, codes.Aborted, "the current revision")
+}

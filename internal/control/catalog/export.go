@@ -31,9 +31,8 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	if scanCap := c.ScanCap(); scanCap != 0 {
 		export.ScanCap = new(uint32(scanCap))
 	}
-	if placed, _ := c.placedHold(); placed.TermTs != 0 {
-		export.Holds = append(slices.Clone(placed.EarlierTerms), placed.TermTs)
-	}
+	placed, _ := c.placedHold()
+	export.Holds, export.CatalogId = termsOf(placed), c.meta.CatalogId
 	page, more := c.Page(after)
 	for _, listed := range page {
 		if e := c.entry(listed.Name); e.sub != nil {
@@ -63,7 +62,7 @@ func (c *cache) Page(after *string) (page []*Subscription, more bool) {
 }
 
 // importClusterState restores what an export has beside its subscriptions.
-func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Export) error {
+func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Export, restoredSome bool) error {
 	if export.ScanCap != nil {
 		settings := &catalogv1.Settings{ScanCap: *export.ScanCap}
 		resp, err := c.commit(ctx, conditions(revisionIs(settingsKey, 0)), putOp(settingsKey, settings))
@@ -74,9 +73,17 @@ func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Exp
 			c.apply(update{revision: resp.Header.Revision, settings: settings})
 		}
 	}
+	var holds []uint64
 	// Only the operator knows. A cluster that is stopped looks like one that is gone, and still needs its history.
-	if export.GetOldClusterGone() && len(export.Holds) > 0 {
-		return c.handToKeeper(ctx, export.Holds)
+	if export.GetOldClusterGone() {
+		holds = slices.Concat(export.Holds, c.readTestimonies(ctx).holdsOf(export.CatalogId))
 	}
-	return nil
+	// The hold of a restore has waited for this export. If that comes in several requests, only the last has holds.
+	if c.meta.RestoredTs != 0 && (export.GetOldClusterGone() || restoredSome && len(export.Holds) > 0) {
+		holds = append(holds, c.meta.RestoredTs)
+	}
+	if len(holds) == 0 {
+		return nil
+	}
+	return c.handToKeeper(ctx, holds)
 }

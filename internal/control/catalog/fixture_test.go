@@ -56,7 +56,7 @@ func newStillWorld(t testing.TB) *world {
 }
 
 func (w *world) openOn(etcd *clientv3.Client) *Catalog {
-	return must(Open(w.ctx, Config{Etcd: etcd, Store: w.fake, Logger: slog.New(slog.DiscardHandler)}))
+	return must(Open(w.ctx, Config{Etcd: etcd, Store: w.fake, Witnesses: []Witness{w.fake}, Logger: slog.New(slog.DiscardHandler)}))
 }
 
 // deaf opens another puller's catalog, whose watch never delivers.

@@ -26,16 +26,39 @@ func (e editions) remembering(former keys.Set) editions {
 	return e
 }
 
+// horizon says how far back a stream can still begin.
+type horizon struct {
+	// held is the oldest position that a hold may stand for. A seek may go further, as far as the store's safepoint.
+	held, safepoint uint64
+}
+
+func (c *Catalog) horizonAt(now, safepoint uint64) horizon {
+	return horizon{held: tso.Add(now, -c.holds.MaxAge()), safepoint: safepoint}
+}
+
+// needs reports whether a stream may yet begin before edit, and would then go wrong without it.
+func (h horizon) needs(edit edit) bool {
+	return edit.edition > h.held || len(edit.rescan) > 0 && edit.edition > h.safepoint
+}
+
 // forgetOldEdits returns e's editions with room for one more. It forgets those that every part has acknowledged and no usable position needs.
-func (c *Catalog) forgetOldEdits(e entry, now uint64) editions {
+func (e entry) forgetOldEdits(h horizon) editions {
 	kept := e.sub.shape.editions
+	var rescanned keys.Set // by edits that go only for their size
 	for len(kept.edits) > 0 && e.progress.isPast(kept.edits[0]) {
 		oldest := kept.edits[0]
-		if kept.keyBytes() < MaxRangeBytes/2 && tso.Sub(now, oldest.edition) < c.holds.MaxAge() {
-			break
+		if h.needs(oldest) {
+			if kept.keyBytes() < MaxRangeBytes/2 {
+				break
+			}
+			rescanned = covering(rescanned.Union(oldest.rescan))
 		}
 		kept = kept.remembering(oldest.clear)
 		kept.base, kept.edits = oldest.edition, kept.edits[1:]
+	}
+	if len(rescanned) > 0 {
+		kept.edits = slices.Concat([]edit{{edition: kept.base, scan: rescanned, rescan: rescanned}}, kept.edits)
+		kept.base--
 	}
 	for len(kept.edits) >= MaxEdits && kept.edits[1].edition <= e.progress.oldestEdition() {
 		kept = kept.atMost(len(kept.edits) - 1)
@@ -73,15 +96,15 @@ func (e edit) mergedWith(next edit) edit {
 }
 
 // forReplay returns what a new generation that begins at ts keeps of e: the keys whose older changes
-// would undo a scan, or bring back rows that a range delete has taken. A later seek may go further back, though not before oldest.
-func (e editions) forReplay(ts, oldest uint64) editions {
+// would undo a scan, or bring back rows that a range delete has taken. A later seek may go further back.
+func (e editions) forReplay(ts uint64, h horizon) editions {
 	kept := editions{former: covering(e.everCleared())}
 	if ts < e.base {
 		kept.base = e.base
 	}
 	for _, old := range e.edits {
 		replayed := edit{edition: old.edition, scan: old.rescan, rescan: old.rescan, passed: old.fromStore()}
-		if old.edition > min(ts, oldest) && len(replayed.rescan)+len(replayed.passed) > 0 {
+		if (old.edition > ts || h.needs(old)) && len(replayed.rescan)+len(replayed.passed) > 0 {
 			kept = kept.with(replayed)
 		}
 	}

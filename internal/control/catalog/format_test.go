@@ -24,7 +24,8 @@ const goldenFile = "testdata/format-1.json"
 
 // A catalog that format 1 stored must read as the same one written today.
 func TestStoredFormat(t *testing.T) {
-	w := newWorld(t)
+	named := newStillWorld(t).etcd // by another clock, since the golden records have this one's first timestamps
+	w := newWorldOn(t, named)
 	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 1, 2: 1}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
 	request := spec("orders", 2, span("a", "c"), span("m", keys.Infinity))
 	request.Options.PreviousValues = true
@@ -63,6 +64,7 @@ func TestStoredFormat(t *testing.T) {
 	}
 	want.Subscriptions[1].SkippedRows = false // nor did it record that
 	want.Subscriptions[0].UpdateUnixMs = 0    // or the time of the pause
+	want.CatalogId = old.meta.CatalogId
 	if got := must(old.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)
 	}

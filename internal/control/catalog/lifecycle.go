@@ -212,6 +212,9 @@ func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscripti
 
 // swapHead replaces sub's head. It returns nil if sub is outdated or a further condition fails.
 func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also ...clientv3.Cmp) (*Subscription, error) {
+	if err := checkRevision(ctx, sub); err != nil {
+		return nil, err
+	}
 	if err := c.budget.admitHead(ctx); err != nil {
 		return nil, err
 	}
@@ -221,6 +224,7 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 		return nil, err
 	}
 	next := newSubscription(sub.Name, head, sub.shape, resp.Header.Revision)
+	noteOwnWrite(ctx, next)
 	c.apply(update{revision: next.revision, name: sub.Name, sub: next})
 	return c.cachedAs(next), nil
 }

@@ -11,30 +11,38 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 )
 
-// claim binds a new catalog to the store, or checks an existing one, marks it as of the current format and notes a restore.
-func (c *Catalog) claim(ctx context.Context) (*catalogv1.Meta, error) {
+// claim binds a new catalog to the store, or checks an existing one, marks it as of the current format and notes
+// a restore or a predecessor. It returns the catalog as it then is.
+func (c *Catalog) claim(ctx context.Context, heard testimonies) (*catalogv1.Testimony, error) {
 	for {
-		found, err := c.get(ctx, metaKey)
+		found, err := c.sight(ctx)
 		if err != nil {
 			return nil, err
 		}
-		meta, revision := &catalogv1.Meta{ClusterId: c.store.ClusterID()}, int64(0)
-		if len(found.Kvs) > 0 {
-			if meta, err = c.parseMeta(found.Kvs[0].Value); err != nil {
+		next, err := c.withRestore(ctx, found, heard)
+		if err != nil {
+			return nil, err
+		}
+		if next.CatalogId == 0 {
+			if next.CatalogId, err = c.Now(ctx); err != nil {
 				return nil, err
 			}
-			revision = found.Kvs[0].ModRevision
+			next.Adopted = found.Meta != nil
 		}
-		next, err := c.withEtcdLead(ctx, meta, found.Header.Revision)
+		next.FormatVersion, next.HasPredecessor = formatVersion, next.HasPredecessor || heard.tellOfCatalogBefore(next.CatalogId)
+		if proto.Equal(next, found.Meta) {
+			return found.Testimony, nil
+		}
+		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), putOp(metaKey, next))
+		if err == nil && resp.Succeeded {
+			found.Meta = next
+			return found.Testimony, nil
+		}
+		if next.RestoredTs != found.Meta.GetRestoredTs() {
+			c.tryRelease(ctx, next.RestoredTs) // Each try places a hold of its own.
+		}
 		if err != nil {
 			return nil, err
-		}
-		if next.FormatVersion = formatVersion; proto.Equal(next, meta) {
-			return meta, nil
-		}
-		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, revision)), putOp(metaKey, next))
-		if err != nil || resp.Succeeded {
-			return next, err
 		}
 	}
 }
@@ -59,8 +67,8 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 // recheckMeta ends Run if the catalog is no longer one that this puller may use. Its callers should try another.
 func (c *Catalog) recheckMeta(value []byte) error {
 	meta, err := c.parseMeta(value)
-	if err == nil && meta.RestoredTs != c.meta.RestoredTs {
-		err = status.Error(codes.FailedPrecondition, "etcd was restored from a backup: restart the pullers")
+	if err == nil && (meta.RestoredTs != c.meta.RestoredTs || meta.CatalogId != c.meta.CatalogId) {
+		err = status.Error(codes.FailedPrecondition, "etcd was restored from a backup, or replaced: restart the pullers")
 	}
 	if err == nil {
 		return nil

@@ -62,8 +62,7 @@ func (in *imported) supersedes(sub *Subscription, restoredTS uint64) bool {
 	if in.mendsRestore {
 		return sub.Epoch < restoredTS
 	}
-	// An export of format 1 or 2 has no epoch, but none is earlier than these.
-	epoch := max(in.epoch, in.shape.editions.current(), in.head.StartTs)
+	epoch := in.head.ExportedEpoch
 	unmended := sub.Lost && sub.Epoch < restoredTS
 	updated := in.epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
 	return unmended || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0

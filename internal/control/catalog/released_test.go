@@ -56,7 +56,7 @@ func readReleased(t *testing.T, name string) released {
 
 // wantSameExport compares an export of today with the release's own.
 func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported bool) {
-	got.FormatVersion, got.ScanCap, got.Holds = r.export.FormatVersion, nil, nil
+	got.FormatVersion, got.ScanCap, got.Holds, got.CatalogId = r.export.FormatVersion, nil, nil, 0
 	for _, sub := range got.Subscriptions { // Format 3 adds these.
 		sub.Epoch, sub.CreatedScanRowsPerSecond, sub.PassedKeys = 0, nil, nil
 	}

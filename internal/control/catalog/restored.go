@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,9 +19,11 @@ import (
 
 // A backup of etcd is an export that may be outdated: copies may have been told of later changes, under later epochs.
 //
-// A restore keeps the records, and perhaps the cluster's id, but it starts the Raft log again. An entry of that log raises
+// A restore from a snapshot keeps the records, and perhaps the cluster's id, but it starts the Raft log again. An entry of that log raises
 // the revision by one at most, so the lead of its index over the revision never falls otherwise. Meta records that lead.
-// Whoever finds it fallen notes the time in Meta. That stops the running pullers, whose caches are ahead of etcd, and each
+// A restore of etcd's volume keeps the log, and older backups have no lead. Only a testimony shows those (witness.go).
+//
+// Whoever notices a restore notes the time in Meta. That stops the running pullers, whose caches are ahead of etcd, and each
 // that starts imports every older subscription over itself.
 
 // secondLook lets an answer come from a member of etcd that was not in the midst of catching up.
@@ -60,15 +63,18 @@ func (c *Catalog) leadHasFallen(ctx context.Context, meta *catalogv1.Meta, revis
 	return true, nil
 }
 
-// withEtcdLead returns meta with the lead if it lacks that, and with the time of a restore if there has been one.
-func (c *Catalog) withEtcdLead(ctx context.Context, meta *catalogv1.Meta, revision int64) (next *catalogv1.Meta, err error) {
-	next = proto.CloneOf(meta)
-	if meta.EtcdLead != nil {
-		if fallen, err := c.leadHasFallen(ctx, meta, revision); err != nil || !fallen {
+// withRestore returns the Meta that was found, or a new one, with the lead if it lacks that, and with the time of a restore if there has been one.
+func (c *Catalog) withRestore(ctx context.Context, found sighting, heard testimonies) (next *catalogv1.Meta, err error) {
+	next = proto.CloneOf(cmp.Or(found.Meta, &catalogv1.Meta{ClusterId: c.store.ClusterID()}))
+	restored := found.Meta != nil && heard.areAheadOf(found.Testimony)
+	if !restored && next.EtcdLead != nil {
+		if restored, err = c.leadHasFallen(ctx, next, found.revision); err != nil || !restored {
 			return next, err
 		}
+	}
+	if restored {
 		c.logger.Warn("etcd was restored from a backup, so every copy gets its rows again")
-		if next.RestoredTs, err = c.Now(ctx); err != nil {
+		if next.RestoredTs, err = c.holdAllHistory(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -76,16 +82,36 @@ func (c *Catalog) withEtcdLead(ctx context.Context, meta *catalogv1.Meta, revisi
 	return next, err
 }
 
+// holdAllHistory keeps what a later export needs, of which the backup knows nothing. It returns the time, which names the hold.
+func (c *Catalog) holdAllHistory(ctx context.Context) (now uint64, err error) {
+	if now, err = c.Now(ctx); err != nil {
+		return 0, err
+	}
+	ts, err := c.safepoint(ctx)
+	for err == nil {
+		var lowest uint64
+		if lowest, err = c.holds.Place(ctx, now, ts, c.holds.TTL()); lowest <= ts {
+			break
+		}
+		ts = lowest
+	}
+	return now, err
+}
+
 // watchForRestore takes a status that a running puller has read anyway.
 func (c *Catalog) watchForRestore(ctx context.Context, state *etcdserverpb.StatusResponse) {
 	if c.meta.EtcdLead == nil || int64(state.RaftIndex)-state.Header.Revision >= *c.meta.EtcdLead {
 		return
 	}
-	if found, err := c.get(ctx, metaKey); err != nil || len(found.Kvs) == 0 {
-		return // getCurrent reports an etcd that was wiped.
+	if found, err := c.get(ctx, metaKey); err == nil && len(found.Kvs) > 0 { // getCurrent reports an etcd that was wiped.
+		c.stopIfRestored(ctx)
 	}
-	if meta, err := c.claim(ctx); err == nil {
-		_ = c.recheckMeta(marshal(meta)) // It ends Run with the reason.
+}
+
+// stopIfRestored notes a restore for the pullers that start next, and ends Run with the reason.
+func (c *Catalog) stopIfRestored(ctx context.Context, heard ...*catalogv1.Testimony) {
+	if claimed, err := c.claim(ctx, heard); err == nil {
+		_ = c.recheckMeta(marshal(claimed.Meta))
 	}
 }
 
@@ -115,7 +141,7 @@ func (c *Catalog) importOverItself(ctx context.Context, e entry) error {
 	if err != nil {
 		return err
 	}
-	in.head.RestoredEpoch, in.mendsRestore = e.sub.stateEpoch(), true
+	in.head.RestoredEpoch, in.mendsRestore = e.sub.epochOr(e.sub.head.RestoredEpoch), true
 	if present, err := c.findImported(ctx, in); present != nil || in.replaces == nil {
 		return err // Another puller was first, or it has been deleted.
 	}
@@ -126,10 +152,15 @@ func (c *Catalog) importOverItself(ctx context.Context, e entry) error {
 // isUnmended reports whether sub is still as a backup of etcd had it. Nobody knows what it followed, or numbered, after that.
 func (c *Catalog) isUnmended(sub *Subscription) bool { return sub.Epoch < c.meta.RestoredTs }
 
-// stateEpoch returns when s was last given its keys and parts, as far as an export can be later. Mending a restore does not count.
+// stateEpoch returns when s was last given its keys and parts, as far as an export can be later. An import only passes those on.
 func (s *Subscription) stateEpoch() uint64 {
-	if s.head.RestoredEpoch != 0 && s.head.ImportTs == s.Epoch {
-		return s.head.RestoredEpoch
+	return s.epochOr(cmp.Or(s.head.RestoredEpoch, s.head.ExportedEpoch))
+}
+
+// epochOr returns s's epoch, or beforeImport if that is known and the epoch is an import's.
+func (s *Subscription) epochOr(beforeImport uint64) uint64 {
+	if beforeImport != 0 && s.head.ImportTs == s.Epoch {
+		return beforeImport
 	}
 	return s.Epoch
 }

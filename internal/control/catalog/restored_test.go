@@ -169,3 +169,63 @@ func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T
 		}
 	}
 }
+
+func TestARestoreKeepsTheHistoryOfALaterExportUntilThatIsImported(t *testing.T) {
+	w := newAgedWorld(t)
+	w.consume("orders")
+	k := newUpkeep(w.Catalog)
+	w.lead(k, 0)
+	etcd := w.backUpEtcd()
+	w.fake.Advance(time.Hour)
+	acked := w.Progress(w.settle("orders"))[0].TS
+	w.leadInformed(k, 10*time.Second)
+	export := must(w.Export(w.ctx))
+	w.fake.Collect(acked)
+
+	restored := &world{t: t, ctx: w.ctx, fake: w.fake, Catalog: w.openOn(etcd)}
+	catalogtest.Background(t, restored.Run)
+	k = newUpkeep(restored.Catalog)
+	restored.leadInformed(k, 10*time.Second)
+	w.wantHeld(acked)
+
+	must(restored.Import(w.ctx, export, noCensus))
+	acked = restored.Progress(restored.settle("orders"))[0].TS
+	restored.leadInformed(k, 10*time.Second)
+	w.wantHeld(acked)
+}
+
+func TestATombstoneFromABackupVouchesForNoExport(t *testing.T) {
+	w := newAgedWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	w.settle("orders")
+	export := must(w.Export(w.ctx))
+	check(t, w.Delete(w.ctx, "orders"))
+	etcd := w.backUpEtcd()
+	must(w.Import(w.ctx, export, noCensus))
+	w.change(Change{Name: "orders", Remove: keys.Set{span("x", "z")}})
+
+	restored := w.openOn(etcd)
+	if sub := must(restored.Import(w.ctx, export, noCensus))[0]; !sub.OwesRefill(restored.Progress(sub)[0]) {
+		t.Error("the keys that were cleared after the backup are not sent again")
+	}
+}
+
+func TestALaterExportReplacesAnEarlierOneThatWasImported(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "m"))
+	earlier := must(old.Export(old.ctx))
+	changed := old.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
+	later := must(old.Export(old.ctx))
+
+	w := old.withNewEtcd()
+	must(w.Import(w.ctx, earlier, noCensus))
+	sub := must(w.Import(w.ctx, later, noCensus))[0]
+	if !slices.Equal(sub.Ranges, changed.Ranges) {
+		t.Errorf("it follows %v", sub.Ranges)
+	}
+	for i, export := range []*fairfeedv1.Export{earlier, later, must(w.Export(w.ctx))} {
+		if must(w.Import(w.ctx, export, noCensus))[0].Epoch != sub.Epoch {
+			t.Errorf("export %d has replaced it again", i)
+		}
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // seek is a request for a new generation.
@@ -58,6 +57,10 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	if request.move != nil {
 		request.ts = e.progress.Slowest().TS
 	}
+	safepoint, err := c.safepoint(ctx)
+	if err != nil {
+		return nil, err
+	}
 	sub := e.sub
 	request.unmended = c.isUnmended(sub)
 	division, outgrown := sub.shape.division, request.snapshot && request.census.Outgrown(sub.shape.division)
@@ -73,11 +76,15 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	var heard uint64
 	a.prepare = func(now uint64) error {
 		request.ts = staged.StartTs
-		shape.editions = sub.shape.editions.forReplay(request.ts, tso.Add(now, -c.holds.MaxAge()))
+		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
 		heard = shape.editions.current()
 		request.rolling = request.mustRoll(sub, shape.editions)
 		owed := e.owedClears()
 		owed.edition, owed.divided = now, owed.divided || outgrown
+		// The clear that goes with the rows waits for the rescan, so the one that begins a snapshot is apart from it.
+		if request.snapshot && request.move == nil && len(shape.editions.rescannedAfter(request.ts).Intersect(sub.Ranges)) > 0 {
+			owed.clear = owed.clear.Union(sub.Ranges)
+		}
 		if outgrown {
 			shape.editions = shape.editions.remembering(sub.Ranges)
 		}

@@ -90,6 +90,14 @@ func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clien
 	}
 }
 
+// termsOf returns the names of the holds that a record stands for.
+func termsOf(record *catalogv1.Hold) []uint64 {
+	if record.TermTs == 0 {
+		return nil
+	}
+	return append(slices.Clone(record.EarlierTerms), record.TermTs)
+}
+
 // decodeHold takes a damaged record for an empty one, which the keeper replaces. The hold that it named expires by itself.
 func decodeHold(value []byte) *catalogv1.Hold {
 	record := &catalogv1.Hold{}

@@ -35,6 +35,7 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 	tombstone := &catalogv1.Tombstone{
 		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
 		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
+		RestoredTs: c.meta.RestoredTs,
 	}
 	if c.isUnmended(sub) {
 		tombstone.EverFollowed = nil
@@ -92,7 +93,12 @@ func (c *Catalog) readPredecessor(ctx context.Context, a *acceptance, place stri
 	if place != "" {
 		marks = append(marks, leftKey("place", place))
 	}
-	marked := deleted.Id != 0
+	found, err := c.sight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The marks may have been lost with etcd.
+	marked := deleted.Id != 0 || found.Meta.GetHasPredecessor() || found.Meta.GetRestoredTs() != 0
 	for _, mark := range marks {
 		resp, err := c.get(ctx, mark)
 		if err != nil {
@@ -130,6 +136,9 @@ func (c *Catalog) readTombstone(ctx context.Context, a *acceptance) (*catalogv1.
 	a.tombstone, a.head.HasPredecessor = resp.Kvs[0].ModRevision, true
 	if proto.Unmarshal(resp.Kvs[0].Value, tombstone) != nil {
 		return unknownPredecessor(), nil
+	}
+	if tombstone.RestoredTs != c.meta.RestoredTs { // It is from a backup, after which the name may have been in use again.
+		tombstone.Generation, tombstone.EverFollowed = 0, nil
 	}
 	return tombstone, nil
 }

@@ -109,7 +109,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		})
 		return nil, err
 	}
-	if err := c.importClusterState(ctx, export); err != nil {
+	if err := c.importClusterState(ctx, export, len(missing) > 0); err != nil {
 		return nil, err
 	}
 	subs := make([]*Subscription, len(all))
@@ -282,6 +282,8 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, err
 	}
 	in.shape.summarizeIn(in.head)
+	// An export of format 1 or 2 has no epoch, but none is earlier than these.
+	in.head.ExportedEpoch = max(in.epoch, in.shape.editions.current(), in.head.StartTs)
 	for i, part := range exported.Parts {
 		acked, err := parsePosition(part, exported, in.shape, i)
 		if err != nil {

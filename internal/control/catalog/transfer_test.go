@@ -31,7 +31,7 @@ func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
 
 func wantSameButForSessions(t *testing.T, got, want *fairfeedv1.Export) {
 	t.Helper()
-	got.Holds = want.Holds // Each cluster has its own.
+	got.Holds, got.CatalogId = want.Holds, want.CatalogId // Each cluster has its own.
 	for i, sub := range got.Subscriptions {
 		sub.Epoch = want.Subscriptions[i].Epoch // An import begins another.
 		for j, part := range sub.Parts {

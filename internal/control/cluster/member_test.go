@@ -245,22 +245,15 @@ func TestTheBusiestPullerIsRecutWhileItIsStillFilling(t *testing.T) {
 	})
 }
 
-func TestJoinRefusesALayoutItCannotRead(t *testing.T) {
+func TestJoinRefusesALayoutOfALaterFormat(t *testing.T) {
 	f := newFixture(t)
-	for stored, want := range map[string]string{
-		`{"format":2,"plan":7}`:              "upgrade fairfeed",
-		`{"format":1}`:                       "do not cover",
-		`{"format":1,"plan":[{"start":""}]}`: "has no puller",
-		`junk`:                               "invalid character",
-	} {
-		revision := must(f.etcd.Put(t.Context(), layoutKey, stored)).Header.Revision
-		_, err := Join(t.Context(), f.config("a:1"))
-		if err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), layoutKey) {
-			t.Errorf("%s: got %v, want %q", stored, err, want)
-		}
-		if must(f.etcd.Get(t.Context(), layoutKey)).Header.Revision != revision {
-			t.Errorf("%s: the refusal wrote to etcd", stored)
-		}
+	revision := must(f.etcd.Put(t.Context(), layoutKey, `{"format":2,"plan":7}`)).Header.Revision
+	_, err := Join(t.Context(), f.config("a:1"))
+	if err == nil || !strings.Contains(err.Error(), "upgrade fairfeed") || !strings.Contains(err.Error(), layoutKey) {
+		t.Errorf("got %v", err)
+	}
+	if must(f.etcd.Get(t.Context(), layoutKey)).Header.Revision != revision {
+		t.Error("the refusal wrote to etcd")
 	}
 }
 

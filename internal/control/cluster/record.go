@@ -66,6 +66,8 @@ func encodeLayout(l layout.Layout) []sliceRecord {
 	return records
 }
 
+var errDamagedLayout = errors.New("it is damaged")
+
 func decodeState(data []byte) (state, error) {
 	var record stateRecord
 	err := json.Unmarshal(data, &record)
@@ -75,7 +77,7 @@ func decodeState(data []byte) (state, error) {
 	plan, planErr := decodeLayout(record.Plan)
 	live, liveErr := decodeLayout(record.Live)
 	if err := cmp.Or(err, planErr, liveErr); err != nil {
-		return state{}, fmt.Errorf("%w; delete that key with etcdctl, and the pullers cut a new layout", err)
+		return state{}, fmt.Errorf("%w: %w", errDamagedLayout, err)
 	}
 	return state{seats: record.Seats, plan: plan, live: live, shares: record.Shares}, nil
 }

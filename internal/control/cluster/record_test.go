@@ -1,21 +1,20 @@
 package cluster
 
-import (
-	"strings"
-	"testing"
-
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
-)
+import "testing"
 
 func TestAPullerJoinsThoughTheLayoutIsDamaged(t *testing.T) {
-	f := newFixture(t)
-	must(f.etcd.Put(t.Context(), layoutKey, "junk"))
-	_, wrong := Join(t.Context(), f.config("a:1"))
-	testtool.KnownIssue(t, "damaged-layout-stops-start", wrong)
-
-	if !strings.Contains(wrong.Error(), "delete that key") {
-		t.Errorf("the refusal names no remedy: %v", wrong)
+	for _, damaged := range []string{`junk`, `{"format":1}`, `{"format":1,"plan":[{"start":""}]}`} {
+		t.Run(damaged, func(t *testing.T) {
+			f := newFixture(t)
+			isMended := func() bool {
+				_, err := decodeState(must(f.etcd.Get(t.Context(), layoutKey)).Kvs[0].Value)
+				return err == nil
+			}
+			must(f.etcd.Put(t.Context(), layoutKey, damaged))
+			f.startSettled(2)
+			f.await("the layout is replaced", isMended)
+			must(f.etcd.Put(t.Context(), layoutKey, damaged))
+			f.await("running pullers replace it too", isMended)
+		})
 	}
-	must(f.etcd.Delete(t.Context(), layoutKey))
-	f.startSettled(1)
 }

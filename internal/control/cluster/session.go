@@ -21,7 +21,7 @@ var errAddressTaken = errors.New("another running puller advertises the address"
 type snapshot struct {
 	view       *View
 	state      state // zero if no layout is stored
-	unreadable error // why the stored layout cannot be used
+	unreadable error // set if the stored layout is of a later format
 	// The revisions that last wrote the layout and this member; 0 for a missing key.
 	layoutRevision, selfRevision int64
 }
@@ -126,9 +126,12 @@ func (m *Member) publish(stored membership.Stored) {
 	}
 	if kv := stored[layoutKey]; kv != nil {
 		next.layoutRevision = kv.ModRevision
-		if decoded, err := decodeState(kv.Value); err != nil {
+		switch decoded, err := decodeState(kv.Value); {
+		case errors.Is(err, errDamagedLayout): // A layout can be computed again, so this one counts as none.
+			m.cfg.Logger.Warn("the coordinator will replace the layout in etcd", "key", layoutKey, "error", err)
+		case err != nil:
 			next.unreadable = fmt.Errorf("cannot use %s in etcd: %w", layoutKey, err)
-		} else {
+		default:
 			next.state = decoded
 			next.view.Layout = layoutProto(decoded.live, uint64(kv.ModRevision))
 			next.view.Provisional, next.view.plan = len(decoded.seats) == 0, decoded.plan

@@ -28,6 +28,9 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("changed a subscription", "subscription", sub.Name, "edition", sub.Edition, "ranges", len(sub.Ranges), "parts", len(sub.Parts))
+	if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
+		return nil, err
+	}
 	if change.ChangesOnly && len(change.Add) > 0 {
 		if err := s.awaitAdd(ctx, sub); err != nil {
 			return nil, err

@@ -140,5 +140,10 @@ func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Ex
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("imported subscriptions", "count", len(subs))
+	for _, sub := range subs {
+		if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
+			return nil, err
+		}
+	}
 	return s.list(ctx, subs), nil
 }

@@ -7,16 +7,22 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// Programs read the current epoch from this text.
-const otherEpoch = "if_epoch is %d, but the current epoch is %d"
+// Condition is what a request can say that it was made against. It is the text from which programs read the current value.
+type Condition string
 
-// OtherEpoch is the error for a request that was made against another state of its subscription.
-func OtherEpoch(named, current uint64) error {
-	return status.Errorf(codes.Aborted, otherEpoch, named, current)
+// The conditions that requests have fields for.
+const (
+	IfEpoch    Condition = "if_epoch is %d, but the current epoch is %d"
+	IfRevision Condition = "if_revision is %d, but the current revision is %d"
+)
+
+// Failed is the error for a request that was made against another state of its subscription.
+func (c Condition) Failed(named, current uint64) error {
+	return status.Errorf(codes.Aborted, string(c), named, current)
 }
 
-// CurrentEpoch returns the epoch that an error of OtherEpoch names, and whether err is one.
-func CurrentEpoch(err error) (current uint64, found bool) {
-	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), otherEpoch, new(uint64), &current)
+// Current returns the value that an error of Failed names, and whether err is one.
+func (c Condition) Current(err error) (current uint64, found bool) {
+	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), string(c), new(uint64), &current)
 	return current, status.Code(err) == codes.Aborted && mismatch == nil
 }

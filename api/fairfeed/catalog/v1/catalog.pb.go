@@ -31,10 +31,16 @@ type Meta struct {
 	ClusterId     uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// How far etcd's Raft index was at least ahead of its revision. Only a restore lowers that.
 	EtcdLead *int64 `protobuf:"zigzag64,3,opt,name=etcd_lead,json=etcdLead,proto3,oneof" json:"etcd_lead,omitempty"`
-	// When a restore of etcd was last noticed.
-	RestoredTs    uint64 `protobuf:"varint,4,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When a restore of etcd was last noticed. It names the hold that was placed then.
+	RestoredTs uint64 `protobuf:"varint,4,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
+	// A timestamp that names this catalog. A backup keeps it.
+	CatalogId uint64 `protobuf:"varint,5,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// Whether an earlier release made the catalog, so that its older backups have no catalog_id.
+	Adopted bool `protobuf:"varint,6,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// Whether another catalog has served this store before.
+	HasPredecessor bool `protobuf:"varint,7,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -95,6 +101,90 @@ func (x *Meta) GetRestoredTs() uint64 {
 	return 0
 }
 
+func (x *Meta) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
+}
+
+func (x *Meta) GetAdopted() bool {
+	if x != nil {
+		return x.Adopted
+	}
+	return false
+}
+
+func (x *Meta) GetHasPredecessor() bool {
+	if x != nil {
+		return x.HasPredecessor
+	}
+	return false
+}
+
+// What was seen of a catalog. It is kept outside that catalog's etcd.
+type Testimony struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Meta  *Meta                  `protobuf:"bytes,1,opt,name=meta,proto3" json:"meta,omitempty"`
+	// The revision of etcd at which a subscription was last written.
+	HeadRevision int64 `protobuf:"varint,2,opt,name=head_revision,json=headRevision,proto3" json:"head_revision,omitempty"`
+	// The terms of the cluster's GC hold.
+	Holds         []uint64 `protobuf:"varint,3,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Testimony) GetMeta() *Meta {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *Testimony) GetHeadRevision() int64 {
+	if x != nil {
+		return x.HeadRevision
+	}
+	return 0
+}
+
+func (x *Testimony) GetHolds() []uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ScanCap       uint32                 `protobuf:"varint,1,opt,name=scan_cap,json=scanCap,proto3" json:"scan_cap,omitempty"`
@@ -104,7 +194,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +206,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +219,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -185,6 +275,8 @@ type Head struct {
 	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
 	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
+	// The epoch of the export, if import_ts is of any other import.
+	ExportedEpoch uint64 `protobuf:"varint,31,opt,name=exported_epoch,json=exportedEpoch,proto3" json:"exported_epoch,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -202,7 +294,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +306,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +319,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetId() uint64 {
@@ -412,6 +504,13 @@ func (x *Head) GetRestoredEpoch() uint64 {
 	return 0
 }
 
+func (x *Head) GetExportedEpoch() uint64 {
+	if x != nil {
+		return x.ExportedEpoch
+	}
+	return 0
+}
+
 func (x *Head) GetUpdateUnixMs() int64 {
 	if x != nil {
 		return x.UpdateUnixMs
@@ -475,7 +574,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +586,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +599,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -571,7 +670,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +682,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +695,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -651,7 +750,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +762,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +775,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -757,15 +856,17 @@ type Tombstone struct {
 	// The place of its sink, if it had one.
 	SinkPlace string `protobuf:"bytes,7,opt,name=sink_place,json=sinkPlace,proto3" json:"sink_place,omitempty"`
 	// Whether it ever had a snapshot, and whether the store had lost some of its data.
-	HadSnapshot   bool `protobuf:"varint,8,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
-	Lost          bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	HadSnapshot bool `protobuf:"varint,8,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	Lost        bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Meta.restored_ts as of the delete.
+	RestoredTs    uint64 `protobuf:"varint,10,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +878,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +891,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -856,6 +957,13 @@ func (x *Tombstone) GetLost() bool {
 	return false
 }
 
+func (x *Tombstone) GetRestoredTs() uint64 {
+	if x != nil {
+		return x.RestoredTs
+	}
+	return 0
+}
+
 // The cluster's GC hold, as the leading puller last placed it.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +984,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +996,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1009,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -956,7 +1064,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1076,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1089,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1001,7 +1109,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1121,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1134,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1055,7 +1163,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1175,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1188,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1108,18 +1216,27 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x9d\x01\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xff\x01\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12 \n" +
 	"\tetcd_lead\x18\x03 \x01(\x12H\x00R\betcdLead\x88\x01\x01\x12\x1f\n" +
 	"\vrestored_ts\x18\x04 \x01(\x04R\n" +
-	"restoredTsB\f\n" +
+	"restoredTs\x12\x1d\n" +
 	"\n" +
-	"_etcd_lead\"%\n" +
+	"catalog_id\x18\x05 \x01(\x04R\tcatalogId\x12\x18\n" +
+	"\aadopted\x18\x06 \x01(\bR\aadopted\x12'\n" +
+	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessorB\f\n" +
+	"\n" +
+	"_etcd_lead\"u\n" +
+	"\tTestimony\x12-\n" +
+	"\x04meta\x18\x01 \x01(\v2\x19.fairfeed.catalog.v1.MetaR\x04meta\x12#\n" +
+	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
+	"\x05holds\x18\x03 \x03(\x04R\x05holds\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe1\t\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x88\n" +
+	"\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1150,7 +1267,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
 	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12!\n" +
 	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x12%\n" +
-	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12$\n" +
+	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
+	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
@@ -1200,7 +1318,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xd1\x02\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xf2\x02\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1213,7 +1331,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"sink_place\x18\a \x01(\tR\tsinkPlace\x12!\n" +
 	"\fhad_snapshot\x18\b \x01(\bR\vhadSnapshot\x12\x12\n" +
-	"\x04lost\x18\t \x01(\bR\x04lost\"\xb9\x01\n" +
+	"\x04lost\x18\t \x01(\bR\x04lost\x12\x1f\n" +
+	"\vrestored_ts\x18\n" +
+	" \x01(\x04R\n" +
+	"restoredTs\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -1234,55 +1355,57 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
-	(*Settings)(nil),            // 1: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                // 2: fairfeed.catalog.v1.Head
-	(*Shape)(nil),               // 3: fairfeed.catalog.v1.Shape
-	(*Census)(nil),              // 4: fairfeed.catalog.v1.Census
-	(*Progress)(nil),            // 5: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),           // 6: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                // 7: fairfeed.catalog.v1.Hold
-	nil,                         // 8: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),     // 9: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 10: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 11: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 12: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 13: fairfeed.v1.SubscriptionSpec
-	(*v1.SinkIdentity)(nil),     // 14: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 15: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 16: fairfeed.v1.SinkReceipts
-	(*v1.KeyRange)(nil),         // 17: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 18: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 19: fairfeed.v1.SinkReceipt
+	(*Testimony)(nil),           // 1: fairfeed.catalog.v1.Testimony
+	(*Settings)(nil),            // 2: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                // 3: fairfeed.catalog.v1.Head
+	(*Shape)(nil),               // 4: fairfeed.catalog.v1.Shape
+	(*Census)(nil),              // 5: fairfeed.catalog.v1.Census
+	(*Progress)(nil),            // 6: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),           // 7: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                // 8: fairfeed.catalog.v1.Hold
+	nil,                         // 9: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),     // 10: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 11: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 12: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 13: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 14: fairfeed.v1.SubscriptionSpec
+	(*v1.SinkIdentity)(nil),     // 15: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 16: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),     // 17: fairfeed.v1.SinkReceipts
+	(*v1.KeyRange)(nil),         // 18: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 19: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 20: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	13, // 0: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	8,  // 1: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	14, // 2: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	15, // 3: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	16, // 4: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	14, // 5: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	17, // 6: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	4,  // 7: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	9,  // 8: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	18, // 9: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	17, // 10: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	11, // 11: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	10, // 12: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	12, // 13: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	17, // 14: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	19, // 15: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	17, // 16: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	17, // 17: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	17, // 18: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	17, // 19: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
+	14, // 1: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	9,  // 2: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	15, // 3: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	16, // 4: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	17, // 5: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	15, // 6: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	18, // 7: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	5,  // 8: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	10, // 9: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	19, // 10: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	18, // 11: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	12, // 12: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	11, // 13: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	13, // 14: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	18, // 15: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	20, // 16: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	18, // 17: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	18, // 18: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	18, // 19: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	18, // 20: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -1297,7 +1420,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func TestAReplayToBeforeAnOldRescanRepeatsIt(t *testing.T) {
+	for name, forget := range map[string]func(*world){
+		"a seek":   func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{})) },
+		"a change": func(w *world) { w.change(Change{Name: "orders", Remove: keys.Set{w.Cached("orders").Ranges[1]}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.create("orders", 1, span("a", "m"), span("n", "o"), span("p", "q"))
+			before := w.Progress(w.settle("orders"))[0].TS
+			w.change(Change{Name: "orders", Rescan: keys.Set{span("c", "f")}})
+			w.fake.Advance(30 * 24 * time.Hour)
+			w.settle("orders")
+			forget(w)
+			sub := must(w.Seek(w.ctx, w.settle("orders"), before, false, admission.Census{}))
+			if !must(w.Resume(sub, 0, nil, 0)).At.Unscanned.Contains("d") {
+				t.Error("the replay brings the older rows back, and no scan follows it")
+			}
+
+			w.fake.Collect(w.Progress(w.settle("orders"))[0].TS)
+			forget(w)
+			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 {
+				t.Errorf("no seek can go behind the rescan of %v, and it is still kept", kept)
+			}
+		})
+	}
+}
+
+func TestARescanThatIsTooLargeToKeepIsKeptInOutline(t *testing.T) {
+	huge := keys.Set{span("c", "d"), span("e", "f"+string(make([]byte, MaxRangeBytes/4))), span("g", "h")}
+	rescanned := editions{}.with(edit{edition: 100, scan: huge, rescan: huge})
+	e := entry{sub: &Subscription{shape: &shape{editions: rescanned}}, progress: Progress{{TS: 200, edition: 100}}}
+	kept := e.forgetOldEdits(horizon{held: 50, safepoint: 50})
+	if kept.keyBytes() > maxFormerBytes || !kept.knows(100) || kept.knows(0) {
+		t.Errorf("it keeps %d bytes, from edition %d on", kept.keyBytes(), kept.base)
+	}
+	if missed := huge.Subtract(kept.forReplay(60, horizon{}).rescannedAfter(60)); len(missed) > 0 {
+		t.Errorf("a replay leaves %d ranges unscanned", len(missed))
+	}
+}
+
+func TestASnapshotFromBeforeARescanBeginsWithAClear(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	before := w.Progress(w.settle("orders"))[0].TS
+	w.change(Change{Name: "orders", Rescan: keys.Set{span("c", "f")}})
+	must(w.Seek(w.ctx, w.settle("orders"), before, true, admission.Census{}))
+	check(t, w.uncleared("b"))
+	check(t, w.uncleared("d"))
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+// An etcd that was lost, or put back as it once was, cannot say so itself. So each puller leaves a testimony of what it
+// has seen in places outside etcd. A testimony only ever understates: one that is old, lost or damaged raises no alarm.
+
+// testifyEvery is the least time between two testimonies of a puller.
+const testifyEvery = 200 * time.Millisecond
+
+// Witness keeps a few small notes outside the catalog's etcd.
+type Witness interface {
+	// Notes returns them all.
+	Notes(ctx context.Context) ([][]byte, error)
+	// PutNote adds or replaces one.
+	PutNote(ctx context.Context, name string, note []byte) error
+}
+
+// testimonies must be read before the records that they are compared with.
+type testimonies []*catalogv1.Testimony
+
+// readTestimonies returns those about this store. A puller must start with a bad disk too, so it does without any that it cannot read.
+func (c *Catalog) readTestimonies(ctx context.Context) (heard testimonies) {
+	for _, witness := range c.witnesses {
+		notes, err := call(ctx, "a witness", witness.Notes)
+		if err != nil {
+			c.logger.Warn("cannot read what was last seen of etcd", "error", err)
+		}
+		for _, note := range notes {
+			if seen := new(catalogv1.Testimony); proto.Unmarshal(note, seen) == nil && seen.Meta.GetClusterId() == c.store.ClusterID() {
+				heard = append(heard, seen)
+			}
+		}
+	}
+	return heard
+}
+
+// areAheadOf reports whether the catalog was once seen in a later state than it has.
+func (heard testimonies) areAheadOf(present *catalogv1.Testimony) bool {
+	meta := present.Meta
+	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool {
+		same := seen.Meta.CatalogId == meta.CatalogId || meta.CatalogId == 0 && seen.Meta.Adopted
+		// Revisions from either side of a restore cannot be compared.
+		return same && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && seen.HeadRevision > present.HeadRevision)
+	})
+}
+
+// tellOfCatalogBefore reports whether an older catalog than that one has had subscriptions.
+func (heard testimonies) tellOfCatalogBefore(id uint64) bool {
+	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool { return seen.Meta.CatalogId < id })
+}
+
+// holdsOf returns the holds that a catalog was last seen to have.
+func (heard testimonies) holdsOf(id uint64) (holds []uint64) {
+	for _, seen := range heard {
+		if seen.Meta.CatalogId == id {
+			holds = append(holds, seen.Holds...)
+		}
+	}
+	return holds
+}
+
+// sighting is the catalog as of one revision of etcd. Its Meta is nil, and metaRevision 0, if there is no catalog.
+type sighting struct {
+	*catalogv1.Testimony
+	revision, metaRevision int64
+}
+
+func (c *Catalog) sight(ctx context.Context) (sighting, error) {
+	resp, err := c.commit(ctx, nil, clientv3.OpGet(metaKey), clientv3.OpGet(latestHeadKey), clientv3.OpGet(holdKey))
+	if err != nil {
+		return sighting{}, err
+	}
+	seen := sighting{Testimony: new(catalogv1.Testimony), revision: resp.Header.Revision}
+	for _, kv := range resp.Responses[1].GetResponseRange().Kvs {
+		seen.HeadRevision = kv.ModRevision
+	}
+	for _, kv := range resp.Responses[2].GetResponseRange().Kvs {
+		seen.Holds = termsOf(decodeHold(kv.Value))
+	}
+	for _, kv := range resp.Responses[0].GetResponseRange().Kvs {
+		seen.Meta, err = c.parseMeta(kv.Value)
+		seen.metaRevision = kv.ModRevision
+	}
+	return seen, err
+}
+
+// keepWitnessing tells the witnesses what becomes of the catalog, until ctx ends or the catalog goes back.
+func (c *Catalog) keepWitnessing(ctx context.Context) {
+	var (
+		last   = c.opened
+		told   = make([]*catalogv1.Testimony, len(c.witnesses))
+		looked time.Time
+	)
+	for ; ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
+		placed, _ := c.placedHold()
+		if c.LatestHead() <= last.HeadRevision && slices.Equal(termsOf(placed), last.Holds) && time.Since(looked) < probeInterval {
+			continue
+		}
+		looked = time.Now()
+		switch present, err := c.sight(ctx); {
+		case err != nil || present.Meta == nil: // getCurrent reports an etcd that was wiped.
+		case (testimonies{last}).areAheadOf(present.Testimony):
+			c.stopIfRestored(ctx, last)
+		case c.recheckMeta(marshal(present.Meta)) == nil:
+			last = present.Testimony
+		}
+		c.testify(ctx, last, told)
+	}
+}
+
+// testify gives seen to each witness that was told something else. One that fails is tried again at the next look.
+func (c *Catalog) testify(ctx context.Context, seen *catalogv1.Testimony, told []*catalogv1.Testimony) {
+	if seen.HeadRevision == 0 {
+		return // It has filled no copy.
+	}
+	for i, witness := range c.witnesses {
+		if !proto.Equal(told[i], seen) {
+			bounded, cancel := context.WithTimeout(ctx, callTimeout)
+			if witness.PutNote(bounded, fmt.Sprint(seen.Meta.CatalogId), marshal(seen)) == nil {
+				told[i] = seen
+			}
+			cancel()
+		}
+	}
+}

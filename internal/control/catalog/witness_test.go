@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+)
+
+// awaitTestimony waits until the witness has been told of the catalog as it is.
+func (w *world) awaitTestimony() {
+	present := must(w.sight(w.ctx)).Testimony
+	eventually(func() bool {
+		return slices.ContainsFunc(w.readTestimonies(w.ctx), func(seen *catalogv1.Testimony) bool { return proto.Equal(seen, present) })
+	})
+}
+
+func (w *world) editMeta(etcd *clientv3.Client, edit func(*catalogv1.Meta)) {
+	meta := new(catalogv1.Meta)
+	check(w.t, proto.Unmarshal(must(etcd.Get(w.ctx, metaKey)).Kvs[0].Value, meta))
+	edit(meta)
+	must(etcd.Put(w.ctx, metaKey, string(marshal(meta))))
+}
+
+// backUpVolume is backUpEtcd with a Raft log that is as far ahead as the original's.
+func (w *world) backUpVolume() *clientv3.Client {
+	backup := w.backUpEtcd()
+	w.editMeta(backup, func(meta *catalogv1.Meta) { meta.EtcdLead = must((&Catalog{etcd: backup}).leastLead(w.ctx)) })
+	return backup
+}
+
+// seekOften leaves any copy of the records behind in revisions, as a real backup would be.
+func (w *world) seekOften() (latest *Subscription) {
+	for range 10 {
+		latest = must(w.SeekRolling(w.ctx, w.Cached("orders"), 0, admission.Census{}))
+	}
+	w.awaitTestimony()
+	return latest
+}
+
+func TestACreateAfterEtcdIsLostClearsTheCopy(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	if w.uncleared("b") == nil {
+		t.Error("a copy that nothing has filled is cleared")
+	}
+	w.awaitTestimony()
+
+	lost := w.withNewEtcd()
+	lost.create("orders", 1, span("a", "z"))
+	check(t, lost.uncleared("b"))
+	if lost.meta.RestoredTs != 0 || w.openOn(w.etcd).meta.RestoredTs != 0 {
+		t.Error("another catalog was taken for a backup of this one")
+	}
+}
+
+func TestANameThatWasCreatedAfterTheBackupClearsItsCopy(t *testing.T) {
+	w := newAgedWorld(t)
+	backup := w.backUpEtcd()
+	w.create("orders", 1, span("a", "z"))
+	restored := &world{t: t, ctx: w.ctx, Catalog: w.openOn(backup)}
+	restored.create("orders", 1, span("a", "z"))
+	check(t, restored.uncleared("b"))
+}
+
+func TestTheRestoreOfAnEarlierReleasesEtcdIsNoticed(t *testing.T) {
+	earlier := newStillWorld(t)
+	earlier.create("orders", 1, span("a", "z"))
+	earlier.editMeta(earlier.etcd, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
+	backup := earlier.backUpEtcd()
+
+	w := &world{t: t, ctx: t.Context(), fake: earlier.fake, Catalog: earlier.openOn(earlier.etcd)}
+	catalogtest.Background(t, w.Run)
+	if w.meta.RestoredTs != 0 {
+		t.Fatal("the upgrade was taken for a restore")
+	}
+	latest := w.seekOften()
+	if sub := w.openOn(backup).Cached("orders"); sub.Epoch < latest.Epoch {
+		t.Errorf("the epoch fell from %d to %d", latest.Epoch, sub.Epoch)
+	}
+}
+
+func TestTheRestoreOfEtcdsVolumeIsNoticedOnce(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	backup := w.backUpVolume()
+	latest := w.seekOften()
+	if w.openOn(w.etcd).meta.RestoredTs != 0 {
+		t.Fatal("a restart was taken for a restore")
+	}
+	mended := w.openOn(backup).Cached("orders")
+	if mended.Epoch < latest.Epoch {
+		t.Errorf("the epoch fell from %d to %d", latest.Epoch, mended.Epoch)
+	}
+	if w.openOn(backup).Cached("orders").Epoch != mended.Epoch {
+		t.Error("the same testimony has raised a second alarm")
+	}
+}
+
+func TestARunningPullerIsItsOwnWitness(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	backup := w.backUpVolume()
+	w.seekOften()
+	running := w.openOn(w.etcd)
+	running.etcd, running.witnesses = backup, nil
+	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+	defer cancel()
+	wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
+	if must(running.sight(w.ctx)).Meta.RestoredTs == 0 {
+		t.Error("the next puller will not know of the restore")
+	}
+}
+
+func TestAnotherStoresTestimonyCountsForNothing(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	w.awaitTestimony()
+	other := catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
+	other.ID++
+	if must(Open(w.ctx, Config{Etcd: catalogtest.Etcd(t), Store: other, Witnesses: []Witness{w.fake}})).meta.HasPredecessor {
+		t.Error("it has a predecessor")
+	}
+}
