@@ -2,6 +2,8 @@ package tikv
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -67,5 +69,34 @@ func TestAbridgingRefusesAMessageThatIsCutShort(t *testing.T) {
 		if (err == nil) != (size == len(whole)) || err == nil && !bytes.Equal(copied, whole) {
 			t.Fatalf("%d bytes of %d gave %d, and the error %v", size, len(whole), len(copied), err)
 		}
+	}
+}
+
+func TestALargeDeleteInTheMiddleOfAHistoryReadIsNotHeld(t *testing.T) {
+	version := func(key string, ts uint64) *cdcpb.Event_Row {
+		return &cdcpb.Event_Row{Type: Committed, Key: []byte(key), CommitTs: ts}
+	}
+	var streams atomic.Int32
+	store := connect(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+		streams.Add(1)
+		request, err := stream.Recv()
+		for _, message := range []*cdcpb.ChangeDataEvent{
+			rowsMessage(version("order/1", 120)),
+			{Events: []*cdcpb.Event{deletes(request.GetRegionId(), keptRowBytes/2, keptRowBytes/2, keptRowBytes/2)}},
+			rowsMessage(version("order/2", 130), &cdcpb.Event_Row{Type: Initialized}),
+		} {
+			message.Events[0].RequestId = request.GetRequestId()
+			_ = stream.Send(message)
+		}
+		<-stream.Context().Done()
+		return err
+	}})
+	var visited []uint64
+	err := store.History(t.Context(), someHistory, func(row *Row) bool {
+		visited = append(visited, row.CommitTS)
+		return true
+	})
+	if err != nil || !slices.Equal(visited, []uint64{120, 130}) || streams.Load() != 2 {
+		t.Errorf("visited %v on %d streams, of which only the second can abridge; error %v", visited, streams.Load(), err)
 	}
 }

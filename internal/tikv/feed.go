@@ -66,7 +66,7 @@ func (s *Store) OpenStream(ctx context.Context, node uint64) (Stream, error) {
 
 func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn) (*feedStream, error) {
 	ctx = metadata.NewOutgoingContext(ctx, metadata.New(feedFeatures))
-	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}))
+	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}), grpc.MaxCallRecvMsgSize(keptRowBytes))
 	if err != nil {
 		return nil, err
 	}

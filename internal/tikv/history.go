@@ -8,6 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -46,12 +49,21 @@ type historyRead struct {
 // History calls visit with each change, until that returns false. Keys
 // ascend, and each key's changes come newest first.
 func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(*Row) bool) error {
+	read := historyRead{HistoryRequest: request, visit: visit}
+	if !request.Long {
+		// A write during the read can bring a message of any size. The shared connection refuses it, and one of its own abridges it.
+		if err := s.readHistory(ctx, &read, s.openReadStream); status.Code(err) != codes.ResourceExhausted {
+			return err
+		}
+	}
+	return s.readHistory(ctx, &read, s.dialStream)
+}
+
+// readHistory goes on with read, on a new stream.
+func (s *Store) readHistory(ctx context.Context, read *historyRead, open func(context.Context, uint64) (*feedStream, error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	open := s.openReadStream
-	if request.Long {
-		open = s.dialStream
-	}
+	request := read.HistoryRequest
 	stream, err := open(ctx, request.Route.Node)
 	if err != nil {
 		return err
@@ -60,7 +72,7 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 	stream.batch = *spare
 	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
 
-	read := historyRead{HistoryRequest: request, stream: stream, visit: visit}
+	read.stream = stream
 	for range maxInterruptions {
 		err := read.resume()
 		if refusal, ok := errors.AsType[*ShardError](err); !ok || refusal.Reason != ShardNotFound || !request.Route.Fragile() {
