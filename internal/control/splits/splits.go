@@ -34,6 +34,7 @@ type Feed interface {
 	// TakeSplit returns the keys that have been routed to a shard past version 1 since the last call.
 	TakeSplit() keys.Set
 	SetSplit(keys.Set)
+	Unfollowed(keys.Set) keys.Set
 }
 
 // Record is safe for concurrent use.
@@ -44,8 +45,10 @@ type Record struct {
 	// remembered, or a loss that nobody was there to notice would fail a later subscription.
 	Subscribed func() *keys.Set
 
-	mu       sync.Mutex
-	unstored keys.Set
+	mu sync.Mutex
+	// followed is the keys that the feed has now at a shard past version 1. It has no news of them
+	// when they are subscribed anew, or when etcd loses the record, so they are offered at every exchange.
+	followed keys.Set
 }
 
 // Run exchanges news between the feed and etcd until ctx ends, and once more then.
@@ -65,16 +68,16 @@ func (r *Record) Sync(ctx context.Context, rebuilt keys.Set) (writtenBytes int, 
 	defer r.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	r.unstored = r.unstored.Union(r.Feed.TakeSplit()).Subtract(rebuilt)
+	r.followed = r.followed.Union(r.Feed.TakeSplit()).Subtract(rebuilt)
+	r.followed = r.followed.Subtract(r.Feed.Unfollowed(r.followed))
 	for {
 		stored, revision, err := r.read(ctx)
 		if err != nil {
 			return 0, err
 		}
 		next := stored.Subtract(rebuilt)
-		subscribed := r.Subscribed()
-		if subscribed != nil {
-			next = shorten(next.Union(r.unstored).Intersect(*subscribed))
+		if subscribed := r.Subscribed(); subscribed != nil {
+			next = shorten(next.Union(r.followed).Intersect(*subscribed))
 		}
 		if !slices.Equal(next, stored) {
 			if writtenBytes, err = r.write(ctx, next, revision); err != nil {
@@ -82,9 +85,6 @@ func (r *Record) Sync(ctx context.Context, rebuilt keys.Set) (writtenBytes int, 
 			} else if writtenBytes == 0 {
 				continue
 			}
-		}
-		if subscribed != nil {
-			r.unstored = nil
 		}
 		r.Feed.SetSplit(next)
 		return writtenBytes, nil

@@ -9,7 +9,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-type feed struct{ news, known keys.Set }
+type feed struct{ news, known, unfollowed keys.Set }
+
+func (f *feed) Unfollowed(set keys.Set) keys.Set { return set.Intersect(f.unfollowed) }
 
 func (f *feed) SetSplit(known keys.Set) { f.known = known }
 
@@ -43,5 +45,20 @@ func TestPullersShareWhatIsSplitOfTheSubscribedKeys(t *testing.T) {
 	record := Record{Etcd: etcd, Feed: first, Subscribed: func() *keys.Set { return &subscribed }}
 	if written, err := record.Sync(t.Context(), nil); err != nil || written == 0 || written > maxBytes+len(key) {
 		t.Fatalf("it wrote %d bytes, with error %v", written, err)
+	}
+}
+
+func TestKeysThatAreSubscribedAgainAreRememberedIfTheyWereFollowedThroughout(t *testing.T) {
+	f, subscribed := &feed{news: set("a", "z")}, keys.Set(nil)
+	record := Record{Etcd: catalogtest.Etcd(t), Feed: f, Subscribed: func() *keys.Set { return &subscribed }}
+	for _, step := range []struct{ subscribed, unfollowed, want keys.Set }{
+		{set("a", "z"), nil, set("a", "z")},
+		{nil, set("m", "z"), nil},
+		{set("a", "z"), nil, set("a", "m")},
+	} {
+		subscribed, f.unfollowed = step.subscribed, step.unfollowed
+		if _, err := record.Sync(t.Context(), nil); err != nil || !slices.Equal(f.known, step.want) {
+			t.Fatalf("the feed is told %v, with error %v; want %v", f.known, err, step.want)
+		}
 	}
 }
