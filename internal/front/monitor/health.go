@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // unreadAfter lets a consumer restart unremarked.
@@ -116,13 +117,18 @@ const (
 	failed
 )
 
+// holdExpiresSoon agrees with the alert on that, which sees only the most urgent subscriptions.
+func (s Subscription) holdExpiresSoon() bool {
+	return s.GetHoldExpireTime() != nil && s.GetHoldExpireTime().AsTime().Sub(tso.Time(s.GetNowTs())) <= 4*time.Hour
+}
+
 func (s Subscription) urgency() int {
 	switch {
 	case s.GetState() == fairfeedv1.Subscription_FAILED:
 		return failed
 	case s.Late() || s.SinkFailing() || s.Stalled():
 		return late
-	case s.Trouble() != "":
+	case s.Trouble() != "" || s.holdExpiresSoon():
 		return troubled
 	case s.GetState() == fairfeedv1.Subscription_SCANNING:
 		return scanning

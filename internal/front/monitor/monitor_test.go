@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -123,11 +124,13 @@ func TestUrgentSubscriptionsComeFirst(t *testing.T) {
 	api.add("late", fairfeedv1.Subscription_RUNNING, 6*time.Second)
 	api.add("later", fairfeedv1.Subscription_RUNNING, 7*time.Second)
 	api.add("failed", fairfeedv1.Subscription_FAILED, 0)
+	expiring := api.add("expiring", fairfeedv1.Subscription_PAUSED, time.Minute)
+	expiring.HoldExpireTime = timestamppb.New(tso.Time(expiring.NowTs).Add(4 * time.Hour))
 	var names []string
 	for _, s := range New(api).Sample().Subscriptions {
 		names = append(names, s.GetSpec().GetName())
 	}
-	if got := strings.Join(names, " "); got != "failed later late scanning a b" {
+	if got := strings.Join(names, " "); got != "failed later late expiring scanning a b" {
 		t.Errorf("got %s", got)
 	}
 }
