@@ -60,6 +60,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [A dead client's lock was never cleared while a loader's locks kept being shed](dead-lock-hides-behind-shed-ones.md)
+- [After a delete and a create, an unsafe recovery went unnoticed again](split-record-not-relearned.md)
 - [A merge or split soon after an unsafe recovery hid the loss](lost-shard-hidden-by-merge.md)
 - [Transactions that work for a while before they commit delay other shards' subscriptions](old-transactions-hold-other-shards.md)
 - [An open transaction on an `r` key still stops its shard's changes, once 40 MB have been written since](long-lock-stops-polled-shard-again.md)
@@ -105,6 +107,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Memory
 
+- [A large delete that landed during a poll still broke the memory limit](large-delete-in-a-catch-up.md)
 - [While a consumer was away, the log's index grew past the memory limit](log-index-outgrows-memory.md)
 - [A compressed message stopped counting before it was read](compressed-messages-not-counted.md)
 - [The Go client's streams were never rationed](go-client-streams-pass-memory-limit.md)
@@ -294,6 +297,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [Among over 500 subscriptions, a paused one lost its history with no alert](paused-hold-expires-with-no-alert.md)
 - [While an alarm of etcd stood, the status blamed consumers](etcd-nospace-alarm-unnoticed.md)
 - [A hung consumer fired no alert once one puller had restarted](stuck-consumer-fires-no-alert.md)
 - [A stopped sink silenced HoldExpiring, and a scan silenced the alerts on lag](alerts-skip-scans-and-stopped-sinks.md)

@@ -60,6 +60,7 @@ func (t *Locks) Len() int { return t.open.count }
 // A put with no value proves nothing even then, since a heartbeat of a long value can look the same.
 func (t *Locks) Prewrite(s *Shard, row *tikv.Row, now uint64, caughtUp bool) {
 	if s.Shedding() && row.StartTS <= s.rare.shedLockTS {
+		s.rare.noteShedLock(row.StartTS)
 		return
 	}
 	id, blank := lockID{seen.Hash(row.Key), row.StartTS}, !row.Delete && len(row.Value) == 0

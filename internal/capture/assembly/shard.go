@@ -63,6 +63,8 @@ type rarities struct {
 	// whose prewrites it dropped, is resolved. shedCommitTS is the latest commit that it dropped since the last Resolve.
 	shedding                 bool
 	shedLockTS, shedCommitTS uint64
+	// No shed lock that holds the shard began before firstShedTS, which is 0 if there are none.
+	firstShedTS uint64
 }
 
 func (s *Shard) needRare() *rarities {
@@ -145,7 +147,11 @@ func (s *Shard) Inherit(from *Shard, span keys.Range) {
 		r.floors.Raise(floor.Range, floor.TS)
 	}
 	r.shedding = r.shedding || from.rare.shedding
-	r.shedLockTS, r.shedCommitTS = max(r.shedLockTS, from.rare.shedLockTS), max(r.shedCommitTS, from.rare.shedCommitTS)
+	r.shedCommitTS = max(r.shedCommitTS, from.rare.shedCommitTS)
+	if from.rare.shedLockTS != 0 {
+		r.noteShedLock(from.rare.firstShedTS)
+		r.noteShedLock(from.rare.shedLockTS)
+	}
 }
 
 // Forget frees what was needed only to judge changes at or below ts, and reports whether a Recount is due.
@@ -167,10 +173,10 @@ func (s *Shard) Forget(ts uint64) bool {
 // HighTS returns the highest commit timestamp that was passed on.
 func (s *Shard) HighTS() uint64 { return s.seen.MaxTS() }
 
-// OpenLocks yields each lock's start timestamp, and the store's time when it came. The locks that were shed are yielded as one.
+// OpenLocks yields each lock's start timestamp, and the store's time when it came. The locks that were shed are yielded as the first that may be open.
 func (s *Shard) OpenLocks() iter.Seq2[uint64, uint64] {
 	return func(yield func(startTS, seenTS uint64) bool) {
-		if s.Shedding() && s.rare.shedLockTS != 0 && !yield(s.rare.shedLockTS, s.rare.shedLockTS) {
+		if s.Shedding() && s.rare.shedLockTS != 0 && !yield(s.rare.firstShedTS, s.rare.firstShedTS) {
 			return
 		}
 		for l := s.locks; l != nil && yield(l.id.startTS, l.seenTS); {

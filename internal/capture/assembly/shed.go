@@ -1,6 +1,8 @@
 package assembly
 
 import (
+	"cmp"
+
 	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -11,17 +13,21 @@ func (s *Shard) Shed(locks *Locks) {
 	r := s.needRare()
 	r.shedding, r.shedCommitTS = true, max(r.shedCommitTS, s.seen.MaxTS())
 	for l := s.locks; l != nil; l = l.next {
-		r.shedLockTS = max(r.shedLockTS, l.id.startTS)
+		r.noteShedLock(l.id.startTS)
 	}
 	for _, row := range r.held {
 		r.shedCommitTS = max(r.shedCommitTS, row.CommitTS)
 		if row.Kind != tikv.Committed { // its prewrite may be still to come, and nothing would end it
-			r.shedLockTS = max(r.shedLockTS, row.StartTS)
+			r.noteShedLock(row.StartTS)
 		}
 	}
 	s.TakeHeld(nil)
 	locks.Drop(s)
 	s.seen = seen.Set{}
+}
+
+func (r *rarities) noteShedLock(startTS uint64) {
+	r.firstShedTS, r.shedLockTS = min(cmp.Or(r.firstShedTS, startTS), startTS), max(r.shedLockTS, startTS)
 }
 
 // Shedding reports whether it drops its changes, after Shed.
@@ -35,6 +41,7 @@ func (s *Shard) Shedding() bool { return s.rare != nil && s.rare.shedding }
 func (t *Locks) Resolve(s *Shard, ts uint64) (gapTS uint64) {
 	r := s.rare
 	gapTS, r.shedCommitTS = r.shedCommitTS, 0
+	r.firstShedTS = max(r.firstShedTS, ts)
 	if ts > r.shedLockTS {
 		t.shedTS = max(t.shedTS, r.shedLockTS)
 		*r = rarities{floors: r.floors}

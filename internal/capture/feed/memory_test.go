@@ -110,3 +110,21 @@ func TestHugeTransactionsThatOverlapDoNotStopTheirShard(t *testing.T) {
 		r.wantLogged()
 	})
 }
+
+func TestADeadLockAmongThoseThatWereShedGoesToTheResolver(t *testing.T) {
+	withRig(t, scarceMemory, func(r *rig) {
+		r.startLive(left, right)
+		dead := prewrite("a1", "1", r.Now())
+		r.send(left, dead)
+		r.flood(func(key, value string) tikv.Row { return prewrite(key, value, r.Now()+1) })
+		for range 5 {
+			r.resolve(dead.StartTS, left)
+			r.round(right)
+			r.groupsOf(dead)
+			r.flood(func(key, value string) tikv.Row { return prewrite(key, value, r.Now()) })
+		}
+		if len(r.blocked[dead.StartTS]) != 1 || r.groups[left.Shard] == sharedGroup {
+			t.Fatalf("for transaction %d, the resolver is given %v, and the shard is in group %d", dead.StartTS, r.blocked, r.groups[left.Shard])
+		}
+	})
+}
