@@ -1745,7 +1745,7 @@ func (x *UpdateSubscriptionRequest) GetIfRevision() uint64 {
 type ChangeSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Keys to follow too. Their rows come as in a rolling snapshot, and no other key's.
+	// Keys to follow too. Their rows come, and no other key's: in an exact snapshot that is under way, or else in a rolling one.
 	Add *Keys `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
 	// Keys to stop following, which consumers are told to clear.
 	Remove *Keys `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
@@ -2901,6 +2901,7 @@ type SubscribeRequest struct {
 	// From an earlier Opened event: reconnects as that consumer, and fails if
 	// another has taken over. Without it, this consumer takes over. That fences the old
 	// consumer's acknowledgements at once. Rows follow when it has stopped, or after 5 s.
+	// They wait longer while etcd is down, or a silent puller may still give the old one leases.
 	// With a session and no position, Opened brings a new session, and the earlier positions can no longer be acknowledged.
 	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	// Reads without taking over, and so has no session. Its positions serve only to resume a peek.

@@ -59,8 +59,9 @@ type FairfeedClient interface {
 	ExportSubscriptions(ctx context.Context, in *ExportSubscriptionsRequest, opts ...grpc.CallOption) (*Export, error)
 	ImportSubscriptions(ctx context.Context, in *Export, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
 	// Streams events until cancelled. UNAVAILABLE means reconnect, to any puller.
-	// Final errors: NOT_FOUND (deleted), ABORTED (taken over, or a seek),
-	// OUT_OF_RANGE (history gone), INVALID_ARGUMENT.
+	// Final errors: NOT_FOUND (deleted), ABORTED (taken over, sought, imported or given other parts),
+	// OUT_OF_RANGE (history gone), FAILED_PRECONDITION, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED,
+	// UNAUTHENTICATED and PERMISSION_DENIED.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
 	// Durably records a position. An older position of the same session is ignored.
 	Ack(ctx context.Context, in *AckRequest, opts ...grpc.CallOption) (*AckResponse, error)
@@ -238,8 +239,9 @@ type FairfeedServer interface {
 	ExportSubscriptions(context.Context, *ExportSubscriptionsRequest) (*Export, error)
 	ImportSubscriptions(context.Context, *Export) (*ListSubscriptionsResponse, error)
 	// Streams events until cancelled. UNAVAILABLE means reconnect, to any puller.
-	// Final errors: NOT_FOUND (deleted), ABORTED (taken over, or a seek),
-	// OUT_OF_RANGE (history gone), INVALID_ARGUMENT.
+	// Final errors: NOT_FOUND (deleted), ABORTED (taken over, sought, imported or given other parts),
+	// OUT_OF_RANGE (history gone), FAILED_PRECONDITION, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED,
+	// UNAUTHENTICATED and PERMISSION_DENIED.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
 	// Durably records a position. An older position of the same session is ignored.
 	Ack(context.Context, *AckRequest) (*AckResponse, error)
