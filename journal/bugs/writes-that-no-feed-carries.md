@@ -6,6 +6,16 @@
 
 **Cause.** These writes go around TiKV's transactions, and its change feed does not carry them.
 
-**Open.** Nothing has been tried. A rescan of the keys mends a copy, but somebody must know to ask for it. Lightning and `IMPORT INTO` look for TiCDC's changefeeds under `/tidb/cdc/` in PD's etcd, and refuse to run beside one. Posing as one would end the silence for those two, but by stopping users' imports, and would not cover drops.
+**Open, and beyond any puller.** In TiKV's `components/cdc/src/delegate.rs`, `sink_data` passes on puts and deletes, and skips every other command. `cdcpb` has no event for an ingest or a range delete, and neither changes a shard's epoch. So a puller receives the same bytes whether or not one has happened. Each other way to learn of it fails too:
+
+| Way | Why not |
+|---|---|
+| Watch the Raft index of events for jumps | Elections, log compaction and pessimistic locks make jumps too, and an idle shard sends no index. `UnsafeDestroyRange`, by which TiDB frees a dropped table, does not go through Raft at all |
+| Watch placement's sizes | They are estimates that come up to a minute late, and do not move for a few rows or for an import that replaces rows |
+| Compare checksums with the store | That reads every row. It could find a difference hours after the watermark, but not before it |
+| Follow TiDB's DDL jobs, as TiCDC does | It would need TiDB's schema and a notion of tables, which is a feature. It covers drops only under TiDB, and not Lightning or BR |
+| Pose as a TiCDC changefeed under `/tidb/cdc/` in PD's etcd | Lightning and `IMPORT INTO` would then refuse to run. That stops users' imports, leaves drops silent, and could confuse a real TiCDC |
+
+A rescan of the keys mends a copy, but somebody must know to ask for it.
 
 **Test.** `TestAConsumerHearsOfARangeDelete` in `test`, expected to fail. `TestIngestsAndRangeDeletesMissTheLiveFeed` shows that the stand-in's feed lacks both kinds.
