@@ -23,6 +23,9 @@ const (
 	goneAfter = 1500 * time.Millisecond
 	// cutOffFor is how long a puller must hear less of the store than another, since two never lose or regain a node at the same moment.
 	cutOffFor = time.Second
+	// freedFor takes its place when the other hears the very node that the leg waits for. The other
+	// would have stopped saying so before the first began to wait, so only a node's return needs allowing for.
+	freedFor = 400 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
 	roomToMove = 4
 )
@@ -51,7 +54,7 @@ func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMov
 
 // pick is the whole rule for choosing a puller. A move may make a puller register a whole slice, so a piece stays
 // where it is however busy that is. It leaves a puller that is gone or cut off from the store, and
-// it returns to one that is listed earlier once that is ready. It reports whether the move should wait for cutOffFor.
+// it returns to one that is listed earlier once that is ready. It reports whether the reason for the move must last a while.
 //
 // A snapshot also goes to a puller that has far more room and nothing to read, since pages cost far more than registrations.
 // It does so once, and ends there: a puller that it has left soon seems to have room again, and would draw it back.
@@ -101,7 +104,11 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	best, mustLast := pick(answers, current, latest)
 	if mustLast {
 		p.cutOffSince = cmp.Or(p.cutOffSince, time.Now())
-		if time.Since(p.cutOffSince) < cutOffFor {
+		patience := cutOffFor
+		if answers[best].frees(answers[current]) {
+			patience = freedFor
+		}
+		if time.Since(p.cutOffSince) < patience {
 			return p.puller
 		}
 		p.movedForRoom = p.movedForRoom || latest.scanning && answers[best].outscans(answers[current])

@@ -36,6 +36,22 @@ func TestALegSoonLeavesAHungPullerForAHotStandby(t *testing.T) {
 	}
 }
 
+func TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode(t *testing.T) {
+	for heldBy, wantLegsAtHeir := range map[uint64]int{0: 0, 7: 1} {
+		script(t, plenty, writeFor, func(t *testing.T, c *fakeCluster) {
+			c.set("b", condition{cold: true})
+			time.Sleep(writeFor / 2)
+			c.set("a", condition{cutOff: true, heldBy: heldBy})
+			time.Sleep(1250 * time.Millisecond)
+			c.locked(func() {
+				if c.open["b"] != wantLegsAtHeir {
+					t.Errorf("held by node %d, the open legs are %v", heldBy, c.open)
+				}
+			})
+		})
+	}
+}
+
 // runAMinute streams a snapshot with the callbacks that change sets, and returns the bytes that reached the consumer.
 func (c *fakeCluster) runAMinute(t *testing.T, change func(context.Context, *Config)) (bytes int) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -40,8 +40,11 @@ func now() uint64 { return tso.FromTime(time.Now()) }
 type condition struct {
 	down, hung bool
 	// cutOff says that it has heard nothing from the store since cutAt.
-	cutOff  bool
-	cutAt   uint64
+	cutOff bool
+	cutAt  uint64
+	// heldBy is the node that it names meanwhile, and cold says that it follows nothing before a leg comes.
+	heldBy  uint64
+	cold    bool
 	lag     time.Duration
 	refusal error
 }
@@ -145,6 +148,7 @@ type view struct {
 	// frontier is how far each key is resolved.
 	frontier keys.Timeline
 	unheard  uint32
+	state    condition
 }
 
 // look waits while the puller hangs.
@@ -153,7 +157,7 @@ func (c *fakeCluster) look(ctx context.Context, puller string, span keys.Range) 
 		var state condition
 		c.locked(func() {
 			state, v.layoutVersion = c.pullers[puller], c.layout.Version
-			v.received = tso.Add(now(), -state.lag)
+			v.state, v.received = state, tso.Add(now(), -state.lag)
 			if state.cutOff {
 				v.received, v.unheard = state.cutAt, 1
 			}
@@ -185,8 +189,8 @@ func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Le
 	if err != nil {
 		return nil, err
 	}
-	abreast := tso.Add(v.resolved, time.Second) >= leg.ProgressTs
-	return &pullerv1.ProbeResponse{Abreast: abreast, Covers: true, Unheard: v.unheard, LayoutVersion: v.layoutVersion}, nil
+	abreast := !v.state.cold && tso.Add(v.resolved, time.Second) >= leg.ProgressTs
+	return &pullerv1.ProbeResponse{Abreast: abreast, Covers: true, Unheard: v.unheard, HeldBy: v.state.heldBy, LayoutVersion: v.layoutVersion}, nil
 }
 
 func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {

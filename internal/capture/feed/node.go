@@ -49,6 +49,8 @@ type node struct {
 	overdue atomic.Bool
 	// deserted says that the shards in returned should be looked up again.
 	deserted atomic.Bool
+	// missedRound and muted are the pulse's, as of the last tick.
+	missedRound, muted atomic.Bool
 
 	// mu guards these, and the rows of the shards registered here.
 	mu     sync.Mutex

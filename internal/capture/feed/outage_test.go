@@ -59,6 +59,43 @@ func TestAPullerThatHearsEveryNodeLateIsPatientWithEach(t *testing.T) {
 	})
 }
 
+func TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		n := &silentNode{rig: r}
+		r.resolve(r.Now(), left, right)
+		var stages []string
+		for r.nodes[1].state == nodeUp {
+			listed, heldBy := r.UnheardNodes(set("a", "q"))
+			stages = append(stages, fmt.Sprint(listed, heldBy))
+			n.ticks(1)
+		}
+		if want := []string{"[] 0", "[1] 0", "[1] 1"}; !slices.Equal(slices.Compact(stages), want) {
+			r.t.Fatalf("until the node was doubted, probes were told %q, want %q", slices.Compact(stages), want)
+		}
+		r.resolve(r.Now(), left, right)
+		n.ticks(1)
+		if listed, heldBy := r.UnheardNodes(set("a", "q")); len(listed) > 0 || heldBy != 0 {
+			r.t.Fatalf("once it is heard again, %v are listed and %d is named", listed, heldBy)
+		}
+	})
+}
+
+// The feed counts no silence meanwhile, and another puller's streams must not take that for hearing the node.
+func TestAQuietNodeIsListedWhilePlacementIsAway(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		r.resolve(r.Now(), left, right)
+		for range 10 * ticksPerSecond {
+			r.pass(tickInterval)
+			r.nodes[1].check(false, false)
+		}
+		if listed, heldBy := r.UnheardNodes(set("a", "q")); !slices.Equal(listed, []uint64{1}) || heldBy != 0 {
+			r.t.Fatalf("%v are listed and %d is named", listed, heldBy)
+		}
+	})
+}
+
 // silentNode has many shards on node 1, which has just fallen under doubt.
 type silentNode struct {
 	*rig

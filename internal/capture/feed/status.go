@@ -153,19 +153,24 @@ func (f *Feed) Unheard() (count int) {
 	return count
 }
 
-// UnheardNodes lists the storage nodes among those, and names the one that leads set's least resolved shard, if any does.
+// UnheardNodes lists the storage nodes that the feed cannot vouch for, and names the one that leads set's least resolved shard if
+// the feed has lost it. The first takes less silence than the second, so a node that stops is listed everywhere before it is named anywhere.
 func (f *Feed) UnheardNodes(set keys.Set) (all []uint64, heldBy uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	var lost []uint64
 	for _, n := range f.nodeList {
-		if n.unheardLocked() {
+		if n.state != nodeUp || n.missedRound.Load() {
 			all = append(all, n.id)
 		}
+		if n.unheardLocked() || n.muted.Load() {
+			lost = append(lost, n.id)
+		}
 	}
-	if len(all) == 0 {
-		return nil, 0
+	if len(lost) == 0 {
+		return all, 0
 	}
-	if slowest := f.table.LeastResolved(set, 1); len(slowest) > 0 && slices.Contains(all, slowest[0].route.Node) {
+	if slowest := f.table.LeastResolved(set, 1); len(slowest) > 0 && slices.Contains(lost, slowest[0].route.Node) {
 		heldBy = slowest[0].route.Node
 	}
 	return all, heldBy

@@ -116,6 +116,8 @@ func (n *node) check(placementUp, sweep bool) {
 	defer n.mu.Unlock()
 	n.pulse.lateTicks = int(time.Duration(n.feed.medianDelay.Load()) / tickInterval)
 	n.pulse.tick(placementUp && n.shards.count() > 0, placementUp && n.anyInitializedLocked() != nil)
+	n.missedRound.Store(n.shards.count() > 0 && n.pulse.missedRound())
+	n.muted.Store(n.pulse.muted())
 	if n.state != nodeUp || n.pulse.silent() || n.probing || n.deserted.Load() {
 		n.lockFeed()
 		n.judgeSilenceLocked()

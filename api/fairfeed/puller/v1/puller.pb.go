@@ -832,7 +832,7 @@ type ProbeResponse struct {
 	Covers bool `protobuf:"varint,8,opt,name=covers,proto3" json:"covers,omitempty"`
 	// How many of the store's servers it does not hear from, the placement server included.
 	Unheard uint32 `protobuf:"varint,9,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	// The storage nodes among those, and the one that leads the leg's least resolved shard, if any does.
+	// The storage nodes that it has not heard in the last round, and the one that leads the leg's least resolved shard, if it has lost that.
 	UnheardNodes []uint64 `protobuf:"varint,12,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	HeldBy       uint64   `protobuf:"varint,13,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The bytes a second that a snapshot could have there. It is infinite unless the link or the processors have lately been full.
