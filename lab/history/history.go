@@ -60,10 +60,16 @@ type Report struct {
 	// Setting describes what the seed chose for the whole run.
 	Setting string
 	Faults  map[string]int
+	// Played counts the rarer cases that came about, and lists those of the extras that did not with 0.
+	Played map[string]int
+	// Gaps counts, by reason, the times that a puller left a shard's changes in the store. It misses a killed puller's last second.
+	Gaps map[string]int
 	// Fresh says whether every consumer's lag fell under 5 s after the last fault, and FreshAfter how soon.
 	Fresh      bool
 	FreshAfter time.Duration
 }
+
+func (o Options) hasSmallPullers() bool { return o.Seed%2 == 0 }
 
 // setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
 func (o Options) setting() rig.Config {
@@ -78,7 +84,7 @@ func (o Options) setting() rig.Config {
 		config.Hold = 4 * time.Second
 	}
 	config.PullerFlags = []string{"--scan-cap=4"}
-	if o.Seed%2 == 0 {
+	if o.hasSmallPullers() {
 		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=128MiB", "--disk-limit=16MiB"}
 	}
 	if o.HotStandby {
@@ -145,7 +151,7 @@ func (r *run) fleetConfig() consumers.Config {
 		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, UpgradeFrom: r.UpgradeFrom, Program: r.PullerBin,
 		SinkDir: r.setting.SinkDir, Database: r.rig.Database, DatabaseFailedSince: r.rig.DatabaseFailedSince,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
-		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note,
+		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw,
 	}
 	if r.Extras.Has(extras.Gateway) {
 		config.Gateway = r.rig.Gateway
@@ -173,6 +179,9 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	if r.Extras.Has(extras.Gateway) {
 		disturbing.Go(func() { r.rig.RunGateway(ctx, faults, r.note) })
 	}
+	if r.hasSmallPullers() {
+		disturbing.Go(func() { r.store.Overfill(faults, r.Seed, r.note) })
+	}
 	if r.setting.Database {
 		disturbing.Go(func() { r.rig.DisturbDatabase(ctx, faults, r.note) })
 	}
@@ -192,9 +201,10 @@ func (r *run) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer fleet.Stop(&r.history)
+	defer func() { r.report.Played = fleet.Stop(&r.history) }()
 	stopWriting := background(ctx, func(ctx context.Context) { r.store.Write(ctx, r.Seed, r.Writers, r.HeavyBytes) })
 	defer stopWriting()
+	defer background(ctx, r.countGaps)()
 	if r.UpgradeFrom != "" {
 		if err := r.upgrade(ctx, fleet); err != nil {
 			return err
@@ -227,6 +237,8 @@ func (r *run) load(ctx context.Context) error {
 	})
 	return ctx.Err()
 }
+
+func (r *run) countGaps(ctx context.Context) { r.report.Gaps = r.rig.CountGaps(ctx) }
 
 // background starts work, and returns what cancels and awaits it.
 func background(ctx context.Context, work func(context.Context)) (stop func()) {

@@ -19,16 +19,42 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func buildPuller(t *testing.T) string {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), "fairfeed")
+	if output, err := exec.Command("go", "build", "-ldflags=-s", "-o", program, "github.com/fairfeed/fairfeed/cmd/fairfeed").CombinedOutput(); err != nil {
+		t.Fatalf("build the puller: %v\n%s", err, output)
+	}
+	return program
+}
+
+// With no faults of processes, no puller's count is lost.
+func TestSmallPullersHaveToShed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs seven processes for a quarter of a minute")
+	}
+	report, err := history.Run(t.Context(), history.Options{
+		Seed: 6, Duration: 14 * time.Second, FaultGap: 24 * time.Hour, LongestFault: rig.UsualLongestFault, Shards: 16, Writers: 2, Subscriptions: 3,
+		Dir: t.TempDir(), PullerBin: buildPuller(t),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range report.Violations {
+		t.Error(v)
+	}
+	if t.Log(report.Gaps, report.Faults); report.Gaps["out_of_memory"] == 0 {
+		t.Error("no puller shed a shard")
+	}
+}
+
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs seven processes for half a minute")
 	}
 	o := history.Options{
 		Seed: 2, Duration: 12 * time.Second, FaultGap: time.Second, LongestFault: rig.UsualLongestFault, Shards: 16, Writers: 2, Subscriptions: 9, Extras: extras.Default(),
-		Dir: t.TempDir(), PullerBin: filepath.Join(t.TempDir(), "fairfeed"),
-	}
-	if output, err := exec.Command("go", "build", "-ldflags=-s", "-o", o.PullerBin, "github.com/fairfeed/fairfeed/cmd/fairfeed").CombinedOutput(); err != nil {
-		t.Fatalf("build the puller: %v\n%s", err, output)
+		Dir: t.TempDir(), PullerBin: buildPuller(t),
 	}
 	report, err := history.Run(t.Context(), o)
 	if err != nil {

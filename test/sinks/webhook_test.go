@@ -2,10 +2,12 @@ package sinks
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -67,11 +69,22 @@ type request struct {
 	body []byte
 	// began numbers the requests by the arrival of their headers. It is 0 if order is not judged.
 	began int64
+	// lastOnConnection is the began of its connection's latest request.
+	lastOnConnection *atomic.Int64
 }
+
+// wasAwaited reports whether the sender has used its connection again. To give a request up, it must close that.
+func (r request) wasAwaited() bool { return r.lastOnConnection.Load() != r.began }
+
+type connectionKey struct{}
 
 func startReceiver(r *rig, route func(string) string) *receiver {
 	rc := &receiver{rig: r, verifier: must(standardwebhooks.NewWebhook(signingSecret)), byPath: map[string][]request{}}
-	server := httptest.NewServer(rc)
+	server := httptest.NewUnstartedServer(rc)
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, new(atomic.Int64))
+	}
+	server.Start()
 	r.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()
@@ -85,6 +98,8 @@ func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !rc.unordered {
 		began = rc.begun.Add(1)
 	}
+	lastOnConnection := r.Context().Value(connectionKey{}).(*atomic.Int64)
+	lastOnConnection.Store(began)
 	body := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, body); err != nil {
 		return // The sender has died.
@@ -108,7 +123,7 @@ func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	rc.byPath[r.URL.Path] = append(rc.byPath[r.URL.Path], request{r.Header.Get("Webhook-Id"), body, began})
+	rc.byPath[r.URL.Path] = append(rc.byPath[r.URL.Path], request{r.Header.Get("Webhook-Id"), body, began, lastOnConnection})
 	if rc.flaky.Load() && count%200 == 0 {
 		w.WriteHeader(http.StatusInternalServerError)
 	}
@@ -151,7 +166,7 @@ type batch struct {
 
 // apply restores the order of sending, which the audit judges: it drops a repeated id, and a session below the part's highest.
 // A batch that timed out is sent again in smaller ones, with new ids, and may end after them. So a row is also
-// dropped if a request that began later has already brought it.
+// dropped if a request that began later has already brought it, unless the sender never gave this one up.
 func apply(requests []request, visit func(record)) {
 	var marks watermarks
 	seen, sessions := map[string]bool{}, map[int]uint64{}
@@ -174,7 +189,7 @@ func apply(requests []request, visit func(record)) {
 			r := c.record()
 			if request.began != 0 {
 				id := row{string(r.key), r.op, r.commitTS}
-				if broughtBy[id] > request.began {
+				if broughtBy[id] > request.began && !request.wasAwaited() {
 					continue
 				}
 				broughtBy[id] = request.began
@@ -190,19 +205,22 @@ func apply(requests []request, visit func(record)) {
 
 func TestOnlyRowsThatALaterRequestHasBroughtAreKeptFromTheAudit(t *testing.T) {
 	// Each request has one version of one key. They are listed as they ended.
-	type sent struct{ began, version int }
+	type sent struct{ began, version, connection int }
 	for name, test := range map[string]struct {
 		requests []sent
 		want     []uint64
 	}{
-		"a request outlasts its replacement": {[]sent{{2, 4}, {3, 5}, {1, 4}, {4, 6}}, []uint64{4, 5, 6}},
-		"the sender goes back":               {[]sent{{1, 4}, {2, 5}, {3, 4}, {4, 6}}, []uint64{4, 5, 4, 6}},
-		"the sender does not wait":           {[]sent{{2, 5}, {1, 4}}, []uint64{5, 4}},
+		"a request outlasts its replacement":                  {[]sent{{2, 4, 1}, {3, 5, 1}, {1, 4, 0}, {4, 6, 1}}, []uint64{4, 5, 6}},
+		"the sender overtakes a request that it still awaits": {[]sent{{2, 4, 1}, {3, 5, 1}, {1, 4, 0}, {4, 6, 0}}, []uint64{4, 5, 4, 6}},
+		"the sender goes back":                                {[]sent{{1, 4, 0}, {2, 5, 0}, {3, 4, 0}, {4, 6, 0}}, []uint64{4, 5, 4, 6}},
+		"the sender does not wait":                            {[]sent{{2, 5, 1}, {1, 4, 0}}, []uint64{5, 4}},
 	} {
 		var requests []request
+		var connections [2]atomic.Int64
 		for _, s := range test.requests {
 			body := fmt.Appendf(nil, `{"payload":[{"op":"put","commit_ts":"%d","key":"k","value":""}],"length":1}`, s.version)
-			requests = append(requests, request{fmt.Sprint(s.began), body, int64(s.began)})
+			connections[s.connection].Store(int64(s.began))
+			requests = append(requests, request{fmt.Sprint(s.began), body, int64(s.began), &connections[s.connection]})
 		}
 		var got []uint64
 		apply(requests, func(r record) { got = append(got, r.commitTS) })

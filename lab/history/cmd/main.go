@@ -95,6 +95,9 @@ func check(ctx context.Context, o history.Options, keep bool) (summary string, e
 	if c := report.Counts; c.SinkEpochs > 0 {
 		summary += fmt.Sprintf(", %d epochs of sinks, %d bank totals in PostgreSQL", c.SinkEpochs, c.TableTotals)
 	}
+	if len(report.Played) > 0 {
+		summary += "; played: " + tally(report.Played, ", ")
+	}
 	if len(report.Violations) == 0 && report.Fresh && !keep {
 		return summary, os.RemoveAll(o.Dir)
 	}
@@ -129,6 +132,8 @@ func describe(r *history.Report) string {
 	line("sinks", "%d rows in %d epochs, %d clears, %d deliveries out of turn; %d reads of whole tables, %d bank totals", c.SinkRows, c.SinkEpochs, c.SinkClears, c.OutOfTurn, c.TableReads, c.TableTotals)
 	line("streams", "%d in %d generations (%d imported); %d changes in place, %d acknowledgements, %d rewinds, %d invalid calls, history gone %d times", c.Streams, c.Generations, c.Imports, c.Edits, c.Acks, c.Rewinds, c.Trials, c.HistoryGone)
 	line("faults", "%d (%s)", sum(r.Faults), tally(r.Faults, "; "))
+	line("played", "%s", tally(r.Played, "; "))
+	line("gaps", "%d (%s)", sum(r.Gaps), tally(r.Gaps, "; "))
 	line("fresh", "%s after the last fault", freshness(r))
 	for _, v := range r.Violations {
 		line("broken", "%s", v)

@@ -1,6 +1,7 @@
 package consumers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -70,7 +71,7 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 	default:
 		spec.Ranges = []*fairfeedv1.KeyRange{{}}
 	}
-	if s.random.IntN(2) == 0 || s.extra == extras.Rolling {
+	if s.random.IntN(2) == 0 || s.extra == extras.Rolling || s.extra == extras.Skips {
 		spec.ScanRowsPerSecond = s.fleet.drawRate(s.random)
 	}
 	ranges := rangesOf(spec.Ranges)
@@ -160,7 +161,7 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 	if g.EarliestTS, err = s.fleet.Now(ctx); err != nil {
 		return err
 	}
-	g.Snapshot, g.Rolling = from.snapshot, from.rolling
+	g.Snapshot, g.Rolling, g.CalledTS = from.snapshot, from.rolling, cmp.Or(g.CalledTS, g.EarliestTS)
 	var ts uint64
 	if from.ago != 0 {
 		ts = max(g.EarliestTS-oracle.ComposeTS(from.ago.Milliseconds(), 0), s.fleet.FirstTS)

@@ -58,6 +58,8 @@ type Config struct {
 	Now, SafePoint func(context.Context) (uint64, error)
 	// Note logs a fault.
 	Note func(kind string, args ...any)
+	// AwaitThaw returns once each process that can run sinks has been seen not to be frozen.
+	AwaitThaw func()
 }
 
 // Fleet is some subscriptions and their consumers. It must be stopped.
@@ -80,11 +82,12 @@ type Fleet struct {
 	refusals []record.Refusal
 	trials   []record.Trial
 	mishaps  []string
+	played   map[string]int
 }
 
 // Start creates and reads the subscriptions that the last release can serve too, and interferes with them until faults ends.
 func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
-	f := &Fleet{Config: config, upgraded: make(chan struct{})}
+	f := &Fleet{Config: config, upgraded: make(chan struct{}), played: map[string]int{}}
 	plain := config.Pullers
 	if config.Gateway != "" {
 		plain = slices.Concat(plain, slices.Repeat([]string{config.Gateway}, len(plain)))
@@ -109,11 +112,11 @@ func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
 	if config.UpgradeFrom == "" {
 		close(f.upgraded)
 	} else {
-		f.addSink(f.open, faults, string(record.Consume), record.Consume)
+		f.addSink(f.open, faults, string(record.Consume), record.Consume, "")
 	}
 	if config.Extras.Has(extras.Sinks) {
 		for _, kind := range []record.Destination{record.Webhook, record.Kafka, record.Files} {
-			f.addSink(f.open, faults, string(kind), kind)
+			f.addSink(f.open, faults, string(kind), kind, "")
 		}
 	}
 	for i := range config.Subscriptions {
@@ -129,9 +132,11 @@ func (f *Fleet) FinishUpgrade() { close(f.upgraded) }
 func (f *Fleet) AddExtras(faults context.Context) {
 	f.began = record.Now()
 	if f.Extras.Has(extras.Postgres) {
-		f.addSink(f.open, faults, bankTable, record.Postgres)
-		f.addSink(f.open, faults, "table", record.Postgres)
+		f.addSink(f.open, faults, bankTable, record.Postgres, "")
+		f.addSink(f.open, faults, "table", record.Postgres, "")
 	}
+	f.addSkippers(faults)
+	f.addRestorers(faults)
 	for offset, extra := range extras.All() {
 		if !f.Extras.Has(extra) || specialties[extra] == nil {
 			continue
@@ -161,6 +166,15 @@ func (f *Fleet) mishap(name string, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.mishaps = append(f.mishaps, fmt.Sprintf("%s: %v", name, err))
+}
+
+// count lists a case in the run's summary, and adds to it if it came about.
+func (f *Fleet) count(play string, cameAbout bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.played[play] += 0; cameAbout {
+		f.played[play]++
+	}
 }
 
 func (f *Fleet) dial(addresses []string) (apis []fairfeedv1.FairfeedClient, _ error) {
@@ -229,8 +243,8 @@ func (f *Fleet) Progress() Progress {
 	return p
 }
 
-// Stop ends every stream, and fills in the consumers' half of h.
-func (f *Fleet) Stop(h *record.History) {
+// Stop ends every stream, and fills in the consumers' half of h. It returns how often each of the rarer cases came about.
+func (f *Fleet) Stop(h *record.History) (played map[string]int) {
 	f.cancel()
 	f.running.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), lastLook)
@@ -249,4 +263,5 @@ func (f *Fleet) Stop(h *record.History) {
 		h.Sinks = append(h.Sinks, s.close()...)
 	}
 	h.Refusals, h.Trials, h.Mishaps = f.refusals, f.trials, append(h.Mishaps, f.mishaps...)
+	return f.played
 }

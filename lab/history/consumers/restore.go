@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -68,13 +67,14 @@ func (s *subscription) export(ctx context.Context) (backup *fairfeedv1.Export, _
 	return backup, nil
 }
 
-func oldestPosition(backup *fairfeedv1.Export) uint64 {
-	oldest := uint64(math.MaxUint64)
+func positionsIn(backup *fairfeedv1.Export) (positions []uint64) {
 	for _, part := range backup.Subscriptions[0].Parts {
-		oldest = min(oldest, part.CheckpointTs)
+		positions = append(positions, part.CheckpointTs)
 	}
-	return oldest
+	return positions
 }
+
+func oldestPosition(backup *fairfeedv1.Export) uint64 { return slices.Min(positionsIn(backup)) }
 
 func (s *subscription) sendImport(ctx context.Context, backup *fairfeedv1.Export) (answer *fairfeedv1.Subscription, retried bool, err error) {
 	retried, err = s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {

@@ -28,13 +28,22 @@ type sink struct {
 	destination *destinations.Destination
 	recorded    record.Sink
 	former      []formerPlace
+	// place names its folder or table.
+	place string
+	// role is the extra whose plays it mostly gets, if any.
+	role extras.Name
+	// mayLackRows says that its destination has been restored since the last seek with a snapshot, so it may stop.
+	mayLackRows bool
+	// restores counts those of its destination.
+	restores int
 }
 
 // addSink must come before the faults, since a create needs an answer from every process that runs sinks.
-func (f *Fleet) addSink(ctx, faults context.Context, name string, kind record.Destination) {
+func (f *Fleet) addSink(ctx, faults context.Context, name string, kind record.Destination, role extras.Name) {
 	s := &sink{
 		subscription: &subscription{fleet: f, index: int(f.Seed%5) + len(f.sinks), name: name, hasSink: true, random: chance.New(f.Seed, name)},
 		recorded:     record.Sink{Subscription: name, Destination: kind},
+		role:         role,
 	}
 	if err := s.create(ctx, faults); err != nil {
 		f.mishap(name, fmt.Errorf("create: %w", err))
@@ -49,6 +58,7 @@ func (f *Fleet) addSink(ctx, faults context.Context, name string, kind record.De
 }
 
 func (s *sink) openDestination(faults context.Context, place string) (*destinations.Destination, error) {
+	s.place = place
 	switch s.recorded.Destination {
 	case record.Webhook:
 		return destinations.OpenWebhook(faults, chance.New(s.fleet.Seed, place+"'s troubles"), s.fleet.Note), nil
@@ -74,11 +84,14 @@ func (s *sink) drawSinkSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) {
 	if s.name == bankTable || s.recorded.Destination == record.Consume {
 		return &fairfeedv1.SubscriptionSpec{Name: s.name, Ranges: []*fairfeedv1.KeyRange{{}}}, record.Ranges{{}}
 	}
-	if s.random.IntN(3) > 0 {
+	if s.random.IntN(3) > 0 || s.role != "" {
 		s.extra = extras.Edits
 	}
 	spec, keys := s.drawSpec()
 	spec.PreviousValues = spec.PreviousValues && s.recorded.Destination != record.Postgres // a table has no column for them
+	if s.role == extras.Skips {
+		spec.ScanRowsPerSecond = s.fleet.drawRate(s.random)
+	}
 	return spec, keys
 }
 
@@ -90,7 +103,7 @@ func (s *sink) create(ctx, faults context.Context) (err error) {
 	spec.Sink, spec.Start = s.destination.URI, chance.Pick(s.random, fairfeedv1.SubscriptionSpec_SNAPSHOT, fairfeedv1.SubscriptionSpec_ROLLING)
 	s.recorded.PreviousValues = spec.PreviousValues
 	from := start{snapshot: true, rolling: spec.Start == fairfeedv1.SubscriptionSpec_ROLLING}
-	err = s.beginGeneration(ctx, record.Created, keys, func(g *record.Generation) error {
+	err = s.beginGeneration(ctx, record.Created, keys, 0, func(g *record.Generation) error {
 		return s.establish(ctx, g, from, func(api fairfeedv1.FairfeedClient, _ uint64) (*fairfeedv1.Subscription, error) {
 			return api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
 		})
@@ -119,6 +132,7 @@ func (s *sink) isGone() bool {
 // beginEpoch makes a call between two of the store's timestamps. The call amends a copy of the last epoch.
 func (s *sink) beginEpoch(ctx context.Context, cause record.Cause, call func(*record.Epoch) error) (err error) {
 	e, began := s.lastEpoch(), record.Now()
+	e.NoSnapshot, e.AckedTS = false, 0
 	if e.Earliest, err = s.fleet.Now(ctx); err != nil {
 		return err
 	}
@@ -135,7 +149,8 @@ func (s *sink) beginEpoch(ctx context.Context, cause record.Cause, call func(*re
 	return nil
 }
 
-func (s *sink) beginGeneration(ctx context.Context, cause record.Cause, keys record.Ranges, call func(*record.Generation) error) error {
+// beginGeneration needs ackedTS only if the call asks for no snapshot.
+func (s *sink) beginGeneration(ctx context.Context, cause record.Cause, keys record.Ranges, ackedTS uint64, call func(*record.Generation) error) error {
 	return s.beginEpoch(ctx, cause, func(e *record.Epoch) error {
 		g := &record.Generation{Keys: keys}
 		if err := call(g); err != nil {
@@ -144,6 +159,7 @@ func (s *sink) beginGeneration(ctx context.Context, cause record.Cause, keys rec
 		s.generations = append(s.generations, g)
 		e.Edit = record.Edit{Keys: keys, Retried: g.Retried, Edition: g.Edition, Parts: g.Parts}
 		e.Generation, e.StartTS, e.Rolling = g.Number, g.StartTS, g.Rolling
+		e.NoSnapshot, e.AckedTS, s.mayLackRows = !g.Snapshot, ackedTS, s.mayLackRows && !g.Snapshot
 		return nil
 	})
 }
@@ -167,11 +183,14 @@ func (s *sink) operate(ctx, faults context.Context) error {
 	return nil
 }
 
-// recoverIfFailed seeks a sink that has outlived its history. Nothing else may stop one.
+// recoverIfFailed seeks a sink that has outlived its history, or whose destination was restored. Nothing else may stop one.
 func (s *sink) recoverIfFailed(ctx context.Context) error {
 	answer, err := s.describe(ctx)
 	if err != nil {
 		return err
+	}
+	if reason := demandForSnapshot(answer); reason != "" && s.role == extras.Restores {
+		return s.refill(ctx, reason)
 	}
 	for i, part := range answer.Parts {
 		if part.GetSink().GetState() == fairfeedv1.SinkStatus_STOPPED && !s.fleet.HoldsLapse {
@@ -194,6 +213,13 @@ func (s *sink) recoverIfFailed(ctx context.Context) error {
 }
 
 func (s *sink) interfere(ctx, faults context.Context) error {
+	switch {
+	case s.role == "" || s.current().Retried || s.random.IntN(4) == 0:
+	case s.role == extras.Skips:
+		return s.skipInMidScan(ctx, faults)
+	case s.role == extras.Restores:
+		return s.restoreDestination(ctx, faults)
+	}
 	choices := 20
 	if s.name == bankTable {
 		choices *= 3 // its table is not whole for a while after each, and only a whole one has a total
@@ -213,19 +239,23 @@ func (s *sink) interfere(ctx, faults context.Context) error {
 	case s.current().Retried:
 		// Its seek may yet take effect once more, and undo a change.
 	case n == 3:
-		keys := chance.Pick(s.random, s.keys()...)
-		return s.change(ctx, s.bands, &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, Rescan: withRange(nil, &fairfeedv1.KeyRange{Start: keys.Start, End: keys.End})})
+		return s.rescan(ctx)
 	case n == 4 && !s.fleet.HoldsLapse:
 		return s.backUpAndRestore(ctx, faults)
 	case (n == 5 || n == 6) && s.name != bankTable:
 		return s.change(ctx, s.bands, s.drawChangeOfParts(len(s.lastEpoch().Parts)))
 	case n == 10 && !s.fleet.HoldsLapse && s.fleet.Extras.Has(extras.Moves):
-		return s.move(ctx, faults)
+		return s.move(ctx, faults, nil)
 	case n >= 7 && n < 10 && s.bands != nil:
 		before := slices.Clone(s.bands)
 		return s.change(ctx, before, s.drawChangeOfKeys())
 	}
 	return nil
+}
+
+func (s *sink) rescan(ctx context.Context) error {
+	keys := chance.Pick(s.random, s.keys()...)
+	return s.change(ctx, s.bands, &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, Rescan: withRange(nil, &fairfeedv1.KeyRange{Start: keys.Start, End: keys.End})})
 }
 
 func (s *sink) seek(ctx context.Context) error {
@@ -234,7 +264,7 @@ func (s *sink) seek(ctx context.Context) error {
 		from.ago = chance.Between(s.random, time.Millisecond, s.fleet.Retention/2) // the new rows are then older than those that they replace
 	}
 	s.fleet.Note("seek sink", "target", s.name, "rolling", from.rolling, "ago", from.ago)
-	return s.beginGeneration(ctx, record.Sought, s.keys(), func(g *record.Generation) error { return s.sendSeek(ctx, g, from) })
+	return s.beginGeneration(ctx, record.Sought, s.keys(), 0, func(g *record.Generation) error { return s.sendSeek(ctx, g, from) })
 }
 
 // change sends a request, and returns to the bands from before it if that is refused.
@@ -298,6 +328,7 @@ func (s *sink) backUpAndRestore(ctx, faults context.Context) error {
 		}
 		e.Edit = record.Edit{Keys: exported.Keys, Retried: retried, Edition: answer.Edition, Parts: sharesOf(answer.Parts)}
 		e.Restores, e.Generation, e.StartTS, e.Rolling = index, answer.Generation, exported.StartTS, exported.Rolling
+		e.ExportedTS = slices.Max(positionsIn(backup))
 		return nil
 	})
 	if status.Code(err) != codes.OutOfRange {
@@ -334,12 +365,20 @@ func (s *sink) watermark() uint64 {
 // close returns the record of each destination that it has had.
 func (s *sink) close() (all []*record.Sink) {
 	for _, place := range append(s.former, formerPlace{s.destination, s.recorded}) {
-		if err := place.destination.Close(&place.recorded); err != nil {
-			s.fleet.mishap(s.name, fmt.Errorf("a delivery was malformed: %w", err))
-		}
+		s.closePlace(&place)
 		if len(place.recorded.Epochs) > 0 { // or else the move failed, which is a mishap
 			all = append(all, &place.recorded)
 		}
 	}
 	return all
+}
+
+func (s *sink) closePlace(place *formerPlace) {
+	if place.destination == nil {
+		return
+	}
+	if err := place.destination.Close(&place.recorded); err != nil {
+		s.fleet.mishap(s.name, fmt.Errorf("a delivery was malformed: %w", err))
+	}
+	place.destination = nil
 }

@@ -20,6 +20,7 @@ var specialties = map[extras.Name]func(s *subscription, ctx, faults context.Cont
 	extras.Batches:   (*subscription).crashAny,
 	extras.Backups:   (*subscription).crashAny,
 	extras.Rolling:   (*subscription).crashWhileRolling,
+	extras.Skips:     (*subscription).skipInMidScan,
 }
 
 func (*subscription) leaveAlone(_, _ context.Context) error { return nil }

@@ -2,6 +2,7 @@
 package destinations
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"math"
@@ -15,7 +16,10 @@ import (
 // Destination is one sink's reader. It must be closed.
 type Destination struct {
 	// URI is what to give as the subscription's sink.
-	URI        string
+	URI string
+	// BackUp is set for a folder and a table. The sink must not run during the restore, which may be repeated if it fails.
+	BackUp func(context.Context) (restore func(context.Context) error, _ error)
+
 	partitions int
 	stop       func()
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -31,6 +32,18 @@ func OpenFiles(sinkDir, folder string, mostParts int) *Destination {
 		}
 	})
 	f.URI = "file:" + folder + "?flush-interval=500ms&file-size=1MiB"
+	f.BackUp = func(context.Context) (func(context.Context) error, error) {
+		// A file never changes, so its name will do. Markers come first, so that each has its files.
+		kept := slices.Concat(f.find("part-*/*/*.json"), f.find("part-*/*/*.ndjson"))
+		return func(context.Context) (err error) {
+			for _, path := range f.find("part-*/*/*") {
+				if !slices.Contains(kept, path) {
+					err = errors.Join(err, os.Remove(filepath.Join(sinkDir, folder, path)))
+				}
+			}
+			return err
+		}, nil
+	}
 	f.stop = func() {
 		cancel()
 		following.Wait()

@@ -18,8 +18,8 @@ import (
 const readGap = 100 * time.Millisecond
 
 const (
-	// progressQuery takes a withheld watermark too, since the check knows which rows a table was asked to skip. Earlier releases lack that column.
-	progressQuery = `SELECT part, coalesce(watermark, (to_jsonb(p)->>'partial_watermark')::bigint, 0), generation, division FROM %s AS p ORDER BY part`
+	// progressQuery allows for earlier releases, which lack partial_watermark.
+	progressQuery = `SELECT part, coalesce(watermark, 0), coalesce((to_jsonb(p)->>'partial_watermark')::bigint, 0), generation, division FROM %s AS p ORDER BY part`
 	// rowsQuery shortens a long value as record.ValueOf does, so that megabytes are not sent with every read.
 	rowsQuery = `SELECT key, commit_ts, CASE WHEN length(value) <= 32 THEN value
 		ELSE convert_to(length(value) || ' bytes ' || left(encode(sha256(value), 'hex'), 20), 'UTF8') END FROM %s`
@@ -36,6 +36,7 @@ func OpenTable(server *pgserver.Server, name string) *Destination {
 		}
 	})
 	t.URI = t.server.URL(pgserver.Database) + "&create-table=true&table=" + name
+	t.BackUp = t.backUp
 	t.stop = func() {
 		cancel()
 		reading.Wait()
@@ -54,6 +55,21 @@ type table struct {
 	rows map[string]record.Row
 	// lastErr ended the last connection. Errors are usual, since the database is killed and the sink creates the tables.
 	lastErr error
+
+	// turn keeps reads out of a restore, which is no one transaction, and guards the two flags.
+	turn                   sync.Mutex
+	halfRestored, restored bool
+}
+
+func (t *table) backUp(ctx context.Context) (func(context.Context) error, error) {
+	dump, err := t.server.Dump(ctx, pgserver.Database, "--if-exists", "--strict-names", "--table", t.name, "--table", t.name+"_fairfeed")
+	return func(ctx context.Context) error {
+		t.turn.Lock()
+		defer t.turn.Unlock()
+		err := t.server.Restore(ctx, pgserver.Database, dump)
+		t.halfRestored, t.restored = err != nil, true
+		return err
+	}, err
 }
 
 // watch reads on one connection until that fails.
@@ -63,7 +79,11 @@ func (t *table) watch(ctx context.Context) {
 		defer conn.Close(ctx)
 	}
 	for err == nil && chance.Sleep(ctx, readGap) {
-		err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error { return t.read(ctx, tx) })
+		t.turn.Lock()
+		if !t.halfRestored {
+			err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error { return t.read(ctx, tx) })
+		}
+		t.turn.Unlock()
 	}
 	if ctx.Err() == nil {
 		t.lastErr = err
@@ -71,7 +91,7 @@ func (t *table) watch(ctx context.Context) {
 }
 
 func (t *table) read(ctx context.Context, tx pgx.Tx) (err error) {
-	read := record.Read{Period: record.Period{Began: record.Now()}}
+	read := record.Read{Period: record.Period{Began: record.Now()}, Restored: t.restored}
 	result, _ := tx.Query(ctx, fmt.Sprintf(progressQuery, pgx.Identifier{t.name + "_fairfeed"}.Sanitize())) // the result repeats the error
 	if read.Progress, err = pgx.CollectRows(result, pgx.RowToStructByPos[record.Progress]); err != nil {
 		return err
@@ -87,7 +107,7 @@ func (t *table) read(ctx context.Context, tx pgx.Tx) (err error) {
 		return err
 	}
 	read.Ended, read.Rows = record.Now(), difference(t.rows, rows)
-	t.rows = rows
+	t.rows, t.restored = rows, false
 	t.addRead(read)
 	return nil
 }
@@ -112,6 +132,6 @@ func (t *table) addRead(read record.Read) {
 	t.reads = append(t.reads, read)
 	clear(t.watermarks)
 	for _, p := range read.Progress {
-		t.watermarks[lane{part: p.Part}] = record.Version{Epoch: math.MaxUint64, TS: p.Watermark} // a table names no epoch, so it passes for any
+		t.watermarks[lane{part: p.Part}] = record.Version{Epoch: math.MaxUint64, TS: p.Reached()} // a table names no epoch, so it passes for any
 	}
 }

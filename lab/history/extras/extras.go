@@ -29,6 +29,8 @@ const (
 	HTTP      Name = "http"
 	Backups   Name = "backups"
 	Moves     Name = "moves"
+	Skips     Name = "skips"
+	Restores  Name = "restores"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -36,12 +38,12 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores}
 }
 
 // Default leaves out the extras that cost most.
 func Default() Set {
-	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks, Postgres}.Has)
+	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks, Postgres, Skips, Restores}.Has)
 }
 
 // Has reports whether the set holds an extra.

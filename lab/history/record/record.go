@@ -156,6 +156,8 @@ type Generation struct {
 	// Number, StartTS, Edition and Parts are the answer.
 	Number, StartTS, Edition uint64
 	Parts                    []Share
+	// CalledTS is a store timestamp from before its create or seek.
+	CalledTS uint64
 	// Retried says that a seek got no answer, so it may take effect once more, later.
 	Retried bool
 	// LastNumber is the subscription's generation when the run ended, if this was the last and that is known.

@@ -13,15 +13,17 @@ const (
 	Consume Destination = "consume"
 )
 
-// Sink is a subscription that the cluster delivers. Its create and each of its seeks ask for a snapshot.
+// Sink is a subscription that the cluster delivers. Its create asks for a snapshot.
 type Sink struct {
 	Subscription   string
 	Destination    Destination
 	PreviousValues bool
 	Epochs         []Epoch
-	// Left says that the destination was owed nothing more in the end: the sink had moved to
-	// another, or was deleted and its export had become too old to import.
+	// Left says that the destination was owed nothing more in the end: the sink had moved to another,
+	// or was deleted and its export had become too old to import, or the folder was restored.
 	Left bool
+	// Reread says that it is the last record's folder, read again from the start after a restore.
+	Reread bool
 	// Partitions is the number that a Kafka topic has, and 1 for any other destination.
 	Partitions int
 	// Deliveries are in the order in which a reader of the destination met them. A table has Reads instead.
@@ -52,8 +54,12 @@ type Epoch struct {
 	// Generation, StartTS and Rolling are those of the last create or seek.
 	Generation, StartTS uint64
 	Rolling             bool
-	// Restores is, for an import, the index of the epoch that was exported.
-	Restores int
+	// Restores is, for an import, the index of the epoch that was exported, and ExportedTS the highest position in the export.
+	Restores   int
+	ExportedTS uint64
+	// NoSnapshot says that a seek or a move asked for none. AckedTS is then the lowest position that was acknowledged before the call.
+	NoSnapshot bool
+	AckedTS    uint64
 }
 
 // Version orders the rows and clears of one key, by docs/sinks.md#the-readers-rule.
@@ -92,12 +98,18 @@ type Cleared struct {
 type Read struct {
 	Period
 	Progress []Progress
+	// Restored says that both tables were put back from a backup since the read before.
+	Restored bool `json:",omitempty"`
 	// Rows holds only what differs from the read before: a Put for a new or changed row, and a Delete for one that has gone.
 	Rows []Row `json:",omitempty"`
 }
 
-// Progress is a row of the progress table. Watermark is 0 where it was null.
+// Progress is a row of the progress table. A null is 0.
 type Progress struct {
-	Part                            int
-	Watermark, Generation, Division uint64
+	Part                 int
+	Watermark, Partial   uint64
+	Generation, Division uint64
 }
+
+// Reached is how far the part has come, whether or not it is whole.
+func (p Progress) Reached() uint64 { return max(p.Watermark, p.Partial) }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
@@ -72,3 +74,16 @@ func (r *Rig) DisturbDatabase(ctx, faults context.Context, note func(kind string
 
 // DatabaseFailedSince reports whether PostgreSQL has been down at any moment since a time.
 func (r *Rig) DatabaseFailedSince(t record.Time) bool { return r.databaseUpSince.Load() > int64(t) }
+
+// AwaitThaw returns once each process that can run sinks has been seen not to be frozen.
+func (r *Rig) AwaitThaw() {
+	var waiting sync.WaitGroup
+	for _, m := range slices.Concat(r.pullers, r.sinkRunners) {
+		waiting.Go(func() {
+			for process := m.process.Load(); process.Running() && process.Paused(); {
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	waiting.Wait()
+}

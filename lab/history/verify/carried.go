@@ -126,10 +126,14 @@ func (g *generation) oweUndelivered(e *edition) {
 	}
 }
 
-// repeatsRescan reports whether a sink was sought to before an epoch that may have scanned keys again. One that
-// moved it stands for those at its earlier destinations.
+// repeatsRescan reports whether a sink was sought to before a rescan or a refill, at this destination or an earlier one.
 func (s *sink) repeatsRescan(e *epoch) bool {
-	return e.Cause == record.Sought && slices.ContainsFunc(s.epochs, func(earlier *epoch) bool {
-		return earlier.Latest > e.StartTS && (len(earlier.Rescan) > 0 || earlier.Cause == record.Imported || earlier.Cause == record.Moved)
-	})
+	for at := s; at != nil && e.Cause == record.Sought; at = at.movedFrom {
+		if slices.ContainsFunc(at.epochs, func(earlier *epoch) bool {
+			return earlier.Latest > e.StartTS && (len(earlier.Rescan) > 0 || earlier.refills)
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"math/big"
+	"slices"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
@@ -159,8 +160,7 @@ func (s *stream) enterEdition(e *record.Event) {
 			if candidate.edit.Ended < s.Began && !metOutage(s.g.history, record.Period{Began: s.Began, Ended: e.At}) {
 				s.fail(Edits, "it opened in edition %d after %d was confirmed", e.Edition, candidate.ts)
 			}
-		case e.Edition == candidate.ts, e.Edition < candidate.ts && candidate.edit.Retried,
-			s.g.repeated && len(s.g.Edits) == 0: // A seek that carries something over is an edition of its own.
+		case e.Edition == candidate.ts, e.Edition < candidate.ts && candidate.edit.Retried, s.g.otherTryMayHaveMade(e):
 			s.edition = candidate
 		}
 	}
@@ -172,4 +172,20 @@ func (s *stream) enterEdition(e *record.Event) {
 		s.fail(Edits, "it opened in edition %d from a position in %d", s.edition.ts, s.place.edition.ts)
 	}
 	s.part = s.edition.parts[s.Part]
+}
+
+// otherTryMayHaveMade reports whether a stream's edition can be that of a try of g's seek which got no answer. Such a try has
+// a generation of its own. If it carried something over it made an edition, and otherwise it kept one that had been made.
+func (g *generation) otherTryMayHaveMade(opened *record.Event) bool {
+	if !g.repeated || len(g.Edits) > 0 || opened.Generation == g.Number {
+		return false
+	}
+	if opened.Edition >= g.CalledTS {
+		return opened.Edition <= opened.Epoch
+	}
+	return opened.Edition == 0 || slices.ContainsFunc(g.earlier, func(earlier *generation) bool {
+		return earlier.Retried && opened.Edition >= earlier.CalledTS || slices.ContainsFunc(earlier.editions, func(e *edition) bool {
+			return opened.Edition == e.ts || opened.Edition < e.ts && e.edit.Retried
+		})
+	})
 }

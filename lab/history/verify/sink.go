@@ -71,11 +71,22 @@ type partOf struct {
 
 func (s *sink) checkPartition(number int) {
 	p := &partition{
-		sink: s, keys: map[string]bool{}, readers: map[string]reader{"a reader who follows the rule": newRuleReader()},
+		sink: s, keys: map[string]bool{}, readers: map[string]reader{},
 		arrived: map[change]bool{}, versions: map[keyVersion]record.Value{}, written: map[writtenRow]bool{}, requests: map[string]*record.Delivery{},
 		sessions: map[int]uint64{}, watermarks: map[partOf]uint64{}, owed: map[partOf][]change{}, reached: map[int]uint64{},
 		scanned: map[addedKey]uint64{}, clears: map[uint64][]record.Cleared{},
 	}
+	// After a move with no snapshot, a copy is made of what all the destinations got.
+	byRule := newRuleReader()
+	for _, earlier := range s.inherited() {
+		for i := range earlier.Deliveries {
+			if d := &earlier.Deliveries[i]; d.Partition == number {
+				p.read = append(p.read, d)
+				byRule.apply(d)
+			}
+		}
+	}
+	p.readers["a reader who follows the rule"] = byRule
 	javaPartitioner := kgo.StickyKeyPartitioner(nil).ForTopic("")
 	for _, key := range s.truth.keys {
 		p.keys[key] = javaPartitioner.Partition(&kgo.Record{Key: []byte(key)}, s.Partitions) == number
@@ -274,7 +285,7 @@ func (p *partition) checkComplete(e *epoch, d *record.Delivery, covered uint64) 
 	}
 	for ; len(owed) > 0 && owed[0].ts <= covered; owed = owed[1:] {
 		c := owed[0]
-		if key, followed := e.keys[c.key]; followed && key.part == d.Part && p.keys[c.key] && p.isOwed(c, key) && !p.arrived[c] {
+		if key, followed := e.keys[c.key]; followed && key.part == d.Part && p.keys[c.key] && c.ts > max(e.StartTS, key.lostThrough) && p.isOwed(c, key) && !p.arrived[c] {
 			p.fail(Complete, "%q at %d did not come before %d was covered", c.key, c.ts, covered)
 		}
 	}
@@ -315,7 +326,11 @@ func (p *partition) checkCopies(e *epoch, part int) {
 			case !followed && allWhole && have.Value != "":
 				p.fail(Replica, "%q is not followed after the %s that began epoch %d, but %s still has %v", key, e.Cause, e.index, name, have)
 			case followed && owed.part == part && p.keys[key]:
-				if want := p.truth.at(key, watermark); isBehind(have, want, owed) {
+				want := p.truth.at(key, watermark)
+				if _, plain := p.readers[name].(*plainReader); plain && have.Value == "" && want.ts <= owed.elsewhere {
+					continue // it reads only this topic
+				}
+				if isBehind(have, want, owed) && !p.excuses(e, key, have, watermark) {
 					p.fail(Replica, "at watermark %d, after the %s that began epoch %d, the store has %q = %q from %d, but %s has %v", watermark, e.Cause, e.index, key, want.value, want.ts, name, have)
 				}
 			}
@@ -329,6 +344,13 @@ func isBehind(have record.Row, want version, owed owedKey) bool {
 		return false
 	}
 	return have.Value != "" || want.value != "" && (owed.whole || want.ts > owed.since)
+}
+
+// excuses reports whether a seek or a move with no snapshot explains why a copy lacks a key's version at a watermark:
+// that change was skipped, or the copy is ahead, and from after the key was deleted.
+func (s *sink) excuses(e *epoch, key string, have record.Row, watermark uint64) bool {
+	return e.keys[key].wasSkipped(s.truth.at(key, watermark)) || e.mayBeAhead && have.Value == "" &&
+		slices.ContainsFunc(s.truth.versions[key], func(v version) bool { return v.ts > watermark && v.value == "" })
 }
 
 // checkEnd judges the copies once more, now that every late request has landed.

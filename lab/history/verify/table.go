@@ -13,7 +13,7 @@ type table struct {
 	*sink
 	// rows are those of the read that is being checked.
 	rows map[string]record.Row
-	// watermarks holds the highest of each part. Its keys have a Watermark of 0.
+	// watermarks holds the highest of each part. Its keys have no watermarks.
 	watermarks map[record.Progress]uint64
 }
 
@@ -22,17 +22,24 @@ func (s *sink) checkReads() {
 	var last record.Read
 	for i, read := range s.Reads {
 		s.where, last = fmt.Sprint("read ", i), read
+		if read.Restored {
+			clear(t.watermarks)
+		}
 		for _, row := range read.Rows {
 			t.apply(row)
 		}
 		t.check(read, s.epochs)
 	}
+	s.lastRows = t.rows
 	if s.Left {
 		return
 	}
-	if len(last.Progress) != len(s.lastEpoch().Parts) || slices.ContainsFunc(last.Progress, func(p record.Progress) bool { return p.Watermark < s.history.EndTS }) {
+	if len(last.Progress) != len(s.lastEpoch().Parts) || slices.ContainsFunc(last.Progress, func(p record.Progress) bool { return p.Reached() < s.history.EndTS }) {
 		s.fail(Delivered, "its progress stopped at %+v, short of %d", last.Progress, s.history.EndTS)
 		return
+	}
+	if !s.lastEpoch().mayLack && slices.ContainsFunc(last.Progress, func(p record.Progress) bool { return p.Watermark == 0 }) {
+		s.fail(Table, "it ends with a watermark withheld, in %+v, although nothing was skipped", last.Progress)
 	}
 	t.check(last, []*epoch{s.lastEpoch()})
 }
@@ -50,12 +57,12 @@ func (t *table) apply(row record.Row) {
 	}
 }
 
-// check asks that each whole part be exactly the store's rows. The progress table does not say which keys
-// a part has, so they may be those of any of these epochs that it can be of.
+// check asks that each whole part be exactly the store's rows, and that one with a partial watermark lack only what was skipped.
+// The progress table does not say which keys a part has, so they may be those of any of these epochs that it can be of.
 func (t *table) check(read record.Read, epochs []*epoch) {
 	unexplained, whole := maps.Clone(t.rows), len(read.Progress) > 0
 	for _, p := range read.Progress {
-		if p.Watermark == 0 {
+		if p.Reached() == 0 {
 			whole = false
 			continue
 		}
@@ -71,7 +78,7 @@ func (t *table) check(read record.Read, epochs []*epoch) {
 			}
 		}
 		if !fits {
-			t.fail(Table, "part %d is said to be whole at %d, but %s", p.Part, p.Watermark, flaw)
+			t.fail(Table, "part %d has the watermark %d and the partial one %d, but %s", p.Part, p.Watermark, p.Partial, flaw)
 		}
 	}
 	if !whole {
@@ -81,7 +88,7 @@ func (t *table) check(read record.Read, epochs []*epoch) {
 	if len(unexplained) > 0 {
 		t.fail(Table, "every part is said to be whole, but %d rows are of no part, such as %v", len(unexplained), unexplained[slices.Min(slices.Collect(maps.Keys(unexplained)))])
 	}
-	if len(read.Progress) == 1 && t.hasWholeBank() {
+	if len(read.Progress) == 1 && read.Progress[0].Watermark != 0 && t.hasWholeBank() {
 		t.checkBank(read.Progress[0].Watermark)
 	}
 }
@@ -96,25 +103,42 @@ func (e *epoch) mayShow(read record.Read, p record.Progress) bool {
 
 // flaw says how a part's rows differ from the store's at its watermark, if they do.
 func (t *table) flaw(e *epoch, p record.Progress) string {
+	if p.Watermark == 0 && !e.mayLack && !e.mayBeAhead {
+		return fmt.Sprintf("nothing had been skipped by the %s that began epoch %d", e.Cause, e.index)
+	}
 	for _, key := range t.truth.keys {
 		owed, followed := e.keys[key]
 		if !followed || owed.part != p.Part {
 			continue
 		}
-		have, want := t.rows[key], t.truth.at(key, p.Watermark)
-		if isBehind(have, want, owed) || have.TS > p.Watermark {
+		have, want := t.rows[key], t.truth.at(key, p.Reached())
+		isExact := !isBehind(have, want, owedKey{whole: true}) && have.TS <= p.Reached()
+		if !isExact && (p.Watermark != 0 || !t.mayDiffer(e, key, p.Partial)) {
 			return fmt.Sprintf("after the %s that began epoch %d the store has %q = %q from %d, and the table has %v", e.Cause, e.index, key, want.value, want.ts, have)
 		}
 	}
 	return ""
 }
 
+// mayDiffer reports whether a key need not be the store's in a part that is not whole.
+func (t *table) mayDiffer(e *epoch, key string, reached uint64) bool {
+	have, want, owed := t.rows[key], t.truth.at(key, reached), e.keys[key]
+	if have.TS > reached {
+		return e.mayBeAhead
+	}
+	wentElsewhere := have.Value == "" && want.ts <= owed.elsewhere && slices.ContainsFunc(t.inherited(), func(earlier *sink) bool {
+		row, had := earlier.lastRows[key]
+		return had && row.TS >= want.ts
+	})
+	return !isBehind(have, want, owed) || wentElsewhere || t.excuses(e, key, have, reached)
+}
+
 func (t *table) checkMonotonic(p record.Progress) {
 	of := record.Progress{Part: p.Part, Generation: p.Generation, Division: p.Division}
-	if p.Watermark < t.watermarks[of] {
-		t.fail(Monotonic, "watermark %d came after %d", p.Watermark, t.watermarks[of])
+	if p.Reached() < t.watermarks[of] {
+		t.fail(Monotonic, "watermark %d came after %d", p.Reached(), t.watermarks[of])
 	}
-	t.watermarks[of] = max(t.watermarks[of], p.Watermark)
+	t.watermarks[of] = max(t.watermarks[of], p.Reached())
 }
 
 // hasWholeBank reports whether the sink followed every account in every epoch.

@@ -32,6 +32,23 @@ func tablePlay() *play {
 	return p
 }
 
+// withhold turns the watermarks of a read into partial ones.
+func (p *play) withhold(i int) {
+	for part, progress := range p.read(i).Progress {
+		p.read(i).Progress[part].Watermark, p.read(i).Progress[part].Partial = 0, progress.Watermark
+	}
+}
+
+// addBobForChanges removes bob and adds him again with no scan, in read 6. He does not change afterwards.
+func (p *play) addBobForChanges() {
+	p.removeBob()
+	p.addRead(62, 2, []uint64{63}, gone("bob"))
+	e := epoch(record.Changed, 70, 2, 42, p.g.Keys, p.g.Parts...)
+	e.ChangesOnly, e.ReturnedTS = true, 71
+	p.change(e)
+	p.addRead(72, 2, []uint64{75})
+}
+
 func TestTables(t *testing.T) {
 	checkVariations(t, tablePlay, []variation{
 		{"a removal that takes a while", "", func(p *play) {
@@ -40,7 +57,21 @@ func TestTables(t *testing.T) {
 			p.addRead(62, 2, []uint64{63}, gone("bob"))
 		}},
 		{"parts at different watermarks", "", func(p *play) { p.moveBob(); p.addRead(61, 2, []uint64{62, 70}) }},
+		{"a key that was added with no scan is lacking", "", func(p *play) { p.addBobForChanges(); p.withhold(6) }},
+		{"a restore takes commits back", "", func(p *play) {
+			p.addRead(45, 2, []uint64{49})
+			p.addRead(46, 2, []uint64{55})
+			p.read(5).Restored = true
+		}},
 
+		{"a table that lacks an added key is said to be whole", verify.Table, (*play).addBobForChanges},
+		{"a watermark is withheld for ever", verify.Table, func(p *play) { p.withhold(4) }},
+		{"a watermark is withheld for a while, for no reason", verify.Table, func(p *play) { p.withhold(1) }},
+		{"a restored table goes on with a hole", verify.Table, func(p *play) {
+			p.addRead(45, 1, []uint64{15}, put("row", 10, "old", ""), gone("alice"), gone("bob"))
+			p.addRead(46, 2, []uint64{55})
+			p.read(5).Restored = true
+		}},
 		{"half a transfer", verify.Bank, func(p *play) { p.read(1).Rows = p.read(1).Rows[:1] }},
 		{"a watermark while a snapshot loads", verify.Bank, func(p *play) { p.read(3).Progress[0].Watermark = 42 }},
 		{"a lost change", verify.Table, func(p *play) { p.read(2).Rows = nil }},

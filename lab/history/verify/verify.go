@@ -95,8 +95,9 @@ func Check(h *record.History) Result {
 	for _, name := range slices.Sorted(maps.Keys(past)) {
 		past[name][len(past[name])-1].checkDelivered()
 	}
+	lastPlace := map[string]*sink{}
 	for _, sink := range h.Sinks {
-		checkSink(h, sink, truth, &result)
+		lastPlace[sink.Subscription] = checkSink(h, sink, lastPlace[sink.Subscription], truth, &result)
 	}
 	return result
 }

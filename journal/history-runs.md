@@ -1,0 +1,62 @@
+# The history check's runs
+
+[The check](../docs/history-check.md) passed every seed of `9d9df55` while that release dropped scans at a seek and went on over a restore. It never played those: its sinks were sought and moved only with a snapshot, and no destination was restored.
+
+## Skips and restores
+
+The extras `skips` and `restores` have sinks of their own, so the older workloads make the same choices as before. Their rules come from the manual.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| A seek excuses a key only if its last change lies between the acknowledged position and the seek's time | The destination's last watermark as the lower end | A replay may have put older values back, up to the acknowledged position |
+| That position comes from an export | `describe` | A puller may answer that from its cache |
+| After `--changes-only`, the reader first applies all that the old destination got | Merging the two by time of arrival | The old one is read later than it is written, so a watermark could overtake its rows |
+| A restored folder gets a new reader and a new record | Forgetting the lost markers | Every check then applies unchanged, also "each change once" |
+| A stop that asks for a snapshot is accepted after any restore | Predicting when a backup can catch up | That depends on the store's history and on each part's last flush |
+| After an outdated import, a restored folder need not list the changes below the exported position | Demanding a stop, as the first version did | Seed 22010 showed the case. The import clears the folder's rows and sends them again, which is the remedy that a stop asks for |
+| A restore waits until no process is frozen | | It keeps the seeds in CI repeatable. So a former owner that wakes after a restore is not checked |
+
+Against `9d9df55`, seeds 21001, 21003, 21005 and 21007 all failed, with `--subscriptions 1 --writers 3 --duration 45s --extras sinks,postgres,skips,restores`. That release refuses today's Go client, so the check was built to use plain gRPC only.
+
+| Play | What broke there |
+|---|---|
+| A stream sought in mid-scan | `snapshot` and `bank`: the rest of the rows never came |
+| A sink sought or moved in mid-scan | `replica` and `table`: the same, under a watermark |
+| A restored folder | `complete` and `replica`: a marker covered changes and rows that no marker listed |
+| A restored table | `table`: rows were missing under a watermark |
+
+## Checks that were tightened
+
+Each has a test with a record that the looser one passed.
+
+| Check | It allowed | Now |
+|---|---|---|
+| `enterEdition` | Any edition after a repeated seek | One that the other try can have made or kept, in that try's generation |
+| `repeatsRescan` | A rolling snapshot for any seek behind an import or a move | Only behind a rescan, at any destination, or an outdated import |
+| The reader of tables | `partial_watermark` for `watermark` | A `watermark` means the store's exact rows, and a partial one needs a cause |
+| The audit of webhooks, in `test/sinks` | Any overtaken duplicate | Not if its connection was used again, which shows that the sender never gave it up |
+
+**Small pullers.** The least limit that is accepted gives open transactions 12 MiB, where 64 MiB gave 8. On seeds 23002, 23006 and 23008 with the default extras, neither size shed a shard for memory even once, by the pullers' own count.
+So a smaller limit would not have brought much back. Even seeds now have a transaction that outgrows the memory: seeds 20006 and 20008 shed 6 and 11 times. `TestSmallPullersHaveToShed` fails without it.
+
+## Seeds
+
+RESULTS
+
+### Before `9d9df55`
+
+These ran on `0ac1e4d` with `--extras all`, five at a time on 16 cores. Each seed was played once. **One run lost snapshot rows silently.**
+
+| Run | Result |
+|---|---|
+| `--seeds 77001-77100`: 612,000 transactions, 36 million rows read, 30,000 faults, 29,000 bank totals in PostgreSQL | **99 pass** |
+| Pullers built with `-race`, `--subscriptions 6 --writers 3 --seeds 77301-77306` | All 6 pass, with no race |
+| `--upgrade-from` the release `c298870`, `--seeds 77201-77204` | All 4 pass |
+
+Seed 77017 broke `snapshot`, `replica` and `versions`: a rolling snapshot lacked 20 rows at its first watermark. It had passed over some keys whose changes were behind, and a page of their shard then counted them as scanned. `14ac61f` fixes that.
+
+Half of the hundred were fresh within 22 s of the last fault, and 38 took over 30 s, up to 99 s. One more passed but was fresh only once the writers had stopped, as were three of the race runs and one upgrade.
+All five are even seeds, which ran with 64 MiB. With two cores for each run, such seeds can break `delivered`.
+The journal has [what the check has found](checks-reviewed.md#what-the-runs-found), and [the faults that were planted](checks.md#the-readers-rule-postgresql-and-an-upgrade) in real pullers.
+
+[Small pullers](small-pullers.md) has the slowest seeds, and [earlier measurements](measurements.md#the-history-check) the run against release `1092ed5`.
