@@ -41,8 +41,6 @@ So a smaller limit would not have brought much back. Even seeds now have a trans
 
 ## Seeds
 
-RESULTS
-
 ### Before `9d9df55`
 
 These ran on `0ac1e4d` with `--extras all`, five at a time on 16 cores. Each seed was played once. **One run lost snapshot rows silently.**

@@ -80,14 +80,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Readers of over 500 ms that keep overlapping could keep an upgraded PostgreSQL sink from ever adding its columns.
 - In an upgrade, an old puller that mends a key which was left out may leave the table's watermark null.
 
-## Checks that are looser than they need be
-
-- The history check's `enterEdition` accepts any edition after a repeated seek with no edits.
-- Its `sink.repeatsRescan` gives up exactness for a seek behind any import or move, even with no rescan.
-- Its reader of tables takes `partial_watermark` for `watermark`, so it cannot catch a false "whole", or a watermark that is withheld for ever.
-- The audit of webhooks drops duplicates that were overtaken, without checking that their request was abandoned.
-- Its small pullers have 128 MiB, since 64 is refused, and so shed less than they did.
-
 ## Never tested
 
 - Real TiKV, real Kafka, and Kafka Connect.
@@ -96,4 +88,4 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Restoring an etcd that is nearly full.
 - Replacing certificates under load.
 - The unit under systemd itself.
-- In the history check, a sink's seek or move with no snapshot.
+- In the history check, a former owner of a sink that wakes after its destination was restored.
