@@ -34,6 +34,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
 
@@ -121,7 +122,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### GC holds
 
-- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md)
 - [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
 - [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)
 - [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md) (left as it is)
@@ -129,6 +129,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### What a copy is owed
 
+- [Rows that a sink had left in a topic or a receiver escaped the next clear](left-rows-escape-clear.md)
 - [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
 - [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)
 - [A move with `--changes-only` dropped the rest of a snapshot](changes-only-move-drops-snapshot.md)
@@ -148,6 +149,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Exports, imports and etcd
 
+- [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)
@@ -297,6 +299,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [An etcd that came back empty looked healthy](emptied-etcd-looks-healthy.md)
 - [Among over 500 subscriptions, a paused one lost its history with no alert](paused-hold-expires-with-no-alert.md)
 - [While an alarm of etcd stood, the status blamed consumers](etcd-nospace-alarm-unnoticed.md)
 - [A hung consumer fired no alert once one puller had restarted](stuck-consumer-fires-no-alert.md)

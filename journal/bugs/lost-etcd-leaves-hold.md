@@ -12,4 +12,6 @@ It cannot be the default. A cluster that is only stopped leaves the same traces 
 
 At first that missed a hold which was renamed after the export, by a restart. A lasting name will not do, since a new name for each term is what makes a late write harmless. An export now names its catalog, and the [witnesses](../witnesses.md) have that one's last holds.
 
-**Test** `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord` and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.
+**Open** A plain `import` still leaves the hold. The witnesses would allow a guess: the importing puller's own data directory shows that it has served the exported catalog. But so it does in a trial that is rolled back, and when one puller is borrowed from a cluster that is stopped or goes on. The guess would trade a day's disk for promised history.
+
+**Test** `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord`, whose plain import is expected to fail, and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.

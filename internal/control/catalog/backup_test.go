@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -85,6 +87,11 @@ func TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord(t *testing.T) {
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, acked)))
 	w.leadInformed(k, 10*time.Second)
 	w.wantHeld(start, acked)
+	var wrong error
+	if slices.Contains(w.fake.Held(), start) {
+		wrong = errors.New("the old cluster's hold stands, though that may be gone")
+	}
+	testtool.KnownIssue(t, "lost-etcd-leaves-hold", wrong)
 
 	export.OldClusterGone = new(true)
 	must(w.Import(w.ctx, export, noCensus))

@@ -58,7 +58,15 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err != nil {
 		return nil, err
 	}
-	shape, edit, err := change.reshape(ctx, e, count)
+	mayBeInCopy := e.sub.shape.editions.everCleared()
+	if len(change.Add) > 0 && e.sub.head.Spec.Sink != "" {
+		if left, err := c.mayHoldLeftRows(ctx, e.sub.SinkIdentity().GetPlace()); err != nil {
+			return nil, err
+		} else if left {
+			mayBeInCopy = keys.Set{keys.Everything}
+		}
+	}
+	shape, edit, err := change.reshape(ctx, e, mayBeInCopy, count)
 	if err != nil || shape == nil {
 		return e.sub, err
 	}
@@ -128,7 +136,7 @@ func (c *Catalog) acknowledgedSince(ctx context.Context, e entry) bool {
 func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
 
 // reshape returns the next shape, whose editions are provisional, and what consumers must do about it. The shape is nil if nothing changes.
-func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*shape, edit, error) {
+func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set, count CountShards) (*shape, edit, error) {
 	sub, old := e.sub, e.sub.shape
 	added, removed := change.Add.Subtract(old.ranges), change.Remove.Intersect(old.ranges)
 	ranges := old.ranges.Subtract(removed).Union(added)
@@ -161,7 +169,7 @@ func (change Change) reshape(ctx context.Context, e entry, count CountShards) (*
 		edit.unscannedAdds = added
 	} else {
 		// A copy that was restored, or whose part was away, may have missed the removal of keys that now come back.
-		returning := added.Intersect(old.editions.everCleared())
+		returning := added.Intersect(mayBeInCopy)
 		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved).Union(returning)
 		if edit.divided {
 			edit.passed = edit.clear.Intersect(added) // or fromStore would take them for keys that only changed parts
@@ -269,6 +277,7 @@ func (s *Subscription) partsMeeting(set keys.Set) []int {
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
 	head := e.sub.reaccept(staged, shape)
 	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
+	head.UnseenAfter, head.UnseenBefore = 0, 0 // These keys and parts are the latest word.
 	head.SkippedRows = e.sub.SkippedRows() || len(edit.unscannedAdds) > 0
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))

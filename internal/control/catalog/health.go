@@ -21,6 +21,8 @@ const (
 // etcdHealth is what this puller has lately seen of etcd.
 type etcdHealth struct {
 	silent atomic.Bool
+	// emptied says that etcd answers, and has no catalog.
+	emptied atomic.Bool
 	// alarmed says that etcd refuses writes until somebody disarms an alarm, even if its cause is gone.
 	alarmed atomic.Bool
 }
@@ -28,7 +30,8 @@ type etcdHealth struct {
 // probeEtcd reads from etcd until ctx ends. The watch would not do: it is as quiet while etcd hangs as while nothing changes.
 func (c *Catalog) probeEtcd(ctx context.Context) {
 	for answered := time.Now(); wait.Sleep(ctx, probeInterval); {
-		if _, err := c.get(ctx, metaKey, clientv3.WithCountOnly()); err == nil {
+		if found, err := c.get(ctx, metaKey, clientv3.WithCountOnly()); err == nil {
+			c.health.emptied.Store(found.Count == 0)
 			answered = time.Now()
 			c.readAlarms(ctx)
 		}
@@ -47,6 +50,8 @@ func (c *Catalog) EtcdError() string {
 	switch {
 	case c.health.silent.Load():
 		return "etcd does not answer"
+	case c.health.emptied.Load():
+		return "etcd has lost the subscriptions: restore it, or restart the pullers and import an export"
 	case c.budget.checkRoom(0) != nil:
 		return "etcd is nearly full"
 	case c.health.alarmed.Load():

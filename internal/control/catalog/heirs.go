@@ -9,7 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// RefillHeirs must follow a change or an import of sub. If sub's sink clears keys that another sink delivers to the same place,
+// RefillHeirs must follow a change, a seek or an import of sub. If sub's sink clears keys that another sink delivers to the same place,
 // that one is owed their rows again, and an epoch above the clear's, under which its changes would lose for good. It may be repeated.
 func (c *Catalog) RefillHeirs(ctx context.Context, sub *Subscription, count CountShards) error {
 	place, editions := sub.SinkIdentity().GetPlace(), sub.shape.editions

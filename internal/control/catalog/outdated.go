@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"slices"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
@@ -23,6 +24,29 @@ func (in *imported) isOutdated() bool {
 	}
 	return in.replaces != nil || last.Id != in.head.Id || last.Generation != in.head.Generation ||
 		last.Edition != in.shape.editions.current() || last.Lost && !in.head.Lost
+}
+
+// doubtIfPlaceWasUsed keeps a tombstone from vouching for a topic or a receiver in which another sink may since have cleared those keys.
+func (c *Catalog) doubtIfPlaceWasUsed(ctx context.Context, in *imported) error {
+	place := in.deleted.SinkPlace
+	if place == "" || KeepsPositions(in.head.Spec.Sink) {
+		return nil
+	}
+	left, err := c.get(ctx, leftKey("place", place))
+	if err == nil {
+		err = c.Confirm(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	hasTouched := func(other *Subscription) bool {
+		return other.revision > in.tombstone && other.SinkIdentity().GetPlace() == place &&
+			len(other.Ranges.Union(other.shape.editions.everCleared()).Intersect(in.shape.ranges)) > 0
+	}
+	if len(left.Kvs) > 0 && left.Kvs[0].ModRevision > in.tombstone || slices.ContainsFunc(c.All(), hasTouched) {
+		doubt(in.deleted)
+	}
+	return nil
 }
 
 // needsRefill reports whether every key is to be scanned again.
@@ -63,9 +87,10 @@ func (in *imported) supersedes(sub *Subscription, restoredTS uint64) bool {
 		return sub.Epoch < restoredTS
 	}
 	epoch := in.head.ExportedEpoch
-	unmended := sub.Lost && sub.Epoch < restoredTS
+	unmended := sub.Lost && sub.Epoch < restoredTS && !in.head.Lost
+	unseen := sub.head.UnseenAfter < epoch && epoch < sub.head.UnseenBefore
 	updated := in.epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
-	return unmended || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
+	return unmended || unseen || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.

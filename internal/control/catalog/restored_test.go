@@ -229,3 +229,32 @@ func TestALaterExportReplacesAnEarlierOneThatWasImported(t *testing.T) {
 		}
 	}
 }
+
+func TestASeekAfterARestoreDoesNotHideALaterExport(t *testing.T) {
+	for name, historyIsGone := range map[string]bool{"mended": false, "failed": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newAgedWorld(t)
+			w.consume("orders")
+			earlier, etcd := must(w.Export(w.ctx)), w.backUpEtcd()
+			w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
+			latest := w.settle("orders")
+			later := must(w.Export(w.ctx))
+			if historyIsGone {
+				w.fake.Collect(w.Progress(latest)[0].TS)
+			}
+			restored := w.openOn(etcd)
+			own := must(restored.Export(w.ctx))
+			must(restored.Import(w.ctx, own, noCensus)) // It has no usable position, and needs none.
+			must(restored.Seek(w.ctx, restored.Cached("orders"), 0, true, admission.Census{}))
+			sought := must(restored.Seek(w.ctx, restored.Cached("orders"), 0, true, admission.Census{}))
+			for _, export := range []*fairfeedv1.Export{earlier, own} {
+				if must(restored.Import(w.ctx, export, noCensus))[0].Epoch != sought.Epoch {
+					t.Error("an export with nothing new has undone the seek")
+				}
+			}
+			if sub := must(restored.Import(w.ctx, later, noCensus))[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
+				t.Errorf("it follows %v", sub.Ranges)
+			}
+		})
+	}
+}

@@ -183,6 +183,9 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progress) (*catalogv1.Head, error) {
 	head := e.sub.reaccept(staged, next)
 	head.Generation = max(head.Generation+1, head.ImportTs)
+	if s.unmended || head.ImportTs == e.sub.Epoch { // A consumer may seek by itself, before the operator has imported a later export.
+		head.UnseenAfter, head.UnseenBefore = e.sub.stateEpoch(), e.sub.Epoch
+	}
 	// A consumer that reconnects without a position has only its session to be known by.
 	for part, session := range head.Sessions {
 		if session != 0 {
@@ -190,7 +193,7 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 		}
 	}
 	if s.unmended { // The backup does not know what was numbered after it.
-		head.Generation = max(head.Generation, head.AcceptTs)
+		head.Generation, head.UnseenBefore = max(head.Generation, head.AcceptTs), head.AcceptTs
 		for part, session := range head.Sessions {
 			head.Sessions[part] = nextSession(session, head.AcceptTs)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -86,30 +87,50 @@ func everFollowed(deleted *catalogv1.Tombstone) keys.Set {
 // readPredecessor is readTombstone for a create whose sink, if any, is at place. It returns nil if no other subscription has filled the copy.
 func (c *Catalog) readPredecessor(ctx context.Context, a *acceptance, place string) (*catalogv1.Tombstone, error) {
 	deleted, err := c.readTombstone(ctx, a)
-	if err != nil || deleted.Id != 0 && deleted.SinkPlace == place {
-		return deleted, err
-	}
-	marks := []string{leftKey("name", a.name)}
-	if place != "" {
-		marks = append(marks, leftKey("place", place))
-	}
-	found, err := c.sight(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// The marks may have been lost with etcd.
-	marked := deleted.Id != 0 || found.Meta.GetHasPredecessor() || found.Meta.GetRestoredTs() != 0
-	for _, mark := range marks {
-		resp, err := c.get(ctx, mark)
-		if err != nil {
-			return nil, err
+	if deleted.Id != 0 && deleted.SinkPlace == place {
+		if place != "" { // Others may have left rows there too.
+			deleted.EverFollowed = nil
 		}
-		marked = marked || len(resp.Kvs) > 0
+		return deleted, nil
 	}
-	if !marked {
-		return nil, nil
+	used, err := c.isMarked(ctx, leftKey("name", a.name))
+	if err == nil && !used {
+		used, err = c.mayHoldLeftRows(ctx, place)
+	}
+	if err != nil || !used && deleted.Id == 0 {
+		return nil, err
 	}
 	return new(catalogv1.Tombstone), nil
+}
+
+// mayHoldLeftRows reports whether a sink has ever left place. Keys are then cleared before their rows go there, whatever brings them.
+func (c *Catalog) mayHoldLeftRows(ctx context.Context, place string) (bool, error) {
+	if place == "" {
+		return false, nil
+	}
+	// A sink that is removed leaves no mark until its subscription forgets the place, so the cache must be read first.
+	if err := c.Confirm(ctx); err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(c.All(), func(sub *Subscription) bool {
+		return sub.head.Spec.Sink == "" && sub.SinkIdentity().GetPlace() == place
+	}) {
+		return true, nil
+	}
+	return c.isMarked(ctx, leftKey("place", place))
+}
+
+// isMarked also holds if the mark may have been lost with etcd.
+func (c *Catalog) isMarked(ctx context.Context, mark string) (bool, error) {
+	found, err := c.sight(ctx)
+	if err != nil || found.Meta.GetHasPredecessor() || found.Meta.GetRestoredTs() != 0 {
+		return true, err
+	}
+	resp, err := c.get(ctx, mark)
+	return err == nil && len(resp.Kvs) > 0, err
 }
 
 // inherit makes a new subscription owe its copy what predecessor, unless that is nil, has left undone. Its snapshot then begins with a clear.
@@ -125,6 +146,9 @@ func (a *acceptance) inherit(predecessor *catalogv1.Tombstone, now uint64) {
 	}
 }
 
+// doubt makes a tombstone match no export. It still says what is owed.
+func doubt(tombstone *catalogv1.Tombstone) { tombstone.Generation = 0 }
+
 // readTombstone returns that of a new name, which is empty if there is none. It must be called before
 // stage gives a its timestamp, and publish then fails if the name has another tombstone.
 func (c *Catalog) readTombstone(ctx context.Context, a *acceptance) (*catalogv1.Tombstone, error) {
@@ -138,7 +162,8 @@ func (c *Catalog) readTombstone(ctx context.Context, a *acceptance) (*catalogv1.
 		return unknownPredecessor(), nil
 	}
 	if tombstone.RestoredTs != c.meta.RestoredTs { // It is from a backup, after which the name may have been in use again.
-		tombstone.Generation, tombstone.EverFollowed = 0, nil
+		tombstone.EverFollowed = nil
+		doubt(tombstone)
 	}
 	return tombstone, nil
 }

@@ -147,6 +147,9 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
 				return err
 			}
+			if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
+				return err
+			}
 		}
 		if in.needsRefill() || in.positions.owesRows() {
 			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {

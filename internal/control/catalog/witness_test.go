@@ -130,3 +130,13 @@ func TestAnotherStoresTestimonyCountsForNothing(t *testing.T) {
 		t.Error("it has a predecessor")
 	}
 }
+
+func TestAnEtcdThatHasLostTheCatalogIsReported(t *testing.T) {
+	w := newWorld(t)
+	must(w.etcd.Delete(w.ctx, rootPrefix, clientv3.WithPrefix()))
+	for deadline := time.Now().Add(time.Minute); w.EtcdError() == ""; time.Sleep(watchPoll) {
+		if time.Now().After(deadline) {
+			t.Fatal("the status blames nothing on etcd")
+		}
+	}
+}

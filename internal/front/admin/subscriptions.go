@@ -77,6 +77,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("started a new generation", "subscription", sub.Name, "generation", sub.Generation, "start_ts", sub.StartTS)
+	if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
+		return nil, err
+	}
 	return s.describeAccepted(ctx, sub), nil
 }
 

@@ -277,6 +277,9 @@ type Head struct {
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// The epoch of the export, if import_ts is of any other import.
 	ExportedEpoch uint64 `protobuf:"varint,31,opt,name=exported_epoch,json=exportedEpoch,proto3" json:"exported_epoch,omitempty"`
+	// Set by a seek that follows a restore or an import. An export with an epoch between these still has later keys and parts.
+	UnseenAfter  uint64 `protobuf:"varint,32,opt,name=unseen_after,json=unseenAfter,proto3" json:"unseen_after,omitempty"`
+	UnseenBefore uint64 `protobuf:"varint,33,opt,name=unseen_before,json=unseenBefore,proto3" json:"unseen_before,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -507,6 +510,20 @@ func (x *Head) GetRestoredEpoch() uint64 {
 func (x *Head) GetExportedEpoch() uint64 {
 	if x != nil {
 		return x.ExportedEpoch
+	}
+	return 0
+}
+
+func (x *Head) GetUnseenAfter() uint64 {
+	if x != nil {
+		return x.UnseenAfter
+	}
+	return 0
+}
+
+func (x *Head) GetUnseenBefore() uint64 {
+	if x != nil {
+		return x.UnseenBefore
 	}
 	return 0
 }
@@ -1235,7 +1252,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
 	"\x05holds\x18\x03 \x03(\x04R\x05holds\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x88\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd0\n" +
 	"\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
@@ -1268,7 +1285,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12!\n" +
 	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x12%\n" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
-	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12$\n" +
+	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12!\n" +
+	"\funseen_after\x18  \x01(\x04R\vunseenAfter\x12#\n" +
+	"\runseen_before\x18! \x01(\x04R\funseenBefore\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
