@@ -36,6 +36,8 @@ Each has a test with a record that the looser one passed.
 | The reader of tables | `partial_watermark` for `watermark` | A `watermark` means the store's exact rows, and a partial one needs a cause |
 | The audit of webhooks, in `test/sinks` | Any overtaken duplicate | Not if its connection was used again, which shows that the sender never gave it up |
 
+The first rule for a partial watermark wanted its cause in the epoch whose keys the part had. Seed 20013 showed that a part withholds its watermark a moment before it drops the keys that the same change removes, which the manual allows.
+
 **Small pullers.** The least limit that is accepted gives open transactions 12 MiB, where 64 MiB gave 8. On seeds 23002, 23006 and 23008 with the default extras, neither size shed a shard for memory even once, by the pullers' own count.
 So a smaller limit would not have brought much back. Even seeds now have a transaction that outgrows the memory: seeds 20006 and 20008 shed 6 and 11 times. `TestSmallPullersHaveToShed` fails without it.
 

@@ -67,6 +67,10 @@ func (t *table) check(read record.Read, epochs []*epoch) {
 			continue
 		}
 		t.checkMonotonic(p)
+		// A part may withhold its watermark as soon as it is asked to skip something, while its keys are still those from before.
+		if p.Watermark == 0 && !slices.ContainsFunc(epochs, func(e *epoch) bool { return e.mayShow(read, p) && (e.mayLack || e.mayBeAhead) }) {
+			t.fail(Table, "part %d has only the partial watermark %d, although nothing was skipped", p.Part, p.Partial)
+		}
 		flaw, fits := fmt.Sprintf("no epoch has generation %d and %d parts", p.Generation, len(read.Progress)), false
 		for _, e := range epochs {
 			if !e.mayShow(read, p) {
@@ -103,9 +107,6 @@ func (e *epoch) mayShow(read record.Read, p record.Progress) bool {
 
 // flaw says how a part's rows differ from the store's at its watermark, if they do.
 func (t *table) flaw(e *epoch, p record.Progress) string {
-	if p.Watermark == 0 && !e.mayLack && !e.mayBeAhead {
-		return fmt.Sprintf("nothing had been skipped by the %s that began epoch %d", e.Cause, e.index)
-	}
 	for _, key := range t.truth.keys {
 		owed, followed := e.keys[key]
 		if !followed || owed.part != p.Part {

@@ -58,6 +58,15 @@ func TestTables(t *testing.T) {
 		}},
 		{"parts at different watermarks", "", func(p *play) { p.moveBob(); p.addRead(61, 2, []uint64{62, 70}) }},
 		{"a key that was added with no scan is lacking", "", func(p *play) { p.addBobForChanges(); p.withhold(6) }},
+		{"a watermark is withheld before the keys change", "", func(p *play) {
+			e := epoch(record.Changed, changed, 2, 42, between("", "b"), p.g.Parts...)
+			e.ChangesOnly = true
+			p.change(e)
+			p.addRead(61, 2, []uint64{55})
+			p.addRead(62, 2, []uint64{63}, gone("bob"))
+			p.withhold(5)
+			p.withhold(6)
+		}},
 		{"a restore takes commits back", "", func(p *play) {
 			p.addRead(45, 2, []uint64{49})
 			p.addRead(46, 2, []uint64{55})
