@@ -15,11 +15,11 @@ Each marker costs three more reads and a listing, in one more round trip. An idl
 **Second fix.** Three cases were left, all of a restore within that one round trip: a backup from before the part's first marker, a writer that dies before it has looked, and a backup that has the predecessor but not the new files. The third was found while reading the code for the others.
 Each looks just like a reader who has loaded and deleted things, and withdrawing a sound marker would lose rows. So the evidence must be something that a restore brings back, and that no deletion can imitate.
 
-Once a marker's files are stored, the writer leaves an empty file, its *intent*, then checks the chain's end, and then removes the part's older intents. A backup that lacks anything the marker needs has an older intent in its place, or only `_fairfeed-intent`, which is as old as the place's name.
+Once a marker's files are stored, the writer leaves an empty file, its *intent*, and then checks the chain's end. A backup that lacks anything the marker needs has only older intents, or only `_fairfeed-intent`, which is as old as the place's name.
 Whoever reads the chain's end, the writer, its successor or another part, passes over a marker that has no intent and lacks its files or predecessor. If a reader has deleted all the intents, markers are trusted as before.
 
 A file that merely says "this chain has begun" was rejected: it misses the third case, and its absence may be a reader's doing. One file that is overwritten was rejected since a late request could set it back.
 
-It costs a write, a listing, a read and a delete for each marker, and one more round trip. A backup from before this release has no intents, so after its restore only a writer that lives to look withdraws its marker, and only above a gap.
+It costs a write, a read and a delete for each marker, and one more round trip. Old intents go at every 32nd marker. At first each went at the next, which would often have failed a copy of a live place with a missing file. A backup from before this release has no intents, so after its restore only a writer that lives to look withdraws its marker, and only above a gap.
 
 **Test.** `files.TestAWriterAddsNothingToAPlaceThatWasRestoredUnderIt`, `TestAMarkerOnItsWayDoesNotStayInARestoredPlace`, `TestAMarkerStaysWhateverOlderOnesAReaderDeletes` and `TestTheNewestMarkerStaysWhateverElseAReaderDeletes`.

@@ -7,14 +7,19 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A marker that lands after a restore lacks its files or its predecessor. So does one that a reader has dealt with.
-// To tell them apart, a writer leaves an empty file, its intent, when all that a marker needs is stored, and removes the part's older ones.
-// A backup that lacks any of that has an older intent in its place, which no reader could bring about.
+// To tell them apart, a writer leaves an empty file, its intent, when all that a marker needs is stored.
+// A backup that lacks any of that has only older intents, which no reader could bring about.
 
 // firstIntent is as old as the place's name, and stands for the intent of each part that has had none. Intents' names begin with it.
 const firstIntent = "_fairfeed-intent"
+
+// intentsPerRemoval makes it rare for a file to vanish under somebody who is copying the place.
+const intentsPerRemoval = 32
 
 func (c chain) intentPrefix() string { return fmt.Sprintf("%s-%d-", firstIntent, c.part) }
 
@@ -39,22 +44,24 @@ func exists(ctx context.Context, p place, name string) (bool, error) {
 	return err == nil, ignoreMissing(err)
 }
 
-// intend leaves m's intent, and returns those that it replaces. A rival's for the same number stays, since it may yet win.
+// intend leaves m's intent, and returns those that are due to be removed. A rival's for the same number stays, since it may yet win.
 func (c chain) intend(ctx context.Context, m marker) (older []string, _ error) {
 	err := together(func() error { return createEmpty(ctx, c.place, c.intentName(m)) }, func() (err error) {
-		older, err = c.place.List(ctx, "", c.intentPrefix())
+		if m.Sequence%intentsPerRemoval == 0 {
+			older, err = c.place.List(ctx, "", c.intentPrefix())
+		}
 		return err
 	})
 	return slices.DeleteFunc(older, func(name string) bool { return name > c.intentStem(m.Sequence) }), err
 }
 
 func (c chain) remove(ctx context.Context, names []string) error {
+	var removing errgroup.Group
+	removing.SetLimit(concurrentReads)
 	for _, name := range names {
-		if err := c.place.Remove(ctx, name); err != nil {
-			return err
-		}
+		removing.Go(func() error { return c.place.Remove(ctx, name) })
 	}
-	return nil
+	return removing.Wait()
 }
 
 // mayReplace reports whether an intent may be that of a writer who went on from m. An earlier owner's that is far ahead is from before a restore.

@@ -168,15 +168,17 @@ func TestAMarkerOnItsWayDoesNotStayInARestoredPlace(t *testing.T) {
 }
 
 func TestTheNewestMarkerStaysWhateverElseAReaderDeletes(t *testing.T) {
+	const newest = intentsPerRemoval - 1
 	for _, deletesIntents := range []bool{false, true} {
 		f := newFixture(t, "")
 		w := f.open(1)
+		w.beginMarker(newest - 1)
 		must(t, deliver(w, "1"), deliver(w, "2"))
-		// This one replaces the intent of marker 2, and gets no further.
+		// This one removes the intent of the newest marker, and gets no further.
 		w.part.Confirm = func(context.Context) error { return errors.New("taken over") }
 		sinktest.Fails(t, deliver(w, "3"), "taken over")
 		w.Close()
-		f.deleteThrough(1)
+		f.deleteThrough(newest - 1)
 		must(t, os.Remove(f.path(w.last.Files[0].Path)))
 		if intents, _ := filepath.Glob(f.path(firstIntent + "*")); len(intents) != 2 {
 			t.Errorf("the intents are %q", intents)
@@ -184,7 +186,7 @@ func TestTheNewestMarkerStaysWhateverElseAReaderDeletes(t *testing.T) {
 			must(t, os.Remove(intents[0]), os.Remove(intents[1]))
 		}
 		must(t, deliver(f.open(2), "3"))
-		f.expectFiles("2.json", "3-2-00000.ndjson", "3.json")
+		f.expectFiles("31.json", "32-2-00000.ndjson", "32.json")
 	}
 }
 

@@ -212,7 +212,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	}
 	sequence := w.next.Sequence
 	// The check comes second, so that an intent which was left after a restore gets no marker.
-	replaced, err := w.chain.intend(w.ctx, w.next)
+	outdated, err := w.chain.intend(w.ctx, w.next)
 	if err != nil {
 		return err
 	}
@@ -221,7 +221,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	}
 	// The chain would be sound without this, but a former owner could keep winning it.
 	confirm := func() error { return w.part.Confirm(w.ctx) }
-	if err := together(confirm, func() error { return w.chain.remove(w.ctx, replaced) }); err != nil {
+	if err := together(confirm, func() error { return w.chain.remove(w.ctx, outdated) }); err != nil {
 		return err
 	}
 	w.next.Position, w.next.ResumeTS, w.next.Watermark = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark
