@@ -2,6 +2,9 @@ package sinks
 
 import (
 	"errors"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kfake"
@@ -93,4 +96,24 @@ func TestATopicWithNoIDThatIsMadeAgainIsFilledByAnUpdate(t *testing.T) {
 	r.run("subscription", "update", "shop", "--sink", uri)
 	r.awaitDelivery("shop")
 	expectCopy(t, kafka, "shop", table{"shop/1": "v"})
+}
+
+func TestASuccessorKeepsItsTopicsSchemaNameAcrossARestartAndAnImport(t *testing.T) {
+	r, kafka := startTopics(t)
+	uri, backup := kafka.uri("shop", quickFiles+"&protocol=debezium&schemas=true"), filepath.Join(t.TempDir(), "backup.json")
+	r.put("first/1", "v")
+	r.create("first", uri)
+	r.awaitDelivery("first")
+	r.run("subscription", "delete", "first", "--force")
+	r.create("second", uri, "--prefix", "first/")
+	r.awaitDelivery("second")
+	r.run("subscription", "export", backup)
+	r.run("subscription", "delete", "second", "--force")
+	r.run("subscription", "import", backup)
+	r.put("second/1", "v")
+	r.awaitDelivery("second")
+	names := string(must(exec.Command("kcat", "-C", "-b", kafka.address, "-t", "shop", "-e", "-q", "-X", "isolation.level=read_committed", "-f", `%k\n`).Output()))
+	if !strings.Contains(names, "second/1") || strings.Contains(names, "second.Key") {
+		t.Errorf("the records' keys are\n%s", names)
+	}
 }

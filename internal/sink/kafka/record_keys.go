@@ -84,8 +84,9 @@ func (j *keyJudge) note(record *kgo.Record) {
 		j.encoder.SetRecordKeys(written)
 	}
 	key, readable := j.encoder.RecordKey(record.Key)
-	// A key in JSON may have lost its spaces, and so there is no telling whether it is followed.
-	if !readable || j.encoder.Schemas && !j.followed.Contains(string(key)) {
+	// There is no telling whether a key is followed if it may have lost spaces. A string, as a neighbour in another format writes, has kept its own.
+	isExact := j.encoder.Schemas || bytes.HasPrefix(key, []byte(`"`))
+	if !readable || isExact && !j.followed.Contains(string(key)) {
 		return
 	}
 	written.Spaced = h.keyBytes != nil && bytes.Equal(key, h.keyBytes)

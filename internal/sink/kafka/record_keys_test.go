@@ -43,8 +43,9 @@ func TestAClearDeletesAPredecessorsRowsWithSchemas(t *testing.T) {
 func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin(jsonKeys, 8), `[1,2]=1`))
-	must(t, deliver(f.begin(jsonKeys, 9, withID(9)), `[1, 2]=2`, `[1,  2]=3`, `[1,  2]`))
-	f.expectRows(`{"key":[1,2]}`, `{"key":[1, 2]}`)
+	must(t, deliver(f.begin(debezium, 8, named("neighbour", "n")), "n=1"))
+	must(t, deliver(f.begin(jsonKeys, 9, named("successor-2", "[")), `[1, 2]=2`, `[1,  2]=3`, `[1,  2]`))
+	f.expectRows(`{"key":[1,2]}`, `{"key":[1, 2]}`, `{"key":"n"}`)
 }
 
 func TestASinkThatIsNewToAnEarlierReleasesTopicLeavesKeysInJSONAsTheyAre(t *testing.T) {
