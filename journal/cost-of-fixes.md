@@ -12,6 +12,6 @@
 
 The host disturbed the first run of `9d9df55`, which gave its highest figures for CPU, memory and latency. Against the other two, the fixes take about 2% more CPU.
 
-The sinks' throughput was not measured again. Each Kafka commit and each marker has one more round trip, and each PostgreSQL commit one more statement.
+The sinks' throughput was not measured again. Each Kafka commit has one more round trip, each marker two and about five more requests, and each PostgreSQL commit two more statements. A sink with `schemas=true` that is new to a topic, and has no rows there, reads all of it once.
 What a fix costs in availability is on [its page](bugs/README.md). The largest: a crashed Go consumer's successor waits up to 5 s, and an import after a lost etcd sends more copies their rows again.
 After a restore of etcd, the store [collects no garbage](bugs/restore-releases-history-of-later-export.md) until an import, or for `--hold-ttl`. The [witnesses](witnesses.md#what-it-costs) take a few small reads and writes, and each update takes one more round trip.

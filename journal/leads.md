@@ -60,6 +60,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Kafka and webhooks
 
+- Seen once, on a loaded machine, and not traced: after a sink was paused, kcat read back only 24 of 3,915 records that it had added to the topic. A transaction that was left open would hide them for a minute, so the test of the partitioner now uses a topic of its own.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
 - Simultaneous requests, imports and other clusters get past the refusal of overlaps in a topic. Only the sweep's sparing protects them.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
@@ -187,11 +190,16 @@ func comparePartitioners(t *testing.T, kafka *brokers, topic string) {
 			}
 		})
 	}
-	produce := exec.Command("kcat", "-P", "-b", kafka.address, "-t", topic, "-K", "=", "-X", "partitioner=murmur2_random")
+	// In the sink's own topic, a transaction that its pause has left open would hide them for a minute.
+	again := topic + "-again"
+	client := must(kgo.NewClient(kgo.SeedBrokers(strings.Split(kafka.address, ",")...)))
+	defer client.Close()
+	must(kadm.NewClient(client).CreateTopic(t.Context(), partitions, -1, nil, again))
+	produce := exec.Command("kcat", "-P", "-b", kafka.address, "-t", again, "-K", "=", "-X", "partitioner=murmur2_random")
 	produce.Stdin = strings.NewReader(lines.String())
 	readOutput(produce, func(*bufio.Reader) {})
 	for partition := range partitions {
-		kafka.consume(topic, partition, func(m message) {
+		kafka.consume(again, partition, func(m message) {
 			if string(m.value) == "librdkafka" && ours[string(m.key)] == partition {
 				delete(ours, string(m.key))
 			}
