@@ -12,6 +12,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
@@ -64,7 +65,7 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	if s.life.Err() != nil {
 		err = context.Cause(s.life)
 	}
-	if ctx.Err() == nil {
+	if !peers.HungUp(ctx) {
 		s.cancel(err)
 		time.AfterFunc(bufferedRowsTime, s.Close)
 	} else {

@@ -71,3 +71,19 @@ func TestARelayedConsumerKeepsItsLeaseForItsBuffersWhateverEndedItsStream(t *tes
 		t.Errorf("the stream ended with %v, and its lease %s later", err, kept)
 	}
 }
+
+func TestARelayedConsumerKeepsItsLeaseWhenItsOwnServerEndsTheCall(t *testing.T) {
+	f := newFixture(t, 1)
+	ctx, end := context.WithCancelCause(t.Context())
+	var ended time.Time
+	_ = f.client.Relay(ctx, &fairfeedv1.SubscribeRequest{Name: "orders"}, budget.New(1<<20), func(*fairfeedv1.SubscribeResponse) error {
+		f.eventually(func() bool { return f.leases == 1 })
+		ended = time.Now()
+		end(status.Error(codes.Unavailable, "stopping"))
+		return ctx.Err()
+	})
+	f.eventually(func() bool { return f.leases == 0 })
+	if kept := time.Since(ended); kept < time.Second {
+		t.Errorf("its lease ended %s after its stream", kept)
+	}
+}

@@ -8,9 +8,11 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +42,8 @@ const (
 var errGoClient = status.Error(codes.FailedPrecondition,
 	"this address is a fairfeed gateway, which is for plain gRPC and HTTP; the Go client, `fairfeed consume` and other gateways need a puller's")
 
+var errStopping = status.Error(codes.Unavailable, "the gateway is stopping")
+
 // Config describes one gateway.
 type Config struct {
 	// Pullers lists some of the cluster's. The others are learned from them.
@@ -57,6 +61,10 @@ type Gateway struct {
 	clients   *clients
 	records   *budget.Bytes
 	streams   prometheus.Gauge
+
+	mu sync.Mutex
+	// ends has what ends each stream. It is nil once the gateway is stopping.
+	ends map[context.Context]context.CancelCauseFunc
 }
 
 // New returns a gateway, which connects when it is first called. It sets the runtime's memory limit.
@@ -69,6 +77,7 @@ func New(config Config) (*Gateway, error) {
 		heapBytes: int64(heapShare * float64(config.MemoryLimit-programBytes)),
 		records:   budget.New(int64(recordShare * float64(config.MemoryLimit))),
 		clients:   clients,
+		ends:      map[context.Context]context.CancelCauseFunc{},
 		streams: promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{
 			Name: "fairfeed_gateway_streams", Help: "The streams that this gateway is merging.",
 		}),
@@ -91,8 +100,31 @@ func (g *Gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	g.streams.Inc()
 	defer g.streams.Dec()
-	ctx := stream.Context()
-	return g.clients.asCaller(ctx, func(c *client.Client) error { return c.Relay(ctx, request, g.records, stream.Send) })
+	ctx, leave := g.enter(stream.Context())
+	defer leave()
+	err := g.clients.asCaller(ctx, func(c *client.Client) error { return c.Relay(ctx, request, g.records, stream.Send) })
+	if errors.Is(context.Cause(ctx), errStopping) {
+		return errStopping
+	}
+	return err
+}
+
+// enter returns a context that Drain ends.
+func (g *Gateway) enter(ctx context.Context) (_ context.Context, leave func()) {
+	ctx, end := context.WithCancelCause(ctx)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ends == nil {
+		end(errStopping)
+	} else {
+		g.ends[ctx] = end
+	}
+	return ctx, func() {
+		end(nil)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.ends, ctx)
+	}
 }
 
 // notAPuller explains itself to a program that takes the gateway for a puller.
@@ -122,8 +154,17 @@ func (g *Gateway) Run(ctx context.Context) error {
 	return nil
 }
 
-// Drain has nothing to hand over. The consumers reconnect, and resume from their positions.
-func (*Gateway) Drain(context.Context) error { return nil }
+// Drain ends the streams, whose consumers reconnect. Left to the closing of the port, they would seem
+// to have hung up, and their leases would be released while they still have rows in hand.
+func (g *Gateway) Drain(context.Context) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, end := range g.ends {
+		end(errStopping)
+	}
+	g.ends = nil
+	return nil
+}
 
 // API returns nil, since the gateway has no token with which to gather a status page.
 func (*Gateway) API() fairfeedv1.FairfeedServer { return nil }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -44,4 +45,14 @@ func TestAConnectedConsumerHasTheWholeTermToFinishHoweverLittleItAsked(t *testin
 	w.wantWaiting(turn)
 	h.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
 	<-turn
+}
+
+func TestAPlainConsumerKeepsItsLeaseWhenThePullerEndsItsCall(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	ctx, revoke := context.WithCancelCause(t.Context())
+	_ = w.a.Serve(ctx, w.takeOver(0), nil, func(Send) error {
+		revoke(errors.New("its token was revoked"))
+		return ctx.Err()
+	})
+	w.wantWaiting(w.awaitTurn(w.takeOver(0)))
 }

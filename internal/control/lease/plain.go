@@ -9,6 +9,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -33,7 +34,8 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 	})
 	// Whatever ended the stream, a consumer that is still connected has rows in its buffers, and will not say when it is done with them.
 	// After Drain it is the server that ends ctx.
-	if wait.Sleep(ctx, partingTime) || s.isDraining() {
+	wait.Sleep(ctx, partingTime)
+	if !peers.HungUp(ctx) || s.isDraining() {
 		s.leave(l, s.config.term, nil)
 	} else {
 		s.leave(l, 0, nil)

@@ -64,7 +64,7 @@ func (g *Guard) enrol(accepted net.Conn) *conn {
 		return nil
 	}
 	g.lastID++
-	c := &conn{Conn: accepted, guard: g, id: g.lastID, holders: make(map[*call]struct{})}
+	c := &conn{Conn: accepted, guard: g, id: g.lastID, holders: make(map[*call]struct{}), streams: make(map[*call]struct{})}
 	c.open, c.markClosed = context.WithCancel(context.Background())
 	c.usedAt.set()
 	g.conns[c.id] = c
@@ -94,6 +94,8 @@ type conn struct {
 	held int64
 	// holders is the calls whose messages have some of held.
 	holders map[*call]struct{}
+	// streams is all its streaming calls.
+	streams map[*call]struct{}
 	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
 	relayed int64
 	// jsonCalls counts the requests that the JSON API is answering.
@@ -197,6 +199,26 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		}
 	}
 	return written, err
+}
+
+func (c *conn) addStream(stream *call) (remove func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.streams[stream] = struct{}{}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.streams, stream)
+	}
+}
+
+// endStreams comes before a Close that is no doing of their consumers, so that none is taken to have hung up.
+func (c *conn) endStreams(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for stream := range c.streams {
+		stream.cancel(cause)
+	}
 }
 
 func (c *conn) Close() error {

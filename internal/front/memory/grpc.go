@@ -56,6 +56,7 @@ func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.St
 	c.announces = info.FullMethod == pullerv1.Puller_Read_FullMethodName && len(metadata.ValueFromIncomingContext(c.ctx, announceKey)) > 0
 	c.ctx, c.cancel = context.WithCancelCause(budget.WithClaims(context.WithValue(c.ctx, callKey{}, c), c.newClaim))
 	defer c.cancel(nil)
+	defer c.conn.addStream(c)()
 	if err = handle(server, rationedStream{stream, c}); errors.Is(context.Cause(c.ctx), errCrowded) {
 		return errCrowded
 	}

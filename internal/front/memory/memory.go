@@ -175,5 +175,6 @@ func (g *Guard) closeStalledStreams() {
 func (g *Guard) evict(c *conn, why string) {
 	g.refusals.WithLabelValues(closedStalled).Inc()
 	g.config.Logger.Warn(why, "remote", c.RemoteAddr().String())
+	c.endStreams(errCrowded)
 	_ = c.Close() // It is of no further use either way.
 }

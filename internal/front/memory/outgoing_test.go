@@ -16,6 +16,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -148,4 +149,19 @@ func TestStalledStreamsOnABusyConnectionMakeWay(t *testing.T) {
 	if err := readAll(dial().Subscribe(ctx, new(fairfeedv1.SubscribeRequest))); err != nil {
 		t.Errorf("a healthy stream on another connection got: %v", err)
 	}
+}
+
+// Its consumer may still have rows in hand, and must keep its lease.
+func TestAStreamOnAnEvictedConnectionHasNotHungUp(t *testing.T) {
+	ctx, reset := context.WithCancel(t.Context())
+	defer reset()
+	guard, conn, stream := newQueueingStream(ctx, 0)
+	_ = stream.serve(guard, func(stream grpc.ServerStream) error {
+		guard.evict(conn, "stalled")
+		reset() // as gRPC does
+		if peers.HungUp(stream.Context()) {
+			t.Error("it is taken to have hung up")
+		}
+		return nil
+	})
 }
