@@ -8,9 +8,16 @@
 
 **Open** Claims bound the copies that grow with the consumers, and these are what is left. A trial took 24 MiB more off every share, cut the budget for sends from 16 MiB to 6, and halved the collector's slack. Seed 5026 then peaked at 129 MiB, but took 67 s to be fresh where it had taken 13, on a busier machine; seed 4056 still peaked at 170 MiB, and was not fresh after 107 s. So it was dropped.
 A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
+No such turn would fit the row of 43 MiB. gRPC holds a message twice while it receives it, and 86 MiB with the code and the runtime are over 128 already. Refusing it would stop its shard for every subscription. TiKV's default limit for a row is 8 MiB.
 
-`TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` also failed in two of four runs of the whole suite, with 263 and 283 MiB of 256. Claims were granted by what was live at the last collection, so their garbage outran a collector that was short of CPU.
-A claim of 4 MiB or more now waits for a collection while the heap, with its garbage, is near its limit. With twelve copies of that test at once, six of six failed without this, at up to 375 MiB, and one of six with it, at 259.
-The threshold was then lowered from nine tenths of the limit to three quarters. A puller that is starved enough may still pass its limit.
+## Many consumers of a large row, on a puller that is short of CPU
 
-**Test** `TestARowOfAThirdOfTheMemoryLimitFits`, which is expected to fail.
+This part is fixed. `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` failed in two of four runs of the whole suite, with 263 and 283 MiB of 256.
+
+- Claims were granted by what was live at the last collection, so their garbage outran the collector. Having claims of 4 MiB or more wait for it helped, but three copies of the test on three cores, with `GOMAXPROCS=32`, still reached 247 MiB.
+- We next blamed the runtime's own 46 MiB, which the guard did not count, and let claims in one at a time near the limit. That alone gave 264.
+- Heap profiles then showed two more causes. Messages that had their claims were encoded whatever the heap held. And a stalled JSON reader's budget came back as its connection was closed, while its message was still being decoded and turned into text: about 30 MB, up to ten times a second.
+
+Now a large message also waits for a collection before it is encoded, and a closed connection keeps its budget until its requests have ended. The same three copies peaked at 211 to 220 MiB, which is the runtime's own limit and the code, and took as long as before.
+
+**Tests** `memory.TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds`, `TestLargeClaimsGoOneAtATimeInACrowdedHeap` and `TestAClosedConnectionKeepsItsBudgetWhileJSONIsMadeForIt`. For what is left, `TestARowOfAThirdOfTheMemoryLimitFits` is expected to fail.

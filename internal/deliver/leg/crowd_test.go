@@ -404,3 +404,14 @@ func TestAStalledMergeIsHandedOnePageByAllItsLegs(t *testing.T) {
 		legs.Wait()
 	})
 }
+
+// Every key changes several times while a page is read, and the overlay has room for two.
+func TestARollingSnapshotOfMoreBusyKeysThanItsOverlayHoldsEnds(t *testing.T) {
+	for seed := range uint64(4) {
+		runCrowd(t, seed, overlayParts*bytesPerKey*4, func(c *crowd) {
+			stream := c.open("a rolling snapshot", &reader{ts: now(), unscanned: subscribed, rolling: true}, healthy)
+			time.Sleep(time.Minute)
+			stream.wantLive(c.t)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -45,6 +46,11 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request, shown *atomic
 	}
 	l.recalled.Store(true)
 	// Any other error that came at that moment comes again.
+	return cmp.Or(l.awaitPagesSent(ctx), errRecalled)
+}
+
+// awaitPagesSent returns once no message of a fetch that was cut short is on its way.
+func (l *leg) awaitPagesSent(ctx context.Context) error {
 	if err := l.takePageTurn(ctx); err != nil {
 		return err
 	}
@@ -53,7 +59,7 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request, shown *atomic
 		return err
 	}
 	l.unlockOut()
-	return errRecalled
+	return nil
 }
 
 func (l *leg) sendJob(ctx context.Context, job *backfill.Job, request *backfill.Request, spare awaitSpare) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,60 @@ type overlay struct {
 	highTS uint64
 	// room is how many keys its memory is paid for.
 	room int
+	// watched, unless nil, is the only keys that it remembers, and so the only ones whose pages may be read.
+	watched keys.Set
+	// sample is some of those that have changed. overflowed, if set, is called when there is no room for all.
+	sample     keySample
+	overflowed func()
+}
+
+// keySample is a fair sample of the keys that it is shown. Each place has the one with the lowest hash.
+type keySample [32]struct {
+	hash uint64
+	key  string
+}
+
+func (s *keySample) add(hash uint64, key []byte) {
+	if place := &s[hash%uint64(len(s))]; place.key == "" || hash < place.hash {
+		place.hash, place.key = hash, string(key)
+	}
+}
+
+// firstHalf returns the start of set, with about half of its sampled keys.
+func (s *keySample) firstHalf(set keys.Set) keys.Set {
+	var within []string
+	for _, place := range s {
+		if place.key != "" && set.Contains(place.key) {
+			within = append(within, place.key)
+		}
+	}
+	if len(within) < 2 {
+		return set
+	}
+	slices.Sort(within)
+	return set.Clip(keys.Range{End: within[len(within)/2]})
+}
+
+// watch begins anew with other keys. No page may be on its way, and the next must be as new as all the changes so far.
+func (o *overlay) watch(portion keys.Set) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.forgetLocked(o.highTS)
+	o.watched, o.sample = portion, keySample{}
+	o.scanning.Store(&portion)
+	o.leg.status.snapshot.Store(nil) // or its last pages would hold the floor down
+}
+
+func (o *overlay) onOverflow(overflowed func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.overflowed = overflowed
+}
+
+func (o *overlay) firstHalf(set keys.Set) keys.Set {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sample.firstHalf(set)
 }
 
 func (l *leg) beginOverlay() *overlay {
@@ -96,15 +151,22 @@ func (o *overlay) see(message *pullerv1.ReadResponse) error {
 		return nil
 	}
 	for c := range change.All(message.Changes) {
-		hash := seen.Hash(c.Key) // a repair may send an older change again
-		o.latest[hash], o.highTS = max(o.latest[hash], c.CommitTS), max(o.highTS, c.CommitTS)
+		o.highTS = max(o.highTS, c.CommitTS)
+		if o.watched == nil || o.watched.Contains(string(c.Key)) {
+			hash := seen.Hash(c.Key)
+			o.latest[hash] = max(o.latest[hash], c.CommitTS) // a repair may send an older change again
+			o.sample.add(hash, c.Key)
+		}
 	}
 	if len(o.latest) <= o.room {
 		return nil
 	}
 	o.forgetLocked(o.floor())
-	if wanted := 2 * len(o.latest); wanted > o.room && !o.resizeLocked(wanted) && len(o.latest) > o.room*3/4 {
+	if !o.growLocked(2*len(o.latest)) && !o.growLocked((4*len(o.latest)+2)/3) {
 		o.forgetAllLocked()
+		if o.overflowed != nil {
+			o.overflowed()
+		}
 	}
 	return nil
 }
@@ -176,6 +238,8 @@ func (o *overlay) forgetAllLocked() {
 	o.forgetLocked(o.highTS)
 	o.shrinkLocked(0)
 }
+
+func (o *overlay) growLocked(room int) bool { return room <= o.room || o.resizeLocked(room) }
 
 func (o *overlay) shrinkLocked(room int) {
 	if room < o.room {

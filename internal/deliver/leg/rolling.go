@@ -2,6 +2,8 @@ package leg
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +20,10 @@ var (
 	errReleased  = status.Error(codes.Unavailable, "shards that the snapshot had passed over can now be read")
 )
 
-// scanRolling sends the rows of unscanned, once their changes have come as far as any that an earlier leg delivered.
-// A shard that an open transaction keeps from doing so holds up no other.
+// errTooBusy says that more keys of a portion have changed than the overlay has room for.
+var errTooBusy = errors.New("the portion is too busy")
+
+// scanRolling sends the rows of unscanned. If more of them change than the overlay has room for, it takes a portion at a time.
 func (l *leg) scanRolling(ctx context.Context, o *overlay, unscanned keys.Set) error {
 	var yielding sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
@@ -27,28 +31,59 @@ func (l *leg) scanRolling(ctx context.Context, o *overlay, unscanned keys.Set) e
 	defer o.end()
 	defer yielding.Wait()
 	defer cancel()
-	var held, ready keys.Set
-	for began := time.Now(); ; {
-		held = l.progress().Behind(unscanned, o.minPageTS.Load())
-		ready = unscanned.Subtract(held)
-		if len(held) == 0 || len(ready) > 0 && time.Since(began) > maxStride {
-			break
-		}
-		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {
+	// The last of portions is the next.
+	for portions := []keys.Set{unscanned}; ; o.watch(portions[len(portions)-1]) {
+		left, err := l.scanPortion(ctx, o, portions[len(portions)-1])
+		if err != nil {
 			return err
 		}
+		first := o.firstHalf(left)
+		portions = append(portions[:len(portions)-1], left.Subtract(first), first)
+		if portions = slices.DeleteFunc(portions, func(p keys.Set) bool { return len(p) == 0 }); len(portions) == 0 {
+			return l.endScan(ctx, l.pageTS(o)())
+		}
 	}
-	if len(held) > 0 {
-		o.scanning.Store(&ready)
-		return l.scanAround(ctx, o, held)
-	}
+}
+
+// scanPortion returns the keys that are left if the overlay overflows, since any page that has been begun is then of no use.
+func (l *leg) scanPortion(ctx context.Context, o *overlay, portion keys.Set) (left keys.Set, _ error) {
+	scanning, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	o.onOverflow(func() { cancel(errTooBusy) })
+	held, ready, err := l.awaitReady(scanning, o, portion)
 	if len(ready) > 0 {
 		o.scanning.Store(&ready)
 	}
-	if err := l.scan(ctx, ready, l.pageTS(o)); err != nil {
-		return err
+	switch {
+	case err != nil:
+	case len(held) > 0:
+		err = l.scanAround(scanning, o, held)
+	default:
+		err = l.scan(scanning, ready, l.pageTS(o))
 	}
-	return l.endScan(ctx, l.pageTS(o)())
+	if err == nil || !errors.Is(context.Cause(scanning), errTooBusy) {
+		return nil, err
+	}
+	// Any other error that came at that moment comes again.
+	if err := l.awaitPagesSent(ctx); err != nil {
+		return nil, err
+	}
+	return held.Union(ready.Intersect(l.unsent)), nil
+}
+
+// awaitReady waits until the changes of portion have come as far as any that the overlay does not know of.
+// A shard that an open transaction keeps from doing so holds up no other. After an error, all are held.
+func (l *leg) awaitReady(ctx context.Context, o *overlay, portion keys.Set) (held, ready keys.Set, _ error) {
+	for began := time.Now(); ; {
+		held = l.progress().Behind(portion, o.minPageTS.Load())
+		ready = portion.Subtract(held)
+		if len(held) == 0 || len(ready) > 0 && time.Since(began) > maxStride {
+			return held, ready, nil
+		}
+		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {
+			return portion, nil, err
+		}
+	}
 }
 
 // scanAround reads the shards that are not held. Once the held ones are free it ends the leg, and the
