@@ -47,7 +47,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
 - Unrelated replies on a connection keep the watchdog of `Open` from firing.
-- A revoked token, or a stream that is ended for memory, probably frees a plain consumer's lease at once.
 - Reconnecting with only a session writes to etcd, which may be full.
 
 ## Exports and imports

@@ -27,7 +27,7 @@ Both kinds of snapshot are one `backfill.Snapshot`, whose timestamp is a functio
 - **A snapshot was checkpointed four times a second,** since its positions are large. A consumer whose connections lasted 110 ms read the same rows 1,195 times, and never got one (the history check's seed 3021).
   A checkpoint now also goes whenever a hundred times its size has been delivered.
 
-If the remembered keys outgrow their memory, they are forgotten, and a page older than they were ends the leg. The next leg reads it again.
+If the remembered keys outgrow their memory, they are forgotten, and the leg [goes on a portion at a time](bugs/busy-rolling-snapshot-never-ends.md).
 
 ## Exact beside rolling
 

@@ -96,6 +96,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
+- [A rolling snapshot of busy keys hardly moved on a small puller](busy-rolling-snapshot-never-ends.md)
 - [Streams that were closed in mid-flow leaked the budget for sends](closed-streams-leak-send-budget.md)
 - [A data directory that hung stopped every late consumer, and the exit](hung-data-disk-stops-consumers.md)
 - [Pausing one snapshot froze every other, and a standing watermark](paused-snapshot-blocks-all.md)
@@ -181,6 +182,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
+- [A gateway that got SIGTERM freed its consumers' leases at once](stopped-gateway-frees-plain-lease.md)
 - [`Batches` repeated changes after a restart in the replay that follows a change of parts](batches-repeat-after-restart-in-replay.md)
 - [A seek took effect again after its command had returned](late-seek-skips-changes.md)
 - [A peek ended the consumer's refill](peek-ends-consumers-refill.md)
