@@ -13,6 +13,8 @@ Each catalog has an id. Each puller leaves a testimony of it in its data directo
 |---|---|
 | This catalog, at a later revision or after a later restore | etcd was restored |
 | A catalog that was upgraded, at a later revision, and this one has no id | A backup from before the upgrade was restored |
+| A catalog that has imported this one's export, since this one's last restore | The subscriptions have gone on elsewhere, which counts as a restore |
+| A restore of an export's catalog, or an import of it that began a refill, after the export | `--current` is not believed |
 | An older catalog of this store | Any copy may have rows, so every first snapshot begins with `Clear` |
 | The catalog that an export names | `--old-cluster-gone` releases its last holds too |
 
@@ -31,8 +33,8 @@ A testimony is read before the catalog is, and was itself read from etcd. So an 
 
 - A puller reads three small keys every 2 s. While subscriptions are being written, it also writes a file and a key of PD's, at most five times a second.
 - After a move to another etcd, or a restore, first snapshots clear for good. So do those of a second cluster on the same store.
-- Two false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; or two clusters of an earlier release on one store are upgraded in turn.
+- Three false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; an export is imported into a second cluster for other consumers; or two clusters of an earlier release on one store are upgraded in turn.
 
 ## What it cannot do
 
-It cannot prove that an export is current, since a testimony may understate. So `import --current` [still refills Kafka and webhook sinks](bugs/wrong-current-import.md). And [every witness can be lost](bugs/etcd-lost-with-every-witness.md).
+It cannot prove that an export is current, since a testimony may understate. So `import --current` [still refills Kafka and webhook sinks](bugs/wrong-current-import.md). A second return to an etcd, after a first return from it, needs an export. And [every witness can be lost](bugs/etcd-lost-with-every-witness.md).

@@ -94,7 +94,7 @@ That is left out with --current, or if a delete within the last day shows that t
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}
-	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought or given another sink after the export, so only Kafka and webhook sinks need a new snapshot")
+	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought, imported or given another sink after the export, so only Kafka and webhook sinks need a new snapshot")
 	gone := cmd.Flags().Bool("old-cluster-gone", false, "the cluster that was exported will never run again, as after a move to --etcd or the loss of etcd, so release its GC hold")
 	return remote(cmd, func(in *invocation, args []string) error {
 		text, err := readAtMost(cmd, args[0], maxExportBytes)
@@ -126,7 +126,7 @@ That is left out with --current, or if a delete within the last day shows that t
 // splitExport returns exports of at most maxBytes, but for a subscription that is larger by itself.
 func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
 	empty := func() *fairfeedv1.Export {
-		return &fairfeedv1.Export{FormatVersion: export.GetFormatVersion(), ClusterId: export.GetClusterId(), Current: export.GetCurrent()}
+		return &fairfeedv1.Export{FormatVersion: export.GetFormatVersion(), ClusterId: export.GetClusterId(), CatalogId: export.GetCatalogId(), Current: export.GetCurrent()}
 	}
 	exports, used, ranges := []*fairfeedv1.Export{empty()}, 0, 0
 	for _, sub := range export.GetSubscriptions() {
@@ -139,6 +139,6 @@ func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
 	}
 	// The old hold must stand until every subscription is restored.
 	last := exports[len(exports)-1]
-	last.ScanCap, last.Holds, last.CatalogId, last.OldClusterGone = export.ScanCap, export.Holds, export.CatalogId, export.OldClusterGone
+	last.ScanCap, last.Holds, last.OldClusterGone = export.ScanCap, export.Holds, export.OldClusterGone
 	return exports
 }

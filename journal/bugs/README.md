@@ -150,6 +150,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Exports, imports and etcd
 
+- [`import --current` dropped the refill that an earlier import had begun](current-import-after-unfinished-refill.md)
+- [A return to the etcd that had been left froze copies](return-to-old-etcd-freezes-copy.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)

@@ -2062,7 +2062,7 @@ type Export struct {
 	FormatVersion uint32                  `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     uint64                  `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Subscriptions []*ExportedSubscription `protobuf:"bytes,3,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
-	// Set it in an import to say that no subscription was changed, sought or given another sink after
+	// Set it in an import to say that no subscription was changed, sought, imported or given another sink after
 	// the export. Otherwise each that has had a snapshot sends its rows again, unless the cluster can tell that
 	// there is no need. A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`

@@ -90,6 +90,12 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 	if err != nil {
 		return nil, err
 	}
+	if export.Current { // A refill clears first, so an export from before one vouches for rows that may be gone.
+		refilledTS := c.readTestimonies(ctx).lastRefillOf(export.CatalogId, c.meta.CatalogId)
+		for _, in := range all {
+			in.saidCurrent = in.saidCurrent && in.head.ExportedEpoch >= refilledTS
+		}
+	}
 	if err := forEach(ctx, all, func(ctx context.Context, in *imported) (err error) {
 		in.result, err = c.findImported(ctx, in)
 		return err
@@ -107,6 +113,9 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 			}
 			return nil
 		})
+		return nil, err
+	}
+	if err := c.noteImport(ctx, export.CatalogId, missing); err != nil {
 		return nil, err
 	}
 	if err := c.importClusterState(ctx, export, len(missing) > 0); err != nil {

@@ -50,6 +50,9 @@ func (c *Catalog) readTestimonies(ctx context.Context) (heard testimonies) {
 func (heard testimonies) areAheadOf(present *catalogv1.Testimony) bool {
 	meta := present.Meta
 	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool {
+		if seen.Meta.ImportedFrom == meta.CatalogId && seen.Meta.ImportedTs > meta.RestoredTs {
+			return true // Its subscriptions have gone on elsewhere, under later epochs.
+		}
 		same := seen.Meta.CatalogId == meta.CatalogId || meta.CatalogId == 0 && seen.Meta.Adopted
 		// Revisions from either side of a restore cannot be compared.
 		return same && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && seen.HeadRevision > present.HeadRevision)
@@ -59,6 +62,42 @@ func (heard testimonies) areAheadOf(present *catalogv1.Testimony) bool {
 // tellOfCatalogBefore reports whether an older catalog than that one has had subscriptions.
 func (heard testimonies) tellOfCatalogBefore(id uint64) bool {
 	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool { return seen.Meta.CatalogId < id })
+}
+
+// lastRefillOf returns when a restore, or an import into some catalog other than own, last sent the rows of a catalog's subscriptions again.
+func (heard testimonies) lastRefillOf(id, own uint64) (ts uint64) {
+	for _, seen := range heard {
+		if seen.Meta.CatalogId == id {
+			ts = max(ts, seen.Meta.RestoredTs)
+		} else if seen.Meta.ImportedFrom == id && seen.Meta.CatalogId != own {
+			ts = max(ts, seen.Meta.RefilledTs)
+		}
+	}
+	return ts
+}
+
+// noteImport lets the witnesses hear that another catalog's subscriptions now run here.
+func (c *Catalog) noteImport(ctx context.Context, from uint64, restored []*imported) error {
+	if from == 0 || from == c.meta.CatalogId || len(restored) == 0 {
+		return nil
+	}
+	for {
+		found, err := c.sight(ctx)
+		if err != nil || found.Meta == nil {
+			return err
+		}
+		meta := found.Meta
+		meta.ImportedFrom = from
+		for _, in := range restored {
+			meta.ImportedTs = max(meta.ImportedTs, in.result.Epoch)
+			if in.needsRefill() {
+				meta.RefilledTs = max(meta.RefilledTs, in.result.Epoch)
+			}
+		}
+		if resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), putOp(metaKey, meta)); err != nil || resp.Succeeded {
+			return err
+		}
+	}
 }
 
 // holdsOf returns the holds that a catalog was last seen to have.

@@ -140,3 +140,33 @@ func TestAnEtcdThatHasLostTheCatalogIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturnToTheEtcdThatWasLeftCountsAsARestore(t *testing.T) {
+	old := newStillWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	w := old.withNewEtcd()
+	moved := must(w.Import(w.ctx, must(old.Export(old.ctx)), noCensus))[0]
+	w.awaitTestimony()
+	back := old.openOn(old.etcd).Cached("orders")
+	if back.Epoch < moved.Epoch {
+		t.Errorf("the epoch fell from %d to %d", moved.Epoch, back.Epoch)
+	}
+	if old.openOn(old.etcd).Cached("orders").Epoch != back.Epoch || w.openOn(w.etcd).meta.RestoredTs != 0 {
+		t.Error("there was a second alarm")
+	}
+}
+
+func TestAnExportIsNotCurrentOnceAnImportOfItHasBegunARefill(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	old.settle("orders")
+	export := must(old.Export(old.ctx))
+	for i, step := range []struct{ saidCurrent, refills bool }{{true, false}, {true, false}, {false, true}, {true, true}} {
+		w := old.withNewEtcd()
+		export.Current = step.saidCurrent
+		if sub := must(w.Import(w.ctx, export, noCensus))[0]; w.Progress(sub).owesRows() != step.refills {
+			t.Errorf("import %d owes %v", i, w.Progress(sub)[0].Owed)
+		}
+		w.awaitTestimony()
+	}
+}

@@ -39,8 +39,12 @@ type Meta struct {
 	Adopted bool `protobuf:"varint,6,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	// Whether another catalog has served this store before.
 	HasPredecessor bool `protobuf:"varint,7,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The other catalog whose export was last imported, when that was, and when such an import last began a refill.
+	ImportedFrom  uint64 `protobuf:"varint,8,opt,name=imported_from,json=importedFrom,proto3" json:"imported_from,omitempty"`
+	ImportedTs    uint64 `protobuf:"varint,9,opt,name=imported_ts,json=importedTs,proto3" json:"imported_ts,omitempty"`
+	RefilledTs    uint64 `protobuf:"varint,10,opt,name=refilled_ts,json=refilledTs,proto3" json:"refilled_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -120,6 +124,27 @@ func (x *Meta) GetHasPredecessor() bool {
 		return x.HasPredecessor
 	}
 	return false
+}
+
+func (x *Meta) GetImportedFrom() uint64 {
+	if x != nil {
+		return x.ImportedFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetImportedTs() uint64 {
+	if x != nil {
+		return x.ImportedTs
+	}
+	return 0
+}
+
+func (x *Meta) GetRefilledTs() uint64 {
+	if x != nil {
+		return x.RefilledTs
+	}
+	return 0
 }
 
 // What was seen of a catalog. It is kept outside that catalog's etcd.
@@ -1233,7 +1258,7 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xff\x01\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xe6\x02\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1244,7 +1269,13 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"catalog_id\x18\x05 \x01(\x04R\tcatalogId\x12\x18\n" +
 	"\aadopted\x18\x06 \x01(\bR\aadopted\x12'\n" +
-	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessorB\f\n" +
+	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x12#\n" +
+	"\rimported_from\x18\b \x01(\x04R\fimportedFrom\x12\x1f\n" +
+	"\vimported_ts\x18\t \x01(\x04R\n" +
+	"importedTs\x12\x1f\n" +
+	"\vrefilled_ts\x18\n" +
+	" \x01(\x04R\n" +
+	"refilledTsB\f\n" +
 	"\n" +
 	"_etcd_lead\"u\n" +
 	"\tTestimony\x12-\n" +
