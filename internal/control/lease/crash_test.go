@@ -56,3 +56,28 @@ func TestAPlainConsumerKeepsItsLeaseWhenThePullerEndsItsCall(t *testing.T) {
 	})
 	w.wantWaiting(w.awaitTurn(w.takeOver(0)))
 }
+
+func TestAConsumerWhoseLeaseIsAtASilentPullerCountsAsConnected(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	reader := w.takeOver(0)
+	sub := w.a.catalog.Cached("orders")
+	w.hold(w.b, reader)
+	w.separate(w.a)
+	time.Sleep(arrivalTime)
+	connected := make(chan bool, 1)
+	go func() { connected <- w.a.Connected(t.Context(), sub, 0) }()
+	time.Sleep(partingTime)
+	w.hold(w.a, reader)
+	if !<-connected {
+		t.Error("its part was called vacant")
+	}
+}
+
+func TestASilentPullerKeepsAPartFromSeemingVacantForOneTerm(t *testing.T) {
+	w := newWorld(t, time.Second, forever)
+	w.takeOver(0)
+	w.separate(w.a)
+	if w.a.Connected(t.Context(), w.a.catalog.Cached("orders"), 0) {
+		t.Error("it has a consumer")
+	}
+}

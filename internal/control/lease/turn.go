@@ -110,16 +110,18 @@ func witnessed(g grantor, answers map[string]*pullerv1.VacateResponse) bool {
 	return false
 }
 
-// Connected reports whether any member that answers has a consumer of that part. It waits for one that has only just taken over.
+// Connected reports whether any member has a consumer of that part. It waits for one that has
+// only just taken over, and for one to bring its lease from a member that does not answer.
 func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
 	session, arrives := sub.Parts[part].Session, sub.TakeoverOf(part).Learned.Add(arrivalTime)
-	for {
+	for moves := time.Now().Add(s.config.term); ; {
 		answers := s.vacateAll(ctx, append(s.config.Peers(), s.config.Self), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
 		if slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetOccupied) {
 			return true
 		}
-		expected := sub.HasHadConsumer() && latestDeparture(answers).session < session && time.Now().Before(arrives)
-		if !expected || !wait.Sleep(ctx, partingTime/5) {
+		arriving := latestDeparture(answers).session < session && time.Now().Before(arrives)
+		moving := slices.Contains(slices.Collect(maps.Values(answers)), nil) && time.Now().Before(moves)
+		if !sub.HasHadConsumer() || !arriving && !moving || !wait.Sleep(ctx, partingTime/5) {
 			return false
 		}
 	}
