@@ -2,17 +2,22 @@
 
 **Found by** the history check, with `--seed 7222 --extras all --heavy-bytes 262144`.
 
-**How it showed.** The pullers have 16 MiB of disk, one key takes values of up to 256 KiB, and the consumer crashes after about 12 s of changes. Played again, it still breaks `delivered`. No row is wrong, and the consumer does get watermarks: they gained 55 s in 200 s.
+**How it showed.** The pullers have 16 MiB of disk, one key takes values of up to 256 KiB, and the consumer crashes after about 12 s of changes. It broke `delivered`. No row was wrong, and the consumer did get watermarks: they gained 55 s in 200 s.
 
 **Cause.** TiKV sends a shard's history in key order and up to the present. A consumer that forgets all above its watermark can use only what has been sorted by time, which is as much as the disk holds. Each such piece costs a read of the whole debt. In that run a piece was 1 to 8 s of changes, and its read took 3 to 6 s. Whenever a piece is shorter than its read, the debt grows, and the next read is longer.
 
-**Open.** We traced the run, and changed nothing, since no order of work mends that arithmetic:
+**Fix.** We had thought that no order of work mends that arithmetic. But a piece need not be sorted, or stored: the changes up to some timestamp can go straight to the consumer in key order, with a watermark after them.
+Such a *stride* is bounded by what the consumer takes in one life, and not by the disk. A consumer whose refills lose ground now gets strides, whose length is learned from how far each life got.
 
-- Key order reads the debt once, but a restart loses all of it. The leg already falls back on it, for a consumer that may stay up.
-- Positions with progress by range were [built and dropped](../catch-up.md#the-options): a consumer that forgets, as it may, then loses rows.
-- Reading the store as of a series of timestamps would coalesce changes.
-- The other slices spend the consumer's short life once the stream has stood still for 3 s, and so do the tries in key order. By the trace, saving those lives would about double the gain, which is still too little.
+In the model, a consumer with lives of six seconds of changes and a disk of one now catches up, where it lost ground. Seed 7222 passed in two runs of two, on three busy cores.
+
+**Open.** In both of those runs the consumer caught up only once the writers had stopped.
+
+- A stride needs the consumer to live through one read of its debt. There a read took over 3 s, after which the merge lets the other slices run ahead, and they spend its life. Left to try: keep them in step for as long as the slowest is being read. A hung node would then hold their changes too.
+- If both the disk and one life hold less than the store writes during a read, the debt must grow. Positions with progress by range were [built and dropped](../catch-up.md#the-options), since a consumer that forgets, as it may, then loses rows. Reading the store as of a series of timestamps would coalesce changes.
 
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
 
-**Test.** `leg.TestAConsumerThatKeepsCrashingCatchesUpWithHardlyAnyDisk`, which is expected to fail.
+**Cost.** A consumer that restarted several times and then stays up has its debt read up to six times, where it was read once.
+
+**Tests.** `leg.TestAConsumerThatKeepsCrashingCatchesUpWithHardlyAnyDisk` and `TestAConsumerThatStopsCrashingIsNotHeldToShortStrides`. For what is left, `TestAConsumerWhoseLivesAreShorterThanAReadOfItsDebtCatchesUp` is expected to fail.
