@@ -21,7 +21,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
-- [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md)
+- [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
 
 ### Memory
 
@@ -184,6 +184,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
+- [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)
 - [A gateway that got SIGTERM freed its consumers' leases at once](stopped-gateway-frees-plain-lease.md)
 - [`Batches` repeated changes after a restart in the replay that follows a change of parts](batches-repeat-after-restart-in-replay.md)
 - [A seek took effect again after its command had returned](late-seek-skips-changes.md)
