@@ -44,6 +44,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/tikv"
+	"github.com/fairfeed/fairfeed/internal/tikv/duplex"
 )
 
 // The memory limit is shared out in sixteenths. What is left is for the shard
@@ -165,7 +166,9 @@ func keepConnecting(ctx context.Context, config Config, connect func(*Puller) er
 
 func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
-	if p.store, err = tikv.Connect(ctx, tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial}); err != nil {
+	room := duplex.NewRoom(p.memoryShare(feedShare)/2, memory.Sweeper(p.memoryShare(heapShare)))
+	store := tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial, Room: room}
+	if p.store, err = tikv.Connect(ctx, store); err != nil {
 		return err
 	}
 	etcd := clientv3.Config{

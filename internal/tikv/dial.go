@@ -33,7 +33,7 @@ func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error
 	}
 	stream, err := duplex.Open(ctx, conn, duplex.Call{
 		Authority: address, Method: "/cdcpb.ChangeData/EventFeedV2", Secure: s.config.TLS.CA != "",
-		Metadata: feedFeatures, MaxMessageBytes: keptRowBytes, Abridge: abridge, Pacer: &s.pacer,
+		Metadata: feedFeatures, MaxMessageBytes: keptRowBytes, Abridge: abridge, Pacer: &s.pacer, Room: s.config.Room,
 	})
 	if err != nil {
 		return nil, err

@@ -65,6 +65,8 @@ type Config struct {
 	ResourceGroup string
 	// Dial, if set, makes the connections to storage nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Room, if set, bounds the large messages that all feeds hold at once.
+	Room *duplex.Room
 }
 
 // Store is a client of one store. It is safe for concurrent use.

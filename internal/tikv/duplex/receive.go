@@ -39,6 +39,8 @@ type inbound struct {
 	// between says that nothing of the next message has come.
 	between    bool
 	quietTicks int
+	// giveRoomBack is set while the last message has room.
+	giveRoomBack func()
 
 	// consumed is the part of the window that has not been given back.
 	consumed uint32
@@ -50,17 +52,23 @@ type inbound struct {
 
 // Recv returns the next message, which is valid until the next call. It returns io.EOF if the server ends the call without an error.
 func (s *Stream) Recv() ([]byte, error) {
-	s.in.between = len(s.in.data) == 0
+	if s.in.giveRoomBack != nil {
+		s.in.giveRoomBack()
+	}
+	s.in.between, s.in.giveRoomBack = len(s.in.data) == 0, nil
 	prefix, err := s.take(prefixBytes)
 	if err != nil {
 		return nil, err
 	}
 	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
 	s.in.cycle.messages++
-	switch {
-	case compressed:
+	if compressed {
 		return s.decompress(&messageReader{s, size})
-	case size > s.call.MaxMessageBytes:
+	}
+	if err := s.awaitRoom(size); err != nil {
+		return nil, err
+	}
+	if size > s.call.MaxMessageBytes {
 		return s.abridge(&messageReader{s, size})
 	}
 	return s.take(size)
@@ -72,10 +80,15 @@ func (s *Stream) decompress(message *messageReader) ([]byte, error) {
 	if compressor == nil {
 		return nil, s.fail(status.Errorf(codes.Internal, "the server compresses with %q, and only %s is understood", s.in.encoding, gzip.Name))
 	}
-	whole := bytes.NewBuffer(bufpool.Get(min(message.left, s.call.MaxMessageBytes) + bytes.MinRead))
+	whole := bytes.NewBuffer(bufpool.Get(min(message.left, smallMessageBytes) + bytes.MinRead))
 	reader, err := compressor.Decompress(message)
 	if err == nil {
-		_, err = whole.ReadFrom(io.LimitReader(reader, int64(s.call.MaxMessageBytes)+1))
+		_, err = whole.ReadFrom(io.LimitReader(reader, smallMessageBytes+1))
+	}
+	if err == nil && whole.Len() > smallMessageBytes {
+		if err = s.awaitRoom(s.call.MaxMessageBytes); err == nil {
+			_, err = whole.ReadFrom(io.LimitReader(reader, int64(s.call.MaxMessageBytes+1-whole.Len())))
+		}
 	}
 	switch {
 	case err != nil:

@@ -45,6 +45,8 @@ type Call struct {
 	Abridge         func(io.Reader) ([]byte, error)
 	// Pacer is shared by the streams whose packets count together.
 	Pacer *Pacer
+	// Room, if set, is shared by the streams whose large messages count together.
+	Room *Room
 }
 
 // Stream lets one goroutine send while another receives. It hears the server only
