@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -66,4 +67,32 @@ func TestOneSinkCannotChangeAnothersRows(t *testing.T) {
 			db.expectRows("a=ann")
 		})
 	}
+}
+
+func TestATableThatIsTruncatedWithTriggersOffLosesItsWatermarks(t *testing.T) {
+	for _, truncate := range []string{
+		"SET LOCAL session_replication_role = replica; TRUNCATE orders",
+		"ALTER TABLE orders DISABLE TRIGGER ALL; TRUNCATE orders; ALTER TABLE orders ENABLE TRIGGER ALL",
+	} {
+		t.Run(truncate, func(t *testing.T) {
+			db := newDatabase(t)
+			first, second := db.open(asText, partOf(0, 2, 1)), db.open(asText, partOf(1, 2, 1))
+			sinktest.Must(t, commit(second, 1), commit(first, 1, "a=1"))
+			db.exec(truncate)
+			sinktest.Fails(t, commit(second, 2, "b=1"), "truncated")
+			db.open(asText, partOf(1, 2, 2))
+			db.expectWatermarks("0", "0")
+		})
+	}
+}
+
+func TestATablesOwnerCanTruncateItWithTheManualsGrants(t *testing.T) {
+	db := newDatabase(t)
+	db.exec(fmt.Sprintf(`CREATE USER "%[1]s owner"; CREATE USER %[1]s PASSWORD 'guest'; GRANT CREATE ON SCHEMA public TO %[1]s;
+		CREATE TABLE orders (%[2]s); ALTER TABLE orders OWNER TO "%[1]s owner"; GRANT SELECT, INSERT, UPDATE, DELETE, TRIGGER ON orders TO %[1]s`, db.name, ordersColumns))
+	env := sinktest.Environment(t, map[string]string{"password": "guest"})
+	table := db.parse(fmt.Sprintf("postgres://%s@%s/%[1]s?password=secret:password&%[3]s", db.name, db.server.Address, asText))
+	sinktest.Must(t, commit(sinktest.Open(t, table, env, sinktest.Part(1)), 1, "a=1"))
+	db.exec(fmt.Sprintf(`SET LOCAL ROLE "%s owner"; TRUNCATE orders`, db.name))
+	db.expectWatermarks()
 }

@@ -205,7 +205,7 @@ func (p *postgres) claim(ctx context.Context, conn *pgx.Conn, part destination.P
 		err = p.table.carryGaps(ctx, conn, func() error { return p.table.divide(ctx, conn, part) })
 	}
 	if err == nil {
-		err = p.table.noteHome(ctx, conn, part.Number)
+		err = cmp.Or(p.table.noteHome(ctx, conn, part.Number), p.table.letOwnerTruncate(ctx, conn))
 	}
 	if err != nil {
 		return nil, err
@@ -271,7 +271,8 @@ func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part,
 		return err
 	}
 	owned, err := conn.Exec(ctx, "SELECT FROM "+t.progress()+`
-		WHERE part = $1 AND subscription_id = $2 AND session = $3 AND position IS NOT DISTINCT FROM $4 AND kept_table = to_regclass($5) FOR UPDATE`,
+		WHERE part = $1 AND subscription_id = $2 AND session = $3 AND position IS NOT DISTINCT FROM $4 AND kept_table = to_regclass($5)
+		AND NOT `+t.lostRows("p.has_rows")+" FOR UPDATE",
 		part.Number, part.ID, part.Session, last.Position, t.rows())
 	if err == nil && (owned.RowsAffected() == 0 || !found.Guarded) {
 		return errDisplaced

@@ -201,6 +201,21 @@ func (t table) renewGuard(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
+// letOwnerTruncate gives the table's owner the rights to the progress that the guard needs, which runs as whoever truncates.
+func (t table) letOwnerTruncate(ctx context.Context, conn *pgx.Conn) error {
+	var owner string
+	err := conn.QueryRow(ctx, `SELECT pg_get_userbyid(relowner)::text FROM pg_class WHERE oid = to_regclass($1)
+		AND NOT (has_table_privilege(relowner, $2::text, 'SELECT') AND has_table_privilege(relowner, $2::text, 'DELETE'))
+		AND has_table_privilege($2::text, 'DELETE WITH GRANT OPTION')`, t.rows(), t.progress()).Scan(&owner)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "GRANT SELECT, DELETE ON "+t.progress()+" TO "+pgx.Identifier{owner}.Sanitize())
+	}
+	return err
+}
+
 func (t table) columnNames() (names []string) {
 	for _, c := range t.columns() {
 		names = append(names, c.name)
