@@ -31,6 +31,7 @@ type BatchOptions struct {
 	Disk *Disk
 	// Split keeps a Disk that is full or failing from failing Next, which then hands over all that waits in a batch with no Position.
 	// Apply that, but commit nothing until a later batch has one. If Next fails meanwhile, roll back.
+	// While the Disk keeps filling, Next may also fail just after such a later batch: commit that, and open a new stream.
 	Split bool
 }
 
@@ -54,9 +55,8 @@ type Batches struct {
 	// preface collects the Clear and Reassigned events that belong to the next batch.
 	preface  Batch
 	maySplit bool
-	// splitTS, unless 0, is the newest change that was handed over with no position. Only a checkpoint at or above it can end the batch.
-	splitTS uint64
-	err     error
+	split    split
+	err      error
 }
 
 // Batch is what one position covers beyond the last. Store both in one transaction, and resume
@@ -106,6 +106,9 @@ func newBatches(next func(context.Context) (Event, error), options BatchOptions)
 func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 	if b.handed != nil {
 		b.held.dropThrough(b.handed.TS)
+		if b.split.shed {
+			b.held.dropAll()
+		}
 		b.handed.chunks, b.handed = nil, nil
 	}
 	for b.err == nil {
@@ -113,9 +116,16 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		if err != nil {
 			return nil, err
 		}
-		if b.splitTS != 0 && (event.Kind == Opened || event.Kind == Rewind && event.TS < b.splitTS) {
+		if b.split.endTS != 0 && (event.Kind == Opened || event.Kind == Rewind && event.TS < b.split.endTS) {
 			b.err = errSplitReplayed
 			break
+		}
+		if event.Kind == Clear || event.Kind == Reassigned {
+			if b.split.shed {
+				b.err = errShed
+				break
+			}
+			b.split.end = nil
 		}
 		switch event.Kind {
 		case Opened:
@@ -131,20 +141,34 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		case Rows:
 			err := b.held.add(event)
 			if b.maySplit && err != nil {
-				b.splitTS = max(b.splitTS, b.held.newest())
-				return b.hand(ctx, Event{TS: b.splitTS, Epoch: event.Epoch})
+				b.split.overflow(b.held.newest())
+				return b.hand(ctx, Event{TS: b.split.endTS, Epoch: event.Epoch})
 			}
 			b.err = err
 		case Rewind:
 			b.held.rewind(keys.SetFromProto(event.Ranges), event.TS)
 		case Checkpoint:
-			if event.TS >= b.splitTS {
-				b.splitTS = 0
-				return b.hand(ctx, event)
+			if event.TS >= b.split.endTS {
+				return b.end(ctx, event)
 			}
+			b.split.fallShort(event)
 		}
 	}
 	return nil, b.err
+}
+
+// end returns the batch that a checkpoint completes. If changes have been shed, it is the last.
+func (b *Batches) end(ctx context.Context, checkpoint Event) (batch *Batch, err error) {
+	if !b.split.shed {
+		b.split = split{}
+		return b.hand(ctx, checkpoint)
+	}
+	err = errShed
+	if lowered, ok := b.split.lower(checkpoint); ok {
+		batch, err = b.hand(ctx, lowered)
+	}
+	b.err = cmp.Or(err, errShed)
+	return batch, err
 }
 
 // hand returns the batch that ends at a checkpoint.

@@ -186,6 +186,7 @@ func (p *pump) batches(batches *client.Batches) step {
 		if err := p.clear(batch.ClearTS, batch.Clear...); err != nil {
 			return err
 		}
+		endsSplit := p.split && batch.Position != nil
 		p.split = batch.Position == nil
 		var readErr error
 		err = p.write(func(yield func(client.Change) bool) {
@@ -197,7 +198,10 @@ func (p *pump) batches(batches *client.Batches) step {
 			}
 		})
 		p.checkpoint = destination.Checkpoint{Position: batch.Position, ResumeTS: batch.TS, Watermark: batch.Watermark}
-		return cmp.Or(err, readErr)
+		if err = cmp.Or(err, readErr); err != nil || !endsSplit {
+			return err
+		}
+		return p.flush() // The stream may end here.
 	}
 }
 

@@ -37,6 +37,16 @@ func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
 	return encodeBody(&pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes})
 }
 
+// WithTS returns token as it would be at another timestamp.
+func WithTS(token []byte, ts uint64) ([]byte, error) {
+	body, err := decodeBody(token)
+	if err != nil {
+		return nil, err
+	}
+	body.Ts = ts
+	return encodeBody(body)
+}
+
 func encodeBody(body *pullerv1.Token) ([]byte, error) {
 	token, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerBytes, 64), body)
 	if err != nil {
