@@ -37,7 +37,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Consumers and gateways
 
-- `Batches` with `Split` never commits if the watermark's steady lag holds more than memory and disk do.
 - `Options.Gateway` gives no heartbeats while no puller answers.
 - The consumer in [http.md](../docs/http.md) does not handle `reassigned`. The text says to.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.

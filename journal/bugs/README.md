@@ -255,6 +255,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)
+- [A table that was truncated with triggers off read as whole](truncate-with-triggers-off-reads-whole.md)
+- [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [Behind PgBouncer, a slow step of the PostgreSQL sink was ended and repeated for ever](pgbouncer-ends-slow-clear.md)
 - [`rows.sql` gave no rows, or wrong keys, for some spellings of the folder](rows-sql-home-path.md)
 - [A sink whose folder hung went on saying `delivering`, and kept its process from exiting](hung-sink-dir-blocks-exit.md)
