@@ -43,6 +43,19 @@ So a smaller limit would not have brought much back. Even seeds now have a trans
 
 ## Seeds
 
+These shared four cores with builds and with each other, on commits from `5c3105f` on.
+
+| Seeds | Run | Result |
+|---|---|---|
+| 20001-20005 | `--extras all`, before skips and restores | All pass |
+| 20006-20014 | `--extras all` | Eight pass, and 20013 failed by the check's fault, as above. Four even ones were fresh only once the writers had stopped, each beside other work |
+| 22 of 22001-22026 | `--subscriptions 1 --writers 3 --duration 60s --extras sinks,postgres,moves,skips,restores`. The last eight did not wait for frozen processes before a restore | 21 pass, and 22010 failed by the check's fault, as above. In 22018 one read of history took 74 s, and ended as the writers stopped |
+| 22018, four more times | The same, twice on `5c3105f` and twice on a later commit | **One of each pair hung.** No row was wrong |
+
+**The hang of 22018 is only half traced.** Merges had left one shard with keys before, within and after those that begin with `r`. On one or two pullers, the piece that ends at `r` said "its catch-up scan (region_not_found)" for over three minutes after the last fault, also once the writers had stopped.
+It held a slot, the processors were idle, and another puller followed the same piece. The watchdog counted no `catch_up_stalled`.
+A stack shows that the piece was being polled, and that the poll waited in `historyRead.resume` for the end of its catch-up. Why that never came is not known. Any message on the stream counts as `Heard`, which may be why nothing gave the read up.
+
 ### Before `9d9df55`
 
 These ran on `0ac1e4d` with `--extras all`, five at a time on 16 cores. Each seed was played once. **One run lost snapshot rows silently.**

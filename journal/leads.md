@@ -19,6 +19,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Stalls and lag
 
+- Seen twice, and half traced: the poll of a shard that ends at `r` waited for its catch-up for good, in [history seed 22018](history-runs.md#seeds).
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.
 - A repair whose read hangs on an absent node keeps its other keys from rejoining.
