@@ -54,7 +54,8 @@ These shared four cores with builds and with each other, on commits from `5c3105
 
 **The hang of 22018 is only half traced.** Merges had left one shard with keys before, within and after those that begin with `r`. On one or two pullers, the piece that ends at `r` said "its catch-up scan (region_not_found)" for over three minutes after the last fault, also once the writers had stopped.
 It held a slot, the processors were idle, and another puller followed the same piece. The watchdog counted no `catch_up_stalled`.
-A stack shows that the piece was being polled, and that the poll waited in `historyRead.resume` for the end of its catch-up. Why that never came is not known. Any message on the stream counts as `Heard`, which may be why nothing gave the read up.
+A stack shows that the piece was being polled, and that the poll waited in `historyRead.resume` for the end of its catch-up. It had heard nothing for over a minute. Why the node was silent is not known; a `silence_shards` came at about that time.
+By reading, `startPollLocked` gives `catchUpPatienceLocked` the count of all failures, where the watchdog gives only stalls. So after three refusals of any kind a silent poll has eight minutes.
 
 ### Before `9d9df55`
 
