@@ -61,6 +61,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [A transaction with 4,096 locks on `r` keys still stopped its shard's other changes](many-locks-stop-polled-shard.md)
 - [A dead client's lock was never cleared while a loader's locks kept being shed](dead-lock-hides-behind-shed-ones.md)
 - [After a delete and a create, an unsafe recovery went unnoticed again](split-record-not-relearned.md)
 - [A merge or split soon after an unsafe recovery hid the loss](lost-shard-hidden-by-merge.md)

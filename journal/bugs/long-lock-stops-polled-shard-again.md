@@ -6,7 +6,7 @@
 
 **Cause.** [Each poll](open-transaction-stops-polled-shard.md) reads everything since the lock began, and drops the unresolved rows if they do not all fit its memory.
 
-**Fix.** A poll hands the next one how far it read, and the locks that it saw there. Only those can still commit below that point. So the next reads from that point, or from the start of the oldest of those locks that has gone, and keeps older rows only of their keys.
+**Fix.** A poll hands the next one how far it read, and how many locks each transaction had there. Only those can still commit below that point. So the next reads from that point, or from the start of the oldest transaction that now has fewer, and keeps older rows only of those.
 If even that does not fit, as on a puller that starts in the middle of the transaction, it halves the stretch of time until it does, and leaves the rest to later polls.
 
 `simulation.TestFeedLogAndLegs` at once reported lost changes. Its model of the store answered every scan for locks with none, while its `Resolve` stopped at them. A real `Resolve` is such a scan, so the model was taught to list its locks.

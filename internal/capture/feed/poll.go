@@ -103,9 +103,9 @@ func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 			next.cause = heldByTransaction
 			f.resolver.Report(s.route, heldAt)
 		}
-		for _, lock := range result.Locks {
-			if isOld(lock.LockVersion) {
-				f.resolver.Report(s.route, lock.LockVersion)
+		for startTS := range result.Locks {
+			if isOld(startTS) {
+				f.resolver.Report(s.route, startTS)
 			}
 		}
 		if len(result.Locks) > 0 && len(result.Rows) == 0 {

@@ -38,8 +38,12 @@ func (s *polledStore) ResolveSettled(_ context.Context, _ tikv.Route, floor, ts 
 	return max(floor, min(ts, s.lockTS)), nil
 }
 
-func (s *polledStore) ScanLocks(context.Context, tikv.Route, uint64) ([]*tikv.Lock, keys.Range, error) {
-	return append([]*tikv.Lock{{Key: []byte(lockedKey), LockVersion: s.lockTS}}, s.laterLocks...), keys.Range{}, nil
+// ScanLocks gives the oldest lock a page to itself.
+func (s *polledStore) ScanLocks(_ context.Context, route tikv.Route, _ uint64) ([]*tikv.Lock, keys.Range, error) {
+	if !route.Range.Contains(lockedKey) {
+		return s.laterLocks, keys.Range{}, nil
+	}
+	return []*tikv.Lock{{Key: []byte(lockedKey), LockVersion: s.lockTS}}, keys.Range{Start: keys.Next(lockedKey), End: route.Range.End}, nil
 }
 
 func (s *polledStore) Unchanged(_ context.Context, _ tikv.Route, from, to uint64) bool {
@@ -221,8 +225,8 @@ func TestUnfedKeysThatStartAtAnOpenTransactionAreResolvedUpToIt(t *testing.T) {
 }
 
 func TestUnfedKeysGoOnArrivingHoweverMuchIsWrittenBesideALock(t *testing.T) {
-	const rowsThatFit = 2
-	store, sample := &polledStore{lockTS: 100}, committed("r0", "1", 110)
+	const rowsThatFit = 3
+	store, sample := &polledStore{lockTS: 100, laterLocks: []*tikv.Lock{{Key: []byte("rz"), LockVersion: 100}}}, committed("r0", "1", 110)
 	withPolls(t, 4*rowsThatFit*assembly.RowBytes(&sample), set("r", "s"), store, func(r *rig) {
 		for i := range 2 * rowsThatFit {
 			r.settle()
@@ -234,9 +238,12 @@ func TestUnfedKeysGoOnArrivingHoweverMuchIsWrittenBesideALock(t *testing.T) {
 		if caughtUp := r.CaughtUp(set("r", "s")); caughtUp != r.Now() {
 			t.Errorf("it has caught up to %d, at %d", caughtUp, r.Now())
 		}
-		store.lockTS, store.rows = never, append(store.rows, committed(lockedKey, "1", 110))
+		store.laterLocks, store.rows = nil, append(store.rows, committed("rz", "1", 101))
 		r.reroute()
-		r.wantLogged("PUT " + lockedKey + "=1@110")
+		r.wantLogged("PUT rz=1@101")
+		store.lockTS, store.rows = never, append(store.rows, committed(lockedKey, "1", 101))
+		r.reroute()
+		r.wantLogged("PUT " + lockedKey + "=1@101")
 		r.wantCoverage(span("r", "s"), 100, r.Now())
 	})
 }

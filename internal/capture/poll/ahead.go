@@ -1,10 +1,29 @@
 package poll
 
 import (
+	"context"
+
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
+
+// Locks counts a shard's locks by their transactions' start timestamps.
+type Locks map[uint64]int
+
+func countLocks(ctx context.Context, store Store, route tikv.Route, ts uint64) (Locks, error) {
+	counts := make(Locks)
+	for !route.Range.Empty() {
+		some, rest, err := store.ScanLocks(ctx, route, ts)
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range some {
+			counts[l.LockVersion]++
+		}
+		route.Range = rest
+	}
+	return counts, nil
+}
 
 // Ahead is how far polls have read beyond the locks that hold a shard back. Without it each would read everything
 // since the oldest began. The zero value says nothing.
@@ -12,40 +31,26 @@ type Ahead struct {
 	// Polls have brought every change of span at or below To, but for the commits of locks.
 	To    uint64
 	span  keys.Range
-	locks map[lock]bool
+	locks Locks
 }
 
-type lock struct{ keyHash, startTS uint64 }
-
-func lockOf(l *tikv.Lock) lock { return lock{seen.Hash(l.Key), l.LockVersion} }
-
-func aheadOf(span keys.Range, to uint64, open []*tikv.Lock) Ahead {
-	locks := make(map[lock]bool, len(open))
-	for _, l := range open {
-		locks[lockOf(l)] = true
-	}
-	return Ahead{to, span, locks}
-}
-
-// owed is the changes that no poll has brought. All are above from, and those at or below readTo are of the unlocked keys.
+// owed is the changes that no poll has brought. All are above from, and those at or below readTo are of the ending transactions.
 type owed struct {
 	from, readTo uint64
-	unlocked     map[uint64]bool
+	ending       map[uint64]bool
 }
 
-// owed returns what is left to read above from. A lock that is not among those still open may have committed.
-func (a Ahead) owed(from uint64, open []*tikv.Lock) owed {
-	stillOpen := aheadOf(a.span, a.To, open).locks
-	o := owed{from: a.To, readTo: a.To, unlocked: make(map[uint64]bool)}
-	for l := range a.locks {
-		if !stillOpen[l] {
-			o.from, o.unlocked[l.keyHash] = min(o.from, l.startTS), true
+// owed returns what is left to read above from. A transaction that has as many locks as before has
+// committed none at or below To: if it has taken others in their place, it will commit later than that.
+func (a Ahead) owed(from uint64, open Locks) owed {
+	o := owed{from: a.To, readTo: a.To, ending: make(map[uint64]bool)}
+	for startTS, count := range a.locks {
+		if open[startTS] < count {
+			o.from, o.ending[startTS] = min(o.from, startTS), true
 		}
 	}
 	o.from = max(o.from, from)
 	return o
 }
 
-func (o owed) includes(row *tikv.Row) bool {
-	return row.CommitTS > o.readTo || o.unlocked[seen.Hash(row.Key)]
-}
+func (o owed) includes(row *tikv.Row) bool { return row.CommitTS > o.readTo || o.ending[row.StartTS] }

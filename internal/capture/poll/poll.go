@@ -50,7 +50,7 @@ type Result struct {
 	To uint64
 	// If Locks hold To back, Rows also has each key's changes so far up to Ahead.To.
 	Rows  []tikv.Row
-	Locks []*tikv.Lock
+	Locks Locks
 	Ahead Ahead
 	// CaughtUp says that the poll took a catch-up, which is what costs the node most.
 	CaughtUp bool
@@ -79,11 +79,11 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 	if result.To, err = resolve(ctx, r.Route, 0, r.Goal); err != nil {
 		return result, err
 	}
-	readTo, sawEveryLock := result.To, false
+	readTo := result.To
 	if tso.Sub(r.Goal, result.To) >= heldAfter {
 		// After this scan only its locks can still commit at or below the goal, and each as its key's latest change.
-		if locks, rest, err := store.ScanLocks(ctx, r.Route, r.Goal); err == nil {
-			result.Locks, readTo, sawEveryLock = locks, r.Goal, rest.Empty()
+		if locks, err := countLocks(ctx, store, r.Route, r.Goal); err == nil {
+			result.Locks, readTo = locks, r.Goal
 		}
 	}
 	owed := result.Ahead.owed(r.From, result.Locks)
@@ -99,8 +99,8 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 			return !result.Overflowed
 		})
 	}
-	if sawEveryLock && !result.Overflowed && readTo >= result.Ahead.To {
-		result.Ahead = aheadOf(r.Route.Range, readTo, result.Locks)
+	if result.Locks != nil && !result.Overflowed && readTo >= result.Ahead.To {
+		result.Ahead = Ahead{readTo, r.Route.Range, result.Locks}
 	}
 	return result, err
 }
