@@ -1,10 +1,12 @@
 package tikv
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -135,6 +137,17 @@ func TestHistoryIsTheScanBetweenItsTimestamps(t *testing.T) {
 		if (err != nil) != test.fails || !slices.Equal(visited, []uint64{200, 101}) {
 			t.Errorf("%s: visited %v, error %v", name, visited, err)
 		}
+	}
+}
+
+// The node does not answer the withdrawal of a registration that has ended.
+func TestHistoryThatIsCutShortAwaitsNoSecondError(t *testing.T) {
+	message := rowsMessage(&cdcpb.Event_Row{Type: Committed, CommitTs: 150})
+	message.Events = append(message.Events, errorMessage(&cdcpb.Error{NotLeader: new(errorpb.NotLeader)}).Events...)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := connect(t, answerWith(message)).History(ctx, someHistory, func(*Row) bool { return false }); err != nil || ctx.Err() != nil {
+		t.Errorf("the read ended with %v, and its context with %v", err, ctx.Err())
 	}
 }
 

@@ -108,7 +108,7 @@ func (r *historyRead) resume() error {
 				if row := &event.Rows[i]; row.Kind == Initialized {
 					return nil
 				} else if !r.take(row) {
-					r.stream.withdraw(request)
+					r.stream.withdraw(request, batch)
 					return nil
 				}
 			}
@@ -138,14 +138,12 @@ func (s *Store) openReadStream(ctx context.Context, node uint64) (*feedStream, e
 
 // withdraw ends a history read's registration and waits until the node has, which
 // frees its scan slot. After a mere cancellation the next task could overlap it.
-func (s *feedStream) withdraw(registration Request) {
+// The latest batch may say that it has ended already, and then the node will not answer.
+func (s *feedStream) withdraw(registration Request, batch *Batch) {
+	ended := func(e Event) bool { return e.Group == registration.Group && e.Err != nil }
 	registration.Deregister = true
 	err := s.Send(registration)
-	for err == nil {
-		var batch *Batch
+	for err == nil && !slices.ContainsFunc(batch.Events, ended) {
 		batch, err = s.Recv()
-		if err == nil && slices.ContainsFunc(batch.Events, func(e Event) bool { return e.Err != nil }) {
-			return
-		}
 	}
 }

@@ -36,14 +36,16 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	s.attempt.stopPoll = stop
 	request := poll.Request{
 		Route: s.route, From: s.checkpoint(), Goal: f.Now(), Ahead: s.attempt.polledAhead, Idle: s.attempt.idlePolls > 0, Memory: f.pollMemory,
-		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.catchUpPatienceLocked(s.attempt.failures),
+		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.catchUpPatienceLocked(s.attempt.stalls),
 	}
 	if request.Idle && tso.Sub(f.Now(), n.pulse.highTS) < 2*n.pollPeriodLocked() {
 		request.Goal, request.Settled = n.pulse.highTS, true
 	}
 	f.workers.Go(func() {
 		defer stop()
+		began := time.Now()
 		result, err := poll.Read(ctx, f.store, request)
+		outlasted := result.CaughtUp && time.Since(began) >= request.Patience
 		if refusal, ok := errors.AsType[*tikv.ShardError](err); ok && refusal.Reason == tikv.Busy {
 			ticket.Refused()
 		}
@@ -58,6 +60,8 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 		case ctx.Err() != nil: // s has been interrupted
 		case refused:
 			f.rejectedLocked(s, refusal)
+		case err != nil && outlasted:
+			f.stalledLocked(s)
 		case err != nil:
 			f.metrics.retries.WithLabelValues("poll_failed").Inc()
 			f.failLocked(s, err.Error())

@@ -42,6 +42,13 @@ func (n *node) catchUpPatienceLocked(stalls int) time.Duration {
 	return min(silentRounds*max(n.longestCatchUp, time.Second)+behind, quietCatchUp)
 }
 
+// stalledLocked begins the catch-up of s again, with more patience.
+func (f *Feed) stalledLocked(s *shard) {
+	f.metrics.retries.WithLabelValues("catch_up_stalled").Inc()
+	f.failLocked(s, "its catch-up stalled")
+	s.attempt.stalls++
+}
+
 // guard notices the failures that raise no error.
 func (f *Feed) guard(ctx context.Context) {
 	f.workers.Go(func() { f.readClock(ctx) })
@@ -174,9 +181,7 @@ func (n *node) sweepLocked() {
 	n.lockFeed()
 	defer f.mu.Unlock()
 	for _, s := range stalled {
-		f.metrics.retries.WithLabelValues("catch_up_stalled").Inc()
-		f.failLocked(s, "its catch-up stalled")
-		s.attempt.stalls++
+		f.stalledLocked(s)
 	}
 	for _, s := range silent {
 		f.metrics.retries.WithLabelValues("silent").Inc()

@@ -19,6 +19,8 @@ const (
 	extendAfter = 2 * time.Second
 	// historyGrace is how long a catch-up that is no longer wanted may go on. It is short, since a catch-up can be of any length.
 	historyGrace = 200 * time.Millisecond
+	// historyPatience is short of readPatience, since a node can lose a catch-up without a word, and the stream must be fresh within 30 s of that.
+	historyPatience = 15 * time.Second
 )
 
 // History is the Source of the changes above From, or above Ahead where that is later. It serves one job.
@@ -51,6 +53,8 @@ func (t *task) longKey() (_ keys.Step, ok bool) {
 func (*History) maxPiledUp() int { return 4 * maxTasks }
 
 func (*History) grace() time.Duration { return historyGrace }
+
+func (*History) firstPatience() time.Duration { return historyPatience }
 
 func (h *History) adopt(t *task) {
 	if time.Since(h.extended) > extendAfter {

@@ -18,11 +18,14 @@ const (
 	// A page aims at one part in pagesPerShare of its job's memory, within bounds.
 	pagesPerShare              = 8
 	minPageBytes, maxPageBytes = 64 << 10, 2 << 20
-	// readPatience is how long a node may send nothing. It doubles with each failure.
+	// readPatience is how long a node may send nothing. It doubles each time that it runs out.
 	readPatience = 30 * time.Second
 	// changeOverheadBytes is about what encoding adds to a key and value.
 	changeOverheadBytes = 24
 )
+
+// errSilent ends a call that has outlasted its task's patience.
+var errSilent = errors.New("the node sent nothing")
 
 // Source is what a job reads: a *Snapshot or a *History.
 type Source interface {
@@ -30,6 +33,8 @@ type Source interface {
 	maxPiledUp() int
 	// grace returns how long a call that is no longer wanted may take to finish.
 	grace() time.Duration
+	// firstPatience returns how long a node may send nothing to a task that has not yet stalled.
+	firstPatience() time.Duration
 	// adopt sees each shard as the job comes to it, in key order.
 	adopt(t *task)
 	// plan sets r.maxBytes for the next page of r's task, to more than mostBytes only if one row needs it.
@@ -134,14 +139,20 @@ func (r *read) acquire() (*slots.Ticket, error) {
 // would travel as a header that differs on every call, and cost a hundredth of a puller's CPU to compress.
 func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard func()) error) error {
 	defer r.job.status.count(reading)()
-	ctx, cancel := context.WithCancel(r.job.lenient)
-	defer cancel()
-	patience := readPatience << min(r.task.failures, 4)
-	stalled := time.AfterFunc(patience, cancel)
+	ctx, cancel := context.WithCancelCause(r.job.lenient)
+	defer cancel(nil)
+	patience := readPatience << min(r.task.stalls, 4)
+	if r.task.stalls == 0 {
+		patience = r.job.request.Source.firstPatience()
+	}
+	stalled := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer stalled.Stop()
-	leader := watchLeader(ctx, r.job.pool, r.task, cancel)
+	leader := watchLeader(ctx, r.job.pool, r.task, func() { cancel(nil) })
 
 	err := call(ctx, func() { stalled.Reset(patience); leader.heard() })
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = fmt.Errorf("%w for %s", errSilent, patience)
+	}
 	r.task.deserted = leader.stop() && err != nil
 	switch refusal, _ := errors.AsType[*tikv.ShardError](err); {
 	case r.job.lenient.Err() != nil || r.task.deserted:
@@ -156,7 +167,11 @@ func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard f
 	return err
 }
 
+// setback notes that a call for t has failed.
 func (t *task) setback(err error) setback {
+	if errors.Is(err, errSilent) {
+		t.stalls++
+	}
 	return setback(fmt.Sprintf("shard %d on node %d (%v)", t.route.Shard, t.route.Node, err))
 }
 

@@ -63,6 +63,67 @@ func TestHistoryThatKeepsComingIsNotStartedAgain(t *testing.T) {
 	}
 }
 
+// quietStore refuses some reads of history, and then brings nothing to each for a time.
+type quietStore struct {
+	*fakeStore
+	refusals int
+	quietFor []time.Duration
+}
+
+func (s *quietStore) History(ctx context.Context, r tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	if s.refusals > 0 {
+		s.refusals--
+		return errInjected
+	}
+	quiet := s.quietFor[0]
+	s.quietFor = s.quietFor[1:]
+	if !wait.Sleep(ctx, quiet) {
+		return ctx.Err()
+	}
+	return s.fakeStore.History(ctx, r, visit)
+}
+
+func TestALostReadOfHistoryIsSoonBegunAgainAndASlowOneGetsThrough(t *testing.T) {
+	const lost, slow = time.Hour, 50 * time.Second
+	for name, test := range map[string]struct {
+		store  quietStore
+		within time.Duration
+	}{
+		"lost":                {quietStore{quietFor: []time.Duration{lost, 0}}, 20 * time.Second},
+		"lost after refusals": {quietStore{refusals: 4, quietFor: []time.Duration{lost, 0}}, 20 * time.Second},
+		"slow every time":     {quietStore{quietFor: []time.Duration{slow, slow, lost, 0}}, slow + 20*time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.store.fakeStore = newFakeStore(1, 1)
+			run(t, test.store.fakeStore, func(f *fixture) {
+				f.Store = &test.store
+				began := time.Now()
+				f.read(history(keyRange(20, 60)))
+				if took := time.Since(began); took > test.within {
+					t.Errorf("it took %s", took)
+				}
+			})
+		})
+	}
+}
+
+func TestRefusalsDoNotLengthenTheWaitForAHungPage(t *testing.T) {
+	var hung time.Duration
+	store := &hookedStore{before: func(ctx context.Context, read int64) error {
+		if read <= 4 {
+			return errInjected
+		}
+		if began := time.Now(); read == 5 {
+			<-ctx.Done()
+			hung = time.Since(began)
+		}
+		return ctx.Err()
+	}}
+	if store.read(t, snapshot(keyRange(0, 10))); hung > readPatience {
+		t.Errorf("it waited %s", hung)
+	}
+}
+
 func TestAFailingShardIsAskedAboutOnceASecond(t *testing.T) {
 	var heals time.Time
 	store := &hookedStore{before: func(_ context.Context, read int64) error {

@@ -41,8 +41,9 @@ type task struct {
 	// number is its place in the job's key order, from 1. It survives retries and splits, as do its times.
 	number     int
 	since, due time.Time
-	failures   int
-	retryAt    time.Time
+	// failures counts its failed reads in a row, and stalls those of them that the node left unanswered.
+	failures, stalls int
+	retryAt          time.Time
 	// begun says that it has had a page. If it has not, it may be hurried.
 	begun, hurried bool
 	// deserted says that its last read went unanswered until the shard's leader had left the node.
@@ -131,7 +132,7 @@ func (r *router) enqueue(t *task) {
 
 // advance follows a read of t whose pages are on their way to the receiver.
 func (r *router) advance(t *task) {
-	t.failures, t.since, t.begun, t.hurried = 0, time.Now(), true, false
+	t.failures, t.stalls, t.since, t.begun, t.hurried = 0, 0, time.Now(), true, false
 	r.status.setTrouble("")
 	if t.span.Empty() {
 		r.drop(t)

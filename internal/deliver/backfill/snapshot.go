@@ -64,6 +64,8 @@ func (*Snapshot) maxPiledUp() int { return 0 }
 
 func (*Snapshot) grace() time.Duration { return pageGrace }
 
+func (*Snapshot) firstPatience() time.Duration { return readPatience }
+
 func (*Snapshot) adopt(t *task) { t.snapshot.maxRows = firstPageRows }
 
 func (s *Snapshot) plan(r *read, mostBytes int) {
