@@ -2,13 +2,45 @@
 
 **Found by** an independent model-run test with the lab.
 
-**How it showed.** In the main job, one puller freezes, one is cut off and one is killed while the scan runs. On 32 cores, `9d9df55` had a standing lag p99 of **6.3 s** in one run. No row was wrong.
+**How it showed.** In the main job, one puller freezes, one is cut off and one is killed while the scan runs. On 32 cores, `9d9df55` had a standing lag p99 of **6.3 s** in one run. No row was wrong. The p99 allows about a second above 5 s in all.
 
-**Cause.** Not traced in that run. Since that release a shard has [one copy by default](../standby.md), so an heir must register a failed puller's shards before their streams move. In `larkspur-faults.yaml` a killed, frozen and cut-off puller cost 3.6, 5.5 and 5.7 s, against 1.1, 4.3 and 1.3 s with `--hot-standby`.
+**Cause.** A shard has [one copy by default](../standby.md), so the heirs must notice the fault and then register a third of the store. Noticing took 1.5 s for a freeze, and 2 s for a partition.
+Registering takes 2 to 2.5 s at a quarter of the size, where the nodes' slots bound it. At full size it takes about 3 s, and the heirs' four processors are full.
 
-**Open.** It has not been worked on, nor measured again since `9d9df55`. Left to try: this scenario with `--hot-standby`, which doubles what the store sends, and noticing a frozen or cut-off puller sooner.
+**Partly fixed.** A cut-off puller was left only after a second of silence, and another in case the heir was about to lose that node too. Now a puller stops vouching for a node after one missed round, and names it after half of its patience.
+So a node that stops is disowned everywhere before it is named anywhere, and a leg need wait only 0.4 s more. The price is that a partition of 1 to 2 s now moves slices.
 
-**Test.** No test asserts a speed. This fails its `lag` check:
+These are the longest lags, with the faults closer together. The quarter had 10 cores of a busy machine.
+
+| Build | Size | Frozen | Cut off |
+|---|---|---|---|
+| Before | Quarter | 4.6 s | 4.6 s |
+| With the fix (`def7ed4`) | Quarter | 4.4 s | 3.6 s |
+| Before | Full | 6.9 (disturbed), 4.9, 5.5, 4.8 s | 7.4, 5.8, 5.7, 5.9 s |
+| Before, with no scan | Full | 4.5 s | 5.4 s |
+| Before, with standbys | Full | 1.3 s, and 4.5 s through a gateway | 1.5 s |
+| With the fix | Full, somewhat disturbed | 5.2, 5.4 s | 5.7, 5.6 s |
+| And 8,192 routes to a look-up | The same | 5.3, 5.5 s | 4.8, 4.6 s |
+| Or the next look-up made ahead | The same | 5.4, 4.9 s | 5.0, 4.7 s |
+
+Neither change to the look-ups was kept. They leave the freeze as it is, and a larger one must still fit its 2 s on a slow link.
+A freeze cannot be noticed much sooner, since a sound leg may be silent for 1.25 s. Standbys were not made the default: they [broke other promises](../standby.md#one-copy-by-default) on separate machines.
+
+The whole scenario ran only on a host that kept its 32 processors waiting, and failed each time:
+
+| Build | Seed | Processors kept waiting, on average | Lag p99 |
+|---|---|---|---|
+| Before (`086e33d`) | 8213 | 7.7 | **12.4 s**, and it did not drain |
+| `def7ed4` | 8213 | 9.4 | **59 s**, and it did not drain |
+| `def7ed4` | 71 | 3.1 | **5.4 s** |
+| `def7ed4` | 72 | 6.8 | **9.9 s** |
+
+In the run of 59 s, some watermark stood still from the partition until 69 s later. That was not traced, and nothing rules out the earlier move as its cause.
+Elsewhere the fix did no harm. `cases/faults-on-full-links.yaml` on 8 cores had a longest lag of 13.8 s before and 12.3 s after, and no slice moved in `brief-outages.yaml`. In `larkspur-faults.yaml` the partition cost 4.3 s, where `9d9df55` had 5.7.
+
+**Open.** Left to try: the scenario on a quiet machine, where it should be close to the bound, and making look-ups ahead.
+
+**Tests.** `feed.TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted`, `feed.TestAQuietNodeIsListedWhilePlacementIsAway` and `merge.TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode` hold the fix. No test asserts a speed. This fails its `lag` check:
 
 ```sh
 bin/fairfeed-lab run scenarios/known/pullers-fail-in-scan.yaml
