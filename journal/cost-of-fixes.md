@@ -15,3 +15,4 @@ The host disturbed the first run of `9d9df55`, which gave its highest figures fo
 The sinks' throughput was not measured again. Each Kafka commit has one more round trip, each marker two and about five more requests, and each PostgreSQL commit two more statements. A sink with `schemas=true` that is new to a topic, and has no rows there, reads all of it once.
 What a fix costs in availability is on [its page](bugs/README.md). The largest: a crashed Go consumer's successor waits up to 5 s, and an import after a lost etcd sends more copies their rows again.
 After a restore of etcd, the store [collects no garbage](bugs/restore-releases-history-of-later-export.md) until an import, or for `--hold-ttl`. The [witnesses](witnesses.md#what-it-costs) take a few small reads and writes, and each update takes one more round trip.
+A puller that is cut off from a storage node [is left sooner](bugs/pullers-fail-in-scan.md), so a partition of 1 to 2 s now makes its heirs register its slices.

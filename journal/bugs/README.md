@@ -11,12 +11,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Lag and the scan cap
 
-- [Catch-ups of wide rows pass the scan cap](catch-ups-of-wide-rows.md)
 - [Lag goes on rising after a short outage of placement](placement-outage-lag.md)
 - [Pullers that fail during a scan take lag past 5 s](pullers-fail-in-scan.md)
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
-- [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
 
 ### Streams that hold up others
@@ -86,6 +84,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With TLS, one failed call ended the clearing of locks for good](tls-locks-never-cleared.md)
 - [A snapshot could fail for a row that was not too large](too-large-names-innocent-key.md)
 - [An unsafe recovery went unnoticed if no puller was following its shards](unsafe-recovery-unnoticed.md)
+
+### Lag and the scan cap
+
+- [Pages behind a window of registrations pass the scan cap](catch-ups-of-wide-rows.md)
+- [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)
 
 ### The cluster
 
