@@ -11,7 +11,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Lag and the scan cap
 
-- [Lag goes on rising after a short outage of placement](placement-outage-lag.md)
 - [Pullers that fail during a scan take lag past 5 s](pullers-fail-in-scan.md)
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
@@ -87,6 +86,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Lag and the scan cap
 
+- [Lag goes on rising after a short outage of placement](placement-outage-lag.md)
 - [Pages behind a window of registrations pass the scan cap](catch-ups-of-wide-rows.md)
 - [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)
 

@@ -26,7 +26,7 @@ These are the longest lags, with the faults closer together. The quarter had 10 
 Neither change to the look-ups was kept. They leave the freeze as it is, and a larger one must still fit its 2 s on a slow link.
 A freeze cannot be noticed much sooner, since a sound leg may be silent for 1.25 s. Standbys were not made the default: they [broke other promises](../standby.md#one-copy-by-default) on separate machines.
 
-The whole scenario ran only on a host that kept its 32 processors waiting, and failed each time:
+The whole scenario failed each time. In all but the last run, the host kept some of its 32 processors waiting:
 
 | Build | Seed | Processors kept waiting, on average | Lag p99 |
 |---|---|---|---|
@@ -34,11 +34,13 @@ The whole scenario ran only on a host that kept its 32 processors waiting, and f
 | `def7ed4` | 8213 | 9.4 | **59 s**, and it did not drain |
 | `def7ed4` | 71 | 3.1 | **5.4 s** |
 | `def7ed4` | 72 | 6.8 | **9.9 s** |
+| `def7ed4` | 8213 | 0.1 | **5.5 s**: the freeze cost 6.3 s, the partition 5.7 and the kill 3.5 |
 
 In the run of 59 s, some watermark stood still from the partition until 69 s later. That was not traced, and nothing rules out the earlier move as its cause.
-Elsewhere the fix did no harm. `cases/faults-on-full-links.yaml` on 8 cores had a longest lag of 13.8 s before and 12.3 s after, and no slice moved in `brief-outages.yaml`. In `larkspur-faults.yaml` the partition cost 4.3 s, where `9d9df55` had 5.7.
+The quarter on five cores falls behind with either build. Side by side, the longest lag was 37 and 54 s before the fix, and 47 and 54 s with it.
+Elsewhere the fix did no harm. `cases/faults-on-full-links.yaml` on 8 cores had a longest lag of 13.8 s before and 12.3 s after, and no slice moved in `brief-outages.yaml`. In `larkspur-faults.yaml` the partition cost 4.3 and 3.9 s, where `9d9df55` had 5.7.
 
-**Open.** Left to try: the scenario on a quiet machine, where it should be close to the bound, and making look-ups ahead.
+**Open.** Left to try: making look-ups ahead, and a cheaper registration.
 
 **Tests.** `feed.TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted`, `feed.TestAQuietNodeIsListedWhilePlacementIsAway` and `merge.TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode` hold the fix. No test asserts a speed. This fails its `lag` check:
 
