@@ -10,4 +10,4 @@
 
 If no puller looks while the empty shard exists, nothing in the store's routes shows it afterwards. That is one of the [writes that no feed carries](writes-that-no-feed-carries.md).
 
-**Test.** `feed.TestEmptyShardIsALossThoughItIsSoonMergedAway`.
+**Test.** `feed.TestEmptyShardsAreLossesThoughTheyAreSoonMergedAway`.

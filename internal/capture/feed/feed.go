@@ -114,12 +114,16 @@ type Feed struct {
 	workers sync.WaitGroup
 
 	wakeRouter, wakeChecker wait.Signal
-	outdatedRoutes          chan tikv.Route
+	// suspects is the outdated routes that detectLoss has yet to be done with, and whether it has begun. mu guards it.
+	suspects     map[tikv.Route]bool
+	wakeDetector wait.Signal
 	// split is the keys that any puller has seen past version 1, and newlySplit those that this one has lately. mu guards both.
 	split      keys.Set
 	newlySplit []keys.Range
-	// newestUnsplit is the highest id of the shards that it has followed at version 1, under mu.
+	// newestUnsplit is the highest id of the shards that it has followed at version 1, and sawLoss says that
+	// some of those may be rebuilt ones. mu guards both.
 	newestUnsplit uint64
+	sawLoss       bool
 
 	mu      sync.Mutex
 	table   keyspace.Table[*shard]
@@ -140,7 +144,7 @@ type Feed struct {
 func New(config Config) *Feed {
 	f := &Feed{
 		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
-		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, outdatedRoutes: make(chan tikv.Route),
+		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, suspects: make(map[tikv.Route]bool), wakeDetector: wait.NewSignal(),
 		logger: config.Logger, metrics: newMetrics(config.Metrics),
 		wakeRouter: wait.NewSignal(), wakeChecker: wait.NewSignal(),
 		resolver: locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, Logger: config.Logger}),

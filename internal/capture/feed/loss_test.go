@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,25 +96,33 @@ func TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss(t *testing.T) {
 	})
 }
 
-func TestEmptyShardIsALossThoughItIsSoonMergedAway(t *testing.T) {
+func TestEmptyShardsAreLossesThoughTheyAreSoonMergedAway(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		old, neighbour := route(1, 7, 1, "a", "m"), route(2, 7, 1, "m", "q")
-		r.startLive(old, neighbour)
-		var failed []keys.Range
+		old := []tikv.Route{route(1, 7, 1, "a", "c"), route(2, 7, 1, "c", "e"), route(3, 7, 1, "e", "g")}
+		r.startLive(old...)
+		failed := make(chan keys.Range, 2*len(old))
 		r.store = answeringStore{r.store, nil}
 		r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
-			failed = append(failed, lost)
+			time.Sleep(100 * time.Millisecond)
+			failed <- lost
 			return nil
 		}
 		go r.detectLoss(r.t.Context())
-		r.settle()
-		r.directory = []tikv.Route{route(9, 1, 2, "a", "m"), neighbour}
-		r.reject(old, tikv.ShardError{Reason: tikv.ShardNotFound})
+		replace := func(i int, id uint64) {
+			r.directory[i] = tikv.Route{Range: old[i].Range, Shard: id, Version: 1, Node: 2}
+			r.reject(old[i], tikv.ShardError{Reason: tikv.ShardNotFound})
+		}
+		r.directory = slices.Clone(old)
+		replace(0, 11)
+		replace(1, 12)
 		r.routerTurn(tikv.MaxLookup)
-		r.directory = []tikv.Route{route(2, 8, 1, "a", "q")}
 		r.reroute()
-		if len(failed) != 1 || failed[0] != old.Range {
-			t.Fatalf("the subscriptions of %v were failed", failed)
+		replace(2, 10) // after shards with higher ids have been taken in
+		r.routerTurn(tikv.MaxLookup)
+		r.directory = []tikv.Route{route(4, 8, 1, "a", "q")}
+		r.reroute()
+		if len(failed) != len(old) {
+			t.Fatalf("the subscriptions of %d shards were failed", len(failed))
 		}
 	})
 }
