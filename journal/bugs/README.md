@@ -58,6 +58,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [Long transactions that roll back still delayed other shards' subscriptions](rolled-back-transactions-hold-other-shards.md)
+- [When one recovery replaced several shards, a merge still hid some of them](several-lost-shards-hidden-by-merge.md)
 - [A poll or a read of history that the node lost was awaited for up to eight minutes](lost-catch-up-after-refusals.md)
 - [A transaction with 4,096 locks on `r` keys still stopped its shard's other changes](many-locks-stop-polled-shard.md)
 - [A dead client's lock was never cleared while a loader's locks kept being shed](dead-lock-hides-behind-shed-ones.md)

@@ -11,6 +11,6 @@
 Two simpler rules were dropped on paper. A prewrite's age needs a clock: by the store's, every lock on a stream that is behind looks old, and by the stream's, none does when all of a node's shards are in the held batch. A commit carries both of its timestamps.
 And one slow commit is not enough, since after an outage of placement every transaction that was in flight is slow, and thousands of shards would move at once.
 
-Transactions that only ever roll back have no commit timestamp, and are not counted.
+[Rollbacks count too](rolled-back-transactions-hold-other-shards.md).
 
 **Test.** `feed.TestOldTransactionsWithBriefLocksHoldNoOtherShard`, and `feed.TestTransactionsThatAnOutageDelayedMoveNoShard` for the other side.

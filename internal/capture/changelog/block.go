@@ -54,8 +54,10 @@ type rows struct {
 	borrowers *atomic.Int32
 }
 
-func (r rows) count() int   { return max(len(r.starts)-1, 0) }
-func (r rows) bytes() int64 { return int64(cap(r.data) + len(r.prefix) + 4*cap(r.starts) + 8*cap(r.abbreviations)) }
+func (r rows) count() int { return max(len(r.starts)-1, 0) }
+func (r rows) bytes() int64 {
+	return int64(cap(r.data) + len(r.prefix) + 4*cap(r.starts) + 8*cap(r.abbreviations))
+}
 
 func (r rows) key(i int) []byte { return change.Key(r.data[r.starts[i]:]) }
 

@@ -83,7 +83,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 			n.locks.Prewrite(&s.rows, row, n.pulse.highTS, s.initialized)
 		case s.initialized:
 			n.transit.commitTS = max(n.transit.commitTS, row.CommitTS)
-			s.noteCommit(row)
+			n.noteEndLocked(s, row)
 			n.finishLocked(s, row, false)
 		case row.Kind == tikv.Initialized:
 			n.endCatchUpLocked(s)

@@ -13,7 +13,7 @@ import (
 
 // neighboursLag plays 20 rounds in each of which lock holds left, and then returns how far right is behind.
 // The node resolves right only as far as left while they share a group, and a third shard up to the present.
-func (r *rig) neighboursLag(lock func() tikv.Row, commits bool) time.Duration {
+func (r *rig) neighboursLag(lock func() tikv.Row, end func(tikv.Row) tikv.Row) time.Duration {
 	far := route(3, 1, 1, "s", "z")
 	r.startLive(left, right, far)
 	r.pass(time.Minute)
@@ -29,8 +29,8 @@ func (r *rig) neighboursLag(lock func() tikv.Row, commits bool) time.Duration {
 		}
 		r.resolve(r.Now(), far)
 		var open []tikv.Row
-		if commits {
-			r.send(left, commit(string(held.Key), held.StartTS, r.Now()+1))
+		if end != nil {
+			r.send(left, end(held))
 		} else {
 			open = append(open, held)
 		}
@@ -45,12 +45,19 @@ func TestOldTransactionsWithBriefLocksHoldNoOtherShard(t *testing.T) {
 	const age, promised = 20 * time.Second, 5 * time.Second
 	withRig(t, plentyOfMemory, func(r *rig) {
 		lasting := prewrite("b", "1", tso.Add(r.Now(), time.Minute-age))
-		if lag := r.neighboursLag(func() tikv.Row { return lasting }, false); lag > promised {
+		if lag := r.neighboursLag(func() tikv.Row { return lasting }, nil); lag > promised {
 			r.t.Fatalf("beside one lock that lasts, another shard is %s behind", lag)
 		}
 	})
 	withRig(t, plentyOfMemory, func(r *rig) {
-		if lag := r.neighboursLag(func() tikv.Row { return prewrite("b", "1", tso.Add(r.Now(), -age)) }, true); lag > promised {
+		rollsBack := func(lock tikv.Row) tikv.Row { return rollback("b", lock.StartTS) }
+		if lag := r.neighboursLag(func() tikv.Row { return prewrite("b", "1", tso.Add(r.Now(), -age)) }, rollsBack); lag > promised {
+			r.t.Fatalf("beside transactions that roll back, another shard is %s behind", lag)
+		}
+	})
+	withRig(t, plentyOfMemory, func(r *rig) {
+		commits := func(lock tikv.Row) tikv.Row { return commit("b", lock.StartTS, r.Now()+1) }
+		if lag := r.neighboursLag(func() tikv.Row { return prewrite("b", "1", tso.Add(r.Now(), -age)) }, commits); lag > promised {
 			r.t.Fatalf("a shard with no transaction is %s behind", lag)
 		}
 		if moves := testutil.ToFloat64(r.metrics.retries.WithLabelValues("long_transaction")); moves != 1 {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
@@ -43,16 +44,17 @@ const (
 // slowCommits is when a shard committed transactions that were regroupAfter old: first since it was last resolved that far, and last.
 type slowCommits struct{ firstTS, lastTS uint64 }
 
-// noteCommit goes by the transaction's own timestamps, which a stream that is behind does not stretch.
-func (s *shard) noteCommit(row *tikv.Row) {
-	switch {
-	case tso.Sub(row.CommitTS, row.StartTS) < regroupAfter:
+// noteEndLocked goes by timestamps that the stream has brought, which are no further apart if it is behind.
+// A rollback has none of its own, and counts as a commit at the latest.
+func (n *node) noteEndLocked(s *shard, row *tikv.Row) {
+	switch endTS := cmp.Or(row.CommitTS, max(n.pulse.highTS, n.transit.commitTS)); {
+	case tso.Sub(endTS, row.StartTS) < regroupAfter:
 	case s.slowCommits == nil:
-		s.slowCommits = &slowCommits{row.CommitTS, row.CommitTS}
+		s.slowCommits = &slowCommits{endTS, endTS}
 	case s.slowCommits.firstTS <= s.checkpoint():
-		*s.slowCommits = slowCommits{row.CommitTS, row.CommitTS}
+		*s.slowCommits = slowCommits{endTS, endTS}
 	default:
-		s.slowCommits.lastTS = max(s.slowCommits.lastTS, row.CommitTS)
+		s.slowCommits.lastTS = max(s.slowCommits.lastTS, endTS)
 	}
 }
 
