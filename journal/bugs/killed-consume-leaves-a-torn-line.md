@@ -16,5 +16,6 @@ If that is a torn line of `consume`'s own format, it is overwritten with spaces,
 JSON is torn if it does not parse. Text cannot show that its last field is short, and an editor may have dropped only the newline of an acknowledged row. So text counts as torn only if it ends at a multiple of 4 KiB, where a kill or a power loss ends a file. Anything else is kept, and gets a newline.
 
 My first version wrote a newline, searched for it and blanked what came before. It could have found another writer's newline, and wiped a whole row that happened to end at a block's end.
+My second wrote no newline, and an independent model-run test saw `tail -f` glue the next row to the piece. The newline now goes in the same write as the rows, so it is found with them.
 
 **Test.** `printer.TestAKillInMidWriteLeavesOnlyWholeLines`, also for a piece that lands between the look and the write.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -39,10 +40,10 @@ func (f lineFile) Write(lines []byte) (int, error) {
 	defer readable.Close()
 	c := contents{readable}
 	end, piece := c.awaitLineEnd()
-	if len(piece) > 0 && !isTorn(piece, end) {
-		if _, err := io.WriteString(f.file, "\n"); err != nil {
-			return 0, err
-		}
+	var lineEnd []byte
+	if len(piece) > 0 { // Whoever follows the file has read the piece already, so it is ended even if it will be overwritten.
+		lineEnd = []byte("\n")
+		lines = slices.Concat(lineEnd, lines)
 	}
 	n, err := f.file.Write(lines)
 	whole := lines[:bytes.LastIndexByte(lines[:n], '\n')+1]
@@ -50,13 +51,13 @@ func (f lineFile) Write(lines []byte) (int, error) {
 	if offset, _ := f.Seek(0, io.SeekCurrent); err != nil && bytes.Equal(c.between(offset-int64(n-len(whole)), offset), lines[len(whole):n]) {
 		_ = f.blank(offset, n-len(whole)) // If that fails, the next run tries.
 	}
-	if size := c.size(); len(whole) > 0 && (len(piece) > 0 || size != end+int64(n)) {
+	if size := c.size(); len(whole) > len(lineEnd) && (len(piece) > 0 || size != end+int64(n)) {
 		start := end + int64(max(bytes.LastIndex(c.between(end, size), whole), 0))
 		if piece = c.pieceBefore(start); bytes.Equal(c.between(start, start+int64(len(whole))), whole) && isTorn(piece, start) {
-			err = cmp.Or(err, f.blank(start, len(piece)))
+			err = cmp.Or(err, f.blank(start+int64(len(lineEnd)), len(piece)+len(lineEnd)))
 		}
 	}
-	return n, err
+	return max(n-len(lineEnd), 0), err
 }
 
 // reopen is needed because the output is open for writing only, and perhaps only at its end.

@@ -146,6 +146,17 @@ func (f interruptedFile) Write(lines []byte) (int, error) {
 	return f.File.Write(lines)
 }
 
+// followedFile keeps what `tail -f` would print.
+type followedFile struct {
+	*os.File
+	appended *string
+}
+
+func (f followedFile) Write(lines []byte) (int, error) {
+	*f.appended += string(lines)
+	return f.File.Write(lines)
+}
+
 func TestAKillInMidWriteLeavesOnlyWholeLines(t *testing.T) {
 	const before = wholeRow + "\n"
 	text := strings.TrimSpace(openedLine) + "\t"
@@ -154,8 +165,13 @@ func TestAKillInMidWriteLeavesOnlyWholeLines(t *testing.T) {
 		spaces := strings.Repeat(" ", len(torn))
 		synctest.Test(t, func(t *testing.T) {
 			f := newSharedFile(t, before+torn)
-			f.printOpened()
-			f.want(before + spaces + openedLine)
+			var followed string
+			p := New(followedFile{f.open(), &followed}, Format{Encoding: Text})
+			p.Marker("opened", 1)
+			if err := p.Flush(); err != nil || followed != "\n"+openedLine {
+				t.Errorf("after the piece, whoever follows the file gets %q; error %v", followed, err)
+			}
+			f.want(before + spaces + " " + openedLine)
 		})
 
 		// The other writer begins after this one has found the file whole.
