@@ -2,15 +2,16 @@ package sinks
 
 import (
 	"bufio"
+	"context"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
-
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kgo"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 // subject is one sink under test.
@@ -69,10 +70,11 @@ func TestConformance(t *testing.T) {
 	hosts := []*child{r.addHost(), r.addHost(), r.addHost("--sinks=only")}
 	subjects, kafka := startDestinations(t, r)
 	var names []string
-	audits := map[string]func(*testing.T){}
+	audits, releases := map[string]func(*testing.T){}, map[string]func(){}
 	for _, s := range subjects {
 		names = append(names, s.name)
 		r.run(append([]string{"subscription", "create", s.name, "--range", "k..l", "--parts", "3", "--scan-rate", "100", "--sink", s.to.uri(s.name, s.params)}, s.flags...)...)
+		releases[s.name] = holdSnapshot(r, s.name)
 		audits[s.name] = beginAudit(r, s)
 	}
 	subjects[0].to.(*receiver).flaky.Store(true)
@@ -103,7 +105,7 @@ func TestConformance(t *testing.T) {
 	without(func() func() {
 		hosts[0].process().Kill()
 		for _, name := range names {
-			r.run("subscription", "update", name, "--scan-rate", "0")
+			releases[name]()
 		}
 		return hosts[0].start
 	})
@@ -133,6 +135,32 @@ func TestConformance(t *testing.T) {
 	}
 	if kafka != nil {
 		t.Run("Java's partitioner", func(t *testing.T) { comparePartitioners(t, kafka, "kafka-raw") })
+	}
+}
+
+// holdSnapshot keeps a snapshot of 100 rows a second from ending before release, however long the other sinks take to
+// begin theirs. It leaves the first third alone, which is all that the test needs on an idle machine.
+func holdSnapshot(r *rig, name string) (release func()) {
+	ctx, stop := context.WithCancel(r.Context())
+	var holding sync.WaitGroup
+	holding.Go(func() {
+		for delay := 13 * time.Second; wait.Sleep(ctx, delay); delay = 500 * time.Millisecond {
+			sub, err := r.tryDescribe(name)
+			rate := uint64(10)
+			if sub.GetScan().GetShardsDone() > 0 {
+				rate = 1
+			}
+			if err == nil && sub.Spec.ScanRowsPerSecond > rate {
+				// One that fails is repeated. It is not cancelled, or it might take effect after the release.
+				_, _ = r.api.UpdateSubscription(r.Context(), &fairfeedv1.UpdateSubscriptionRequest{Name: name, ScanRowsPerSecond: &rate})
+			}
+		}
+	})
+	r.Cleanup(holding.Wait)
+	return func() {
+		stop()
+		holding.Wait()
+		r.run("subscription", "update", name, "--scan-rate", "0")
 	}
 }
 
@@ -190,11 +218,8 @@ func comparePartitioners(t *testing.T, kafka *brokers, topic string) {
 			}
 		})
 	}
-	// In the sink's own topic, a transaction that its pause has left open would hide them for a minute.
-	again := topic + "-again"
-	client := must(kgo.NewClient(kgo.SeedBrokers(strings.Split(kafka.address, ",")...)))
-	defer client.Close()
-	must(kadm.NewClient(client).CreateTopic(t.Context(), partitions, -1, nil, again))
+	keys, again := len(ours), topic+"-again"
+	must(kafka.admin.CreateTopic(t.Context(), partitions, -1, nil, again))
 	produce := exec.Command("kcat", "-P", "-b", kafka.address, "-t", again, "-K", "=", "-X", "partitioner=murmur2_random")
 	produce.Stdin = strings.NewReader(lines.String())
 	readOutput(produce, func(*bufio.Reader) {})
@@ -205,7 +230,7 @@ func comparePartitioners(t *testing.T, kafka *brokers, topic string) {
 			}
 		})
 	}
-	if lines.Len() == 0 || len(ours) > 0 {
-		t.Errorf("librdkafka puts %d of %d keys in other partitions", len(ours), strings.Count(lines.String(), "\n"))
+	if keys == 0 || len(ours) > 0 {
+		t.Errorf("librdkafka puts %d of %d keys in other partitions", len(ours), keys)
 	}
 }

@@ -16,8 +16,10 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/lab/proc"
@@ -55,6 +57,8 @@ func (a advertising) Addr() net.Addr { return a.address }
 // brokers is kfake in a process of its own. kcat reads it back, with librdkafka.
 type brokers struct {
 	*child
+	rig   *rig
+	admin *kadm.Client
 	// debezium has the topics that hold that encoding.
 	debezium map[string]bool
 }
@@ -67,9 +71,15 @@ func startKafka(r *rig, route func(string) string) *brokers {
 		advertised = append(advertised, route(listen))
 		pairs = append(pairs, listen+"="+advertised[len(advertised)-1])
 	}
-	b := &brokers{child: r.spawn("kafka", []string{brokersVariable + "=" + strings.Join(pairs, " ")}, must(os.Executable()), r.TempDir()), debezium: map[string]bool{}}
-	b.address = strings.Join(advertised, ",")
-	r.await("Kafka", func() bool { return strings.Contains(b.log(), "ready") })
+	process := r.spawn("kafka", []string{brokersVariable + "=" + strings.Join(pairs, " ")}, must(os.Executable()), r.TempDir())
+	r.await("Kafka", func() bool { return strings.Contains(process.log(), "ready") })
+	return newBrokers(r, process, advertised)
+}
+
+func newBrokers(r *rig, process *child, addresses []string) *brokers {
+	b := &brokers{child: process, rig: r, admin: must(kadm.NewOptClient(kgo.SeedBrokers(addresses...))), debezium: map[string]bool{}}
+	b.address = strings.Join(addresses, ",")
+	r.Cleanup(b.admin.Close)
 	return b
 }
 
@@ -92,7 +102,25 @@ type message struct {
 	key, value []byte
 }
 
+// awaitReadable waits for the transactions that are open in a partition. Each hides what others have committed behind it.
+func (b *brokers) awaitReadable(topic string, partition int) {
+	offset := func(listed kadm.ListedOffsets, err error) (int64, bool) {
+		at, found := listed.Lookup(topic, int32(partition))
+		return at.Offset, err == nil && found && at.Err == nil
+	}
+	var end int64
+	b.rig.await("the end of "+topic, func() (known bool) {
+		end, known = offset(b.admin.ListEndOffsets(b.rig.Context(), topic))
+		return known
+	})
+	b.rig.await("the open transactions of "+topic, func() bool {
+		readable, known := offset(b.admin.ListCommittedOffsets(b.rig.Context(), topic))
+		return known && readable >= end
+	})
+}
+
 func (b *brokers) consume(topic string, partition int, visit func(message)) {
+	b.awaitReadable(topic, partition)
 	kcat := exec.Command("kcat", "-C", "-b", b.address, "-t", topic, "-p", strconv.Itoa(partition), "-o", "beginning", "-e", "-q",
 		"-X", "isolation.level=read_committed", "-X", "fetch.wait.max.ms=10", "-f", `%K %S %h\n%k%s`)
 	readOutput(kcat, func(out *bufio.Reader) {

@@ -82,8 +82,7 @@ func TestATopicWithNoIDThatIsMadeAgainIsFilledByAnUpdate(t *testing.T) {
 	}
 	r, cluster := startQuietRig(t), kfake.MustCluster(kfake.MaxVersions(kversion.FromString("v2.7")))
 	t.Cleanup(cluster.Close)
-	kafka := &brokers{child: &child{}, debezium: map[string]bool{}}
-	kafka.address = cluster.ListenAddrs()[0]
+	kafka := newBrokers(r, &child{}, cluster.ListenAddrs()[:1])
 	uri := kafka.uri("shop", quickFiles+"&watermarks=true")
 	r.put("shop/1", "v")
 	r.create("shop", uri)

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -141,5 +143,31 @@ func TestATopicWithNoIDKeepsItsMarkWhenItsRecordsExpire(t *testing.T) {
 	}
 	if found, err := f.sink("").Check(t.Context(), noEnv, sinktest.Source); err != nil || found.Mark != "" {
 		t.Errorf("a check finds %+v, %v", found, err)
+	}
+}
+
+func TestAPartThatStopsAsItCommitsLeavesNoTransactionOpen(t *testing.T) {
+	f, part := newFixture(t), sinktest.Part(1)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	opened, err := f.sink("").Open(ctx, noEnv, part)
+	must(t, err)
+	w := opened.(*writer)
+	w.part.Confirm = func(context.Context) error {
+		stop()
+		return nil
+	}
+	sinktest.Fails(t, deliver(w, "k=1"), "canceled")
+	w.Close()
+	admin := kadm.NewClient(f.client())
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		readable, err := admin.ListCommittedOffsets(t.Context(), "orders")
+		must(t, err)
+		if readable["orders"][0].Offset > 0 {
+			return
+		}
+		if time.Since(began) > transactionTimeout/2 {
+			t.Fatal("the transaction is left to time out")
+		}
 	}
 }

@@ -302,12 +302,21 @@ func (w *writer) commit() error {
 		return err
 	}
 	w.transaction = nil
-	if err := w.client.EndTransaction(w.ctx, kgo.TryCommit); err != nil {
+	if err := w.endTransaction(); err != nil {
 		return err
 	}
 	w.part.Pace.Succeeded(open.bytes, time.Since(open.began), w.timeout)
 	w.deadline.Reset(w.timeout)
 	return nil
+}
+
+// endTransaction goes on for a moment after the writer has failed. The client cannot abort
+// a commit that it has given up, so the transaction would hold up readers until it timed out.
+func (w *writer) endTransaction() error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(w.ctx))
+	defer cancel()
+	defer context.AfterFunc(w.ctx, func() { time.AfterFunc(abortTimeout, cancel) })()
+	return w.client.EndTransaction(ctx, kgo.TryCommit)
 }
 
 // Close tries to abort an open transaction, which holds up its partitions' readers
