@@ -76,6 +76,8 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		if start, ahead, err = s.resumeDivided(sub, reader, *from, start); err != nil {
 			return nil, err
 		}
+		// The position may be from within the replay of an earlier division.
+		ahead = ahead.Join(position.NotedAhead(request.Position, start.At.Unscanned))
 	}
 	plan, err := s.plan(ctx, sub, reader, start, request.LastWatermark)
 	if err == nil && len(ahead) > 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 func TestAPeekThatNamesASessionIsStillAPeek(t *testing.T) {
@@ -39,6 +40,14 @@ func TestAStreamThatGoesBackToTheAcknowledgementFencesThoseOnTheirWay(t *testing
 	f.refuses(&fairfeedv1.SubscribeRequest{Session: second.Session}, codes.Aborted, "taken over")
 }
 
+func manyShards(context.Context, keys.Set) (admission.Census, error) {
+	var runs []admission.Run
+	for _, start := range []string{"a", "b", "e", "f", "g", "r"} {
+		runs = append(runs, admission.Run{Range: keys.Range{Start: start}, Shards: 500})
+	}
+	return admission.NewCensus(runs), nil
+}
+
 // afterChangeOfParts has one part store a position beyond its acknowledgement, and returns it with that part's next plan.
 func (f *fixture) afterChangeOfParts(parts int, changesOnly bool) (storedTS uint64, resumes keys.Progress, unscanned, own keys.Set) {
 	ctx := f.t.Context()
@@ -47,13 +56,6 @@ func (f *fixture) afterChangeOfParts(parts int, changesOnly bool) (storedTS uint
 		f.t.Fatal(err)
 	}
 	storedTS = catalogtest.Must(f.catalog.Now(ctx))
-	manyShards := func(context.Context, keys.Set) (admission.Census, error) {
-		var runs []admission.Run
-		for _, start := range []string{"a", "b", "e", "f", "g", "r"} {
-			runs = append(runs, admission.Run{Range: keys.Range{Start: start}, Shards: 500})
-		}
-		return admission.NewCensus(runs), nil
-	}
 	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: parts, ChangesOnly: changesOnly}, manyShards))
 	plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(old, storedTS)})
 	own = keys.SetFromProto(plan.Ranges)
@@ -73,6 +75,23 @@ func TestKeysThatStayInTheirPartResumeFromItsStoredPosition(t *testing.T) {
 				t.Errorf("of the keys %v that changed parts, only %v resume at the acknowledgement", unscanned, behind)
 			}
 		})
+	}
+}
+
+func TestASecondChangeOfPartsWithinAReplayKeepsWhatWasStored(t *testing.T) {
+	f := newFixture(t)
+	storedTS, resumes, _, _ := f.afterChangeOfParts(2, false)
+	replaying := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	stored := catalogtest.Must(position.WithAhead(token(replaying, resumes.TS), resumes.Ahead))
+	catalogtest.Must(f.catalog.Change(t.Context(), catalog.Change{Name: "orders", Parts: 3}, manyShards))
+
+	plan := f.open(&fairfeedv1.SubscribeRequest{Position: stored})
+	ahead, unscanned := position.Ahead(stored, plan), keys.SetFromProto(plan.Unscanned)
+	if stayed := keys.SetFromProto(plan.Ranges).Subtract(unscanned); len(stayed) == 0 || ahead.Min(stayed) != storedTS {
+		t.Errorf("the changes of %v are stored up to %d, and only %v are dropped", stayed, storedTS, ahead)
+	}
+	if dropped := ahead.Only(unscanned); len(unscanned) == 0 || dropped.Max() > 0 {
+		t.Errorf("of the keys %v that are scanned again, %v are dropped", unscanned, dropped)
 	}
 }
 

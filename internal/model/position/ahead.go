@@ -22,6 +22,11 @@ func Ahead(token []byte, plan *pullerv1.Plan) keys.Timeline {
 	if body.GetAhead() == nil || issued.Generation != reader.GetGeneration() || issued.Division != reader.GetDivision() {
 		return keys.TimelineFromProto(plan.Ahead)
 	}
-	// A row that is still to come may be older than its key's changes.
-	return keys.TimelineFromProto(body.Ahead).Only(keys.Set{keys.Everything}.Subtract(keys.SetFromProto(plan.Unscanned)))
+	return NotedAhead(token, keys.SetFromProto(plan.Unscanned))
+}
+
+// NotedAhead returns what WithAhead has noted in token, less the unscanned keys: a row that is still to come may be older than its key's changes.
+func NotedAhead(token []byte, unscanned keys.Set) keys.Timeline {
+	body, _ := decodeBody(token)
+	return keys.TimelineFromProto(body.GetAhead()).Only(keys.Set{keys.Everything}.Subtract(unscanned))
 }
