@@ -16,9 +16,12 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Each of three batches of about 100 history seeds found a silent loss, since fixed. About 150 runs under other checkers, after `14ac61f`, found none. More seeds may.
 - Seen once: a rolling snapshot's row came after its key's later changes. A fault that fits was mended, but the run never repeated.
 - `tikv/history.go` ignores `Event.Skipped`. That is safe only while nodes cut a catch-up's messages below 8 MiB.
+- A puller that was frozen through an unsafe recovery may offer the rebuilt keys to the record of splits again, and so fail their subscriptions twice.
 
 ## Stalls and lag
 
+- Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
+- Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller.
 - Seen twice, and half traced: the poll of a shard that ends at `r` waited for its catch-up for good, in [history seed 22018](history-runs.md#seeds).
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.
@@ -32,12 +35,17 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Memory
 
+- Seen, and not traced: five heavy runs under random faults took pullers of 128 MiB to as much as 190, before the log's index was counted and large messages took turns.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
 - The program's code is about 40 MiB resident, and `programBytes` allows 32.
 - Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.
 
 ## Consumers and gateways
 
+- Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
+- `Flush` may ignore its context behind an `Ack` that is stuck.
+- If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
+- After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - `Options.Gateway` gives no heartbeats while no puller answers.
 - The consumer in [http.md](../docs/http.md) does not handle `reassigned`. The text says to.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
@@ -74,6 +82,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## PostgreSQL and files
 
+- Seen once: a `BEFORE` trigger that alters the value passes the guard.
+- Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
 - A PostgreSQL rule that redirects one sink's statement to another's table passes the guard.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
 - What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
@@ -82,6 +92,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Never tested
 
+- etcd's `--force-new-cluster` from a member that lags, and rotating `--store-cert`.
 - Real TiKV, real Kafka, and Kafka Connect.
 - Kafka with TLS or SCRAM.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
