@@ -328,7 +328,7 @@ func (s *sink) backUpAndRestore(ctx, faults context.Context) error {
 		}
 		e.Edit = record.Edit{Keys: exported.Keys, Retried: retried, Edition: answer.Edition, Parts: sharesOf(answer.Parts)}
 		e.Restores, e.Generation, e.StartTS, e.Rolling = index, answer.Generation, exported.StartTS, exported.Rolling
-		e.ExportedTS = slices.Max(positionsIn(backup))
+		e.ExportedTS = positionsIn(backup)
 		return nil
 	})
 	if status.Code(err) != codes.OutOfRange {

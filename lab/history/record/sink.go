@@ -54,9 +54,9 @@ type Epoch struct {
 	// Generation, StartTS and Rolling are those of the last create or seek.
 	Generation, StartTS uint64
 	Rolling             bool
-	// Restores is, for an import, the index of the epoch that was exported, and ExportedTS the highest position in the export.
+	// Restores is, for an import, the index of the epoch that was exported, and ExportedTS has the position of each part in the export.
 	Restores   int
-	ExportedTS uint64
+	ExportedTS []uint64
 	// NoSnapshot says that a seek or a move asked for none. AckedTS is then the lowest position that was acknowledged before the call.
 	NoSnapshot bool
 	AckedTS    uint64

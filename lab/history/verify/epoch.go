@@ -172,10 +172,10 @@ func (s *sink) addEpoch(e *epoch) {
 		if e.refills || e.Rescan.Contain(key) {
 			owed.whole, owed.skipped = true, nil
 		}
-		if e.refills && s.Reread {
-			owed.lostThrough = e.ExportedTS
-		}
 		owed.part = s.partOf(e, key)
+		if e.refills && s.Reread {
+			owed.lostThrough = e.ExportedTS[owed.part]
+		}
 		e.keys[key] = owed
 	}
 	s.epochs = append(s.epochs, e)

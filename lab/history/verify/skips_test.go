@@ -73,12 +73,17 @@ func TestARestoredFolderNeedNotListWhatARefillReplaces(t *testing.T) {
 		p.Accounts, p.Final["bob"] = nil, "6"
 		p.Transactions = append(p.Transactions, record.Transaction{StartTS: 65, CommitTS: 66, Writes: values{"bob": "6"}})
 		p.importBob(snapshotRow("bob", 72, "6"))
-		p.Sinks[0].Epochs[3].ExportedTS, p.Sinks[0].Reread = 67, true
+		p.Sinks[0].Epochs[3].ExportedTS, p.Sinks[0].Reread = []uint64{67}, true
 		return p
 	}
 	checkVariations(t, refilled, []variation{
 		{"nothing was restored", verify.Complete, func(p *play) { p.Sinks[0].Reread = false }},
-		{"the change is above the exported position", verify.Complete, func(p *play) { p.Sinks[0].Epochs[3].ExportedTS = 65 }},
+		{"the change is above the exported position", verify.Complete, func(p *play) { p.Sinks[0].Epochs[3].ExportedTS[0] = 65 }},
+		{"the change is below only another part's position", verify.Complete, func(p *play) {
+			e := &p.Sinks[0].Epochs[3]
+			e.Parts, e.ExportedTS = []record.Share{{Whole: between("", "c")}, {Whole: between("c", "")}}, []uint64{65, 67}
+			p.delivery(7).Parts = 2
+		}},
 	})
 }
 

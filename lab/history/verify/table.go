@@ -102,7 +102,8 @@ func (e *epoch) mayShow(read record.Read, p record.Progress) bool {
 	if e.unanswered && (p.Division < e.Earliest || p.Division >= e.Edition) {
 		return false
 	}
-	return e.Began <= read.Ended && len(e.Parts) == len(read.Progress) && (e.Generation == p.Generation || e.Retried)
+	mayBeginAnother := e.Retried && e.Cause != record.Changed
+	return e.Began <= read.Ended && len(e.Parts) == len(read.Progress) && (e.Generation == p.Generation || mayBeginAnother)
 }
 
 // flaw says how a part's rows differ from the store's at its watermark, if they do.

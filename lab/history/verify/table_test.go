@@ -76,6 +76,15 @@ func TestTables(t *testing.T) {
 		{"a table that lacks an added key is said to be whole", verify.Table, (*play).addBobForChanges},
 		{"a watermark is withheld for ever", verify.Table, func(p *play) { p.withhold(4) }},
 		{"a watermark is withheld for a while, for no reason", verify.Table, func(p *play) { p.withhold(1) }},
+		{"a watermark is withheld for a repeated change that a snapshot has made good", verify.Table, func(p *play) {
+			p.addBobForChanges()
+			p.withhold(6)
+			p.Sinks[0].Epochs[3].Retried = true
+			p.change(epoch(record.Sought, 80, 3, 80, p.g.Keys, p.g.Parts...))
+			p.addRead(82, 3, []uint64{85}, put("alice", 80, "-5", ""), put("bob", 80, "5", ""))
+			p.addRead(83, 3, []uint64{86})
+			p.withhold(7)
+		}},
 		{"a restored table goes on with a hole", verify.Table, func(p *play) {
 			p.addRead(45, 1, []uint64{15}, put("row", 10, "old", ""), gone("alice"), gone("bob"))
 			p.addRead(46, 2, []uint64{55})
