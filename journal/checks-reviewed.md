@@ -90,3 +90,20 @@ About 190 seeds ran on builds before `104a21e`. A quarter of them had longer or 
 | 70308, with `-race`, 64 MiB and the full workload | Two flapping consumers had not caught up in time. One was gaining, and no row was wrong | Not shown. The machine had two to five times as many runnable processes as cores | Unchanged. The race runs use half the workload |
 
 Seed 70024 passed, but was fresh only once the writers had stopped. It has two slots a node and 12 s of history, and its streams outlived their history 187 times, as in [the slow seeds](checks.md#the-history-checks-slow-seeds).
+
+## Skips, restores and two old reproductions
+
+This is an independent model's review of the checks that changed after `5c3105f`. No older check or scenario had become looser, and the stand-in was unchanged.
+The records of seeds 22010 and 20013 had not been kept, so those two were judged by their reports, the code and the manual.
+
+| Change | Verdict |
+|---|---|
+| After seed 22010, a restored folder need not list what an outdated import refills | The rule was wrong: a `clear` and all the rows are the remedy that a stop asks for. So were the manual's words on `resume_ts`. But the excuse reached to the highest part's position, and now ends at each part's own |
+| After seed 20013, a partial watermark's cause may lie in any epoch that the read can show | Sound, since the cause must have been asked for by then, in that generation. But a repeated change counted for every later generation, and now counts only for its own |
+| Even seeds lock 14 MiB | It only adds pressure. It always rolls back, so no such commit is checked. Four of five even seeds with all extras were then not fresh while the writers ran; that the machine's load did it is not shown |
+| A restore waits until no process is frozen | Narrower than the manual, which asks only for a pause. No recorded failure led to it, and eight seeds pass without it. Two tests in `files/link_test.go` cover a former owner of a restored folder |
+| The reproduction of [the late marker](bugs/late-marker.md) | Wrong: it allows 60 s for the documented wait of a minute. With the successor started before the freeze, and the same limits, it shows the bug on `9d9df55`. Since the fix it held once, and once could not run because placement did not answer, for a reason that was not found |
+| The reproduction of [keys that retention hides](bugs/retention-hides-cleared-keys.md) | Wrong for a topic that the sink creates: kfake expires compacted topics too. With that mended it fails on `9d9df55` and holds now. For an existing topic with `cleanup.policy=delete` the bug is real, and rightly listed as open |
+
+Both tightenings have a test that fails without them, and seeds 22010 to 22013 pass with them.
+Two rules stay looser than the manual. Any restore excuses a stop, even where the sink could have caught up. And after a seek back, a partial watermark is excused until the last read, and not just until `ahead_ts`.

@@ -13,7 +13,7 @@ The extras `skips` and `restores` have sinks of their own, so the older workload
 | After `--changes-only`, the reader first applies all that the old destination got | Merging the two by time of arrival | The old one is read later than it is written, so a watermark could overtake its rows |
 | A restored folder gets a new reader and a new record | Forgetting the lost markers | Every check then applies unchanged, also "each change once" |
 | A stop that asks for a snapshot is accepted after any restore | Predicting when a backup can catch up | That depends on the store's history and on each part's last flush |
-| After an outdated import, a restored folder need not list the changes below the exported position | Demanding a stop, as the first version did | Seed 22010 showed the case. The import clears the folder's rows and sends them again, which is the remedy that a stop asks for |
+| After an outdated import, a restored folder need not list the changes below each part's exported position | Demanding a stop, as the first version did | Seed 22010 showed the case. The import clears the folder's rows and sends them again, which is the remedy that a stop asks for |
 | A restore waits until no process is frozen | | It keeps the seeds in CI repeatable. So a former owner that wakes after a restore is not checked |
 
 Against `9d9df55`, seeds 21001, 21003, 21005 and 21007 all failed, with `--subscriptions 1 --writers 3 --duration 45s --extras sinks,postgres,skips,restores`. That release refuses today's Go client, so the check was built to use plain gRPC only.
