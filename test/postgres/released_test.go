@@ -41,7 +41,7 @@ func TestATableKeepsItsPositionsUnlessTheyAreVouchedFor(t *testing.T) {
 func TestAnUpgradeThatWaitsForOneReaderLetsOthersRead(t *testing.T) {
 	db := newDatabase(t)
 	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
-	db.exec("ALTER TABLE orders_fairfeed DROP left_out, DROP ahead_ts, DROP partial_watermark, DROP home, DROP has_rows")
+	db.exec("ALTER TABLE orders_fairfeed DROP left_out, DROP ahead_ts, DROP partial_watermark, DROP home, DROP had_rows_at")
 	long := db.connect()
 	_, err := long.Exec(t.Context(), "BEGIN; SELECT FROM orders_fairfeed")
 	sinktest.Must(t, err)
@@ -58,4 +58,20 @@ func TestAnUpgradeThatWaitsForOneReaderLetsOthersRead(t *testing.T) {
 	_, err = long.Exec(t.Context(), "COMMIT")
 	sinktest.Must(t, err, commit(db.open(asText, sinktest.Part(3)), 2, "b=2"))
 	db.expectWatermarks("2")
+}
+
+func TestATableThatAnEarlierReleaseHasRightlyEmptiedIsTrusted(t *testing.T) {
+	db := newDatabase(t)
+	first := db.open(asText, sinktest.Part(1))
+	sinktest.Must(t, commit(first, 1, "a=1"))
+	first.Close()
+	// This is that release's commit, which knows only its own columns.
+	db.exec(`SET LOCAL session_replication_role = replica; DELETE FROM orders;
+		UPDATE orders_fairfeed SET session = 2, position = 'position 2', resume_ts = 2, watermark = 2`)
+	w := db.open(asText, sinktest.Part(3))
+	if got := string(w.Last().Position); got != "position 2" {
+		t.Errorf("it resumes at %q", got)
+	}
+	sinktest.Must(t, commit(w, 3, "b=1"))
+	db.expectWatermarks("3")
 }

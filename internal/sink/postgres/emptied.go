@@ -11,16 +11,16 @@ import (
 )
 
 // A restore goes on past a COPY that fails, which leaves the progress and no row at all. So does a TRUNCATE with triggers off.
-// Each commit therefore says whether it knows of a row.
+// Each commit that knows of a row therefore notes a digest of its position. An earlier release's commit, which may delete that row, leaves the note behind.
 
 // firstKey is a query that uses the index, since the table itself may begin with any number of empty pages.
 func (t table) firstKey() string {
 	return fmt.Sprintf("SELECT %[1]s FROM %[2]s ORDER BY %[1]s LIMIT 1", t.primaryKey().name, t.rows())
 }
 
-// lostRows is the condition that the table is empty, though hasRows holds for a row p of its progress.
-func (t table) lostRows(hasRows string) string {
-	return fmt.Sprintf("(EXISTS (SELECT FROM %s AS p WHERE %s) AND (%s) IS NULL)", t.progress(), hasRows, t.firstKey())
+// lostRows is the condition that the table is empty, though a row p of its progress has the note of its present position.
+func (t table) lostRows(note string) string {
+	return fmt.Sprintf("(EXISTS (SELECT FROM %s AS p WHERE %s = sha256(p.position)) AND (%s) IS NULL)", t.progress(), note, t.firstKey())
 }
 
 // hasOwnRow reports whether the table's first row is in a part's territory. It could not vouch for another's, who may delete it at any time.
@@ -35,6 +35,6 @@ func (t table) hasOwnRow(ctx context.Context, conn *pgx.Conn, territory keys.Sha
 
 // hasLostRows reports whether the table is empty, though its progress says otherwise. An earlier release's has no such column.
 func (t table) hasLostRows(ctx context.Context, conn *pgx.Conn) (lost bool, _ error) {
-	err := conn.QueryRow(ctx, "SELECT "+t.lostRows("(to_jsonb(p)->>'has_rows')::boolean")).Scan(&lost)
+	err := conn.QueryRow(ctx, "SELECT "+t.lostRows("(to_jsonb(p)->>'had_rows_at')::bytea")).Scan(&lost)
 	return lost, err
 }

@@ -116,7 +116,8 @@ func (t table) carryGaps(ctx context.Context, conn *pgx.Conn, divide func() erro
 }
 
 // storeGaps is part of a commit. It returns the watermark that the part may show.
-func (w *writer) storeGaps(watermark uint64) (uint64, error) {
+func (w *writer) storeGaps(checkpoint destination.Checkpoint) (uint64, error) {
+	watermark := checkpoint.Watermark
 	scope, err := w.part.Scope()
 	if err != nil {
 		return 0, err
@@ -134,7 +135,8 @@ func (w *writer) storeGaps(watermark uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, err = w.conn.Exec(w.ctx, "UPDATE "+w.table.progress()+" SET left_out = coalesce($2, left_out), ahead_ts = $3, partial_watermark = nullif($4::bigint, 0), has_rows = $5 WHERE part = $1",
-		w.part.Number, list, g.aheadTS, partial, hasRows)
+	_, err = w.conn.Exec(w.ctx, "UPDATE "+w.table.progress()+" SET left_out = coalesce($2, left_out), ahead_ts = $3, partial_watermark = nullif($4::bigint, 0), "+
+		"had_rows_at = CASE WHEN $5 THEN sha256($6) END WHERE part = $1",
+		w.part.Number, list, g.aheadTS, partial, hasRows, checkpoint.Position)
 	return watermark, err
 }

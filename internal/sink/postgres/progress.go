@@ -272,7 +272,7 @@ func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part,
 	}
 	owned, err := conn.Exec(ctx, "SELECT FROM "+t.progress()+`
 		WHERE part = $1 AND subscription_id = $2 AND session = $3 AND position IS NOT DISTINCT FROM $4 AND kept_table = to_regclass($5)
-		AND NOT `+t.lostRows("p.has_rows")+" FOR UPDATE",
+		AND NOT `+t.lostRows("p.had_rows_at")+" FOR UPDATE",
 		part.Number, part.ID, part.Session, last.Position, t.rows())
 	if err == nil && (owned.RowsAffected() == 0 || !found.Guarded) {
 		return errDisplaced

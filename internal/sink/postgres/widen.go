@@ -14,7 +14,7 @@ const addColumns = `ALTER TABLE %s
 	ADD IF NOT EXISTS ahead_ts bigint NOT NULL DEFAULT 0,
 	ADD IF NOT EXISTS partial_watermark bigint,
 	ADD IF NOT EXISTS home text,
-	ADD IF NOT EXISTS has_rows boolean NOT NULL DEFAULT false`
+	ADD IF NOT EXISTS had_rows_at bytea`
 
 const holdersQuery = `
 	SELECT ARRAY(SELECT DISTINCT pid FROM pg_locks WHERE relation = to_regclass($1) AND granted AND pid IS NOT NULL
@@ -23,7 +23,7 @@ const holdersQuery = `
 // widenProgress adds the columns that an earlier release's progress table lacks. That release ignores them.
 func (t table) widenProgress(ctx context.Context, conn *pgx.Conn) error {
 	var narrow bool
-	err := conn.QueryRow(ctx, `SELECT to_regclass($1) IS NOT NULL AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = 'has_rows')`,
+	err := conn.QueryRow(ctx, `SELECT to_regclass($1) IS NOT NULL AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = 'had_rows_at')`,
 		t.progress()).Scan(&narrow)
 	if err != nil || !narrow {
 		return err

@@ -133,7 +133,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	}
 	err := w.start(func() (err error) {
 		w.inTransaction, w.committed = false, checkpoint
-		if checkpoint.Watermark, err = w.storeGaps(checkpoint.Watermark); err != nil {
+		if checkpoint.Watermark, err = w.storeGaps(checkpoint); err != nil {
 			return err
 		}
 		return w.table.commit(w.ctx, w.conn, w.part, checkpoint)
