@@ -98,10 +98,17 @@ func (c chain) followsRestore(ctx context.Context, m marker, below string) (bool
 	return newest == c.name(m.Sequence), err
 }
 
-// hasNeedsOf reports whether m's files are there, and a predecessor that is not a later owner's.
+// hasNeedsOf reports whether m's files are there, and it follows no gap and no later owner's marker.
 func (c chain) hasNeedsOf(ctx context.Context, m marker) (bool, error) {
 	if m.Sequence > 1 {
 		before, err := c.read(ctx, c.name(m.Sequence-1))
+		if errors.Is(err, fs.ErrNotExist) && len(m.Files) > 0 {
+			// Its files came after its predecessor, so a backup that has them lacks that only if a reader had deleted it, and all before it.
+			var older string
+			if older, err = c.lastName(ctx, c.name(m.Sequence)); older != "" {
+				return false, err
+			}
+		}
 		if err != nil || before.Session > m.Session {
 			return false, ignoreMissing(err)
 		}

@@ -190,6 +190,20 @@ func TestTheNewestMarkerStaysWhateverElseAReaderDeletes(t *testing.T) {
 	}
 }
 
+func TestAMarkerStaysThoughALiveBackupHasNeitherItsIntentNorItsPredecessor(t *testing.T) {
+	f := newFixture(t, "")
+	w := f.open(1)
+	must(t, deliver(w, "1"), deliver(w, "2"), deliver(w, "3"))
+	w.Close()
+	// The intents were copied first. A reader then deleted what it had loaded.
+	must(t, os.Remove(f.path(w.chain.intentName(w.last))))
+	f.deleteThrough(2)
+	if got := string(f.open(2).Last().Position); got != "3" {
+		t.Errorf("the next writer resumes from %q", got)
+	}
+	f.expectFiles("3-1-00000.ndjson", "3.json")
+}
+
 func TestAMarkerStaysWhateverOlderOnesAReaderDeletes(t *testing.T) {
 	for _, overtaken := range []bool{false, true} {
 		f, want := newFixture(t, ""), []string{"2-1-00000.ndjson", "2.json"}
