@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -79,6 +80,18 @@ func SchemaName(recordKey []byte) string {
 		return string(found[1])
 	}
 	return ""
+}
+
+// UnderOwnName returns a Kafka record's key as it would be with the schema's name that e writes.
+func (e *Encoder) UnderOwnName(recordKey []byte) []byte {
+	if bytes.HasPrefix(recordKey, []byte(e.envelope.keyOpening)) { // It always has without schemas.
+		return recordKey
+	}
+	found := keySchemaOpening.Find(recordKey)
+	if found == nil {
+		return recordKey
+	}
+	return slices.Concat(keySchemaOpening.Find([]byte(e.envelope.keyOpening)), recordKey[len(found):])
 }
 
 func (e *Encoder) appendEnvelope(dst []byte, c *change.Change) ([]byte, error) {

@@ -152,8 +152,9 @@ func (s *sweep) inherits(key []byte, h headers) bool {
 }
 
 // rowKey returns the store's key for a record, or false if the record is of another shape.
+// Its schema may have any name, since a sink can inherit from several others.
 func (s *sweep) rowKey(recordKey, keyBytes []byte) ([]byte, bool) {
-	key, readable := s.records.encoder.RecordKey(recordKey)
+	key, readable := s.records.encoder.RecordKey(s.records.encoder.UnderOwnName(recordKey))
 	if len(keyBytes) > 0 && s.encoding.Debezium {
 		key = keyBytes
 	}
@@ -192,12 +193,12 @@ func (s *sweep) deleteRows(histories map[string]history) error {
 		if !s.dooms(h) {
 			continue
 		}
-		records := []*kgo.Record{s.records.tombstone([]byte(recordKey), s.deleteVersion().commitTS)}
+		records := []*kgo.Record{s.records.tombstone(s.records.encoder.UnderOwnName([]byte(recordKey)), s.deleteVersion().commitTS)}
 		if readable {
 			records = s.records.ofDelete(key, records[0], s.deleteVersion().commitTS)
 		}
 		for _, record := range records {
-			record.Partition = s.pass.partition
+			record.Key, record.Partition = []byte(recordKey), s.pass.partition
 		}
 		if err := s.add(records...); err != nil {
 			return err

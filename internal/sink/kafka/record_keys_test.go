@@ -40,6 +40,19 @@ func TestAClearDeletesAPredecessorsRowsWithSchemas(t *testing.T) {
 	f.expectRows(string(kept))
 }
 
+func TestAClearDeletesTheRowsOfTwoPredecessorsWithSchemas(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin(withSchemas, 70, named("neighbour", "n")), "n=1"))
+	kept := f.records()[0].Key
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"), deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2=1"))
+	for range 2 {
+		must(t, f.begin(withSchemas, 90, named("successor-2", "k")).Clear(keys.Share{Ranges: keys.Set{keys.Everything}}, 0))
+	}
+	f.expectRows(string(kept))
+	// Each has its envelope and its tombstone.
+	f.expectOps("put", "put", "put", deleteOp, deleteOp, deleteOp, deleteOp)
+}
+
 func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin(jsonKeys, 8), `[1,2]=1`))
