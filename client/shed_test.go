@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -54,4 +55,17 @@ func TestNoPositionIsLoweredAcrossAChangeOfTheSubscription(t *testing.T) {
 	if !errors.Is(err, errShed) {
 		t.Errorf("got %+v and %v", batch, err)
 	}
+}
+
+func TestBatchesEndUnderASteadyLagDuringASnapshot(t *testing.T) {
+	events := laggingEvents(0, func(uint64) uint64 { return 1 })
+	for i := range events {
+		events[i].Watermark = 0
+	}
+	batches := newBatches(playEvents(events...), BatchOptions{MemoryBytes: 1, Disk: NewDisk(t.TempDir(), 0), Split: true})
+	batch, err := batches.Next(t.Context())
+	for err == nil && batch.Position == nil {
+		batch, err = batches.Next(t.Context())
+	}
+	testtool.KnownIssue(t, "steady-lag-never-commits", err)
 }

@@ -63,11 +63,9 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. None has been seen.
 - Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
-- A table that `9d9df55` made with no snapshot, and then sought or exported, reads as whole after the upgrade. Its record is the same as that of a table which a seek has filled, so distrusting it would take the watermark from sound tables too. The changelog says to rebuild it.
 
 ## Kafka and webhooks
 
-- Seen once, on a loaded machine, and not traced: after a sink was paused, kcat read back only 24 of 3,915 records that it had added to the topic. A transaction that was left open would hide them for a minute, so the test of the partitioner now uses a topic of its own.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
 - Simultaneous requests, imports and other clusters get past the refusal of overlaps in a topic. Only the sweep's sparing protects them.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.

@@ -48,6 +48,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
+- [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md) (partly fixed)
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 
@@ -238,6 +240,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Kafka and webhooks
 
+- [A Kafka sink that was paused as it committed hid its topic's later records for a minute](pause-leaves-transaction-open.md)
 - [A busy receiver got ever smaller batches](busy-webhook-gets-smaller-batches.md)
 - [Connect's schema did not declare `clear_own`](clear-own-missing-from-schema.md)
 - [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
@@ -263,9 +266,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [After a live backup was restored, a file sink deleted its only marker and stopped](live-backup-loses-sound-marker.md)
+- [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)
 - [A table that was truncated with triggers off read as whole](truncate-with-triggers-off-reads-whole.md)
-- [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [Behind PgBouncer, a slow step of the PostgreSQL sink was ended and repeated for ever](pgbouncer-ends-slow-clear.md)
 - [`rows.sql` gave no rows, or wrong keys, for some spellings of the folder](rows-sql-home-path.md)
 - [A sink whose folder hung went on saying `delivering`, and kept its process from exiting](hung-sink-dir-blocks-exit.md)
@@ -295,7 +299,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Spark found no row for a value that begins with 16 bytes of 0xff](spark-misses-ff-values.md)
 - [A reload could make the sink acknowledge commits that a crash lost](synchronous-commit-not-pinned.md)
 - [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)
-- [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md)
 - [Good rows were refused when PostgreSQL ran out of transaction ids](wraparound-blames-rows.md)
 
 ### The command line and HTTP
@@ -338,5 +341,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The project's own tests
 
+- [The conformance test could miss the middle of a snapshot](conformance-misses-its-snapshot.md)
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)

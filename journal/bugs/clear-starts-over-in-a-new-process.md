@@ -11,4 +11,9 @@ An aborted record could mark a finished partition, but would have to be searched
 Reading backward would judge a key at its first sight, but must then remember every key seen, to spare its older records. In either direction the progress is a set of keys, which is as large as the compacted partition.
 The topic is the only place that another process is sure to reach, and reading the set back from there would take about as long as starting again. So only the repeat of a finished clear could be made cheap, and a wrong mark there would lose deletes, where today only time is lost.
 
+Deleting as it reads was built: each eighth of a partition was judged alone, so that its end could be stored. It lost rows. A window shows an old row and not what has replaced it, so the clear deleted all 5,000 rows of an heir in `TestLeftoversAreJudgedByTheirLastRecordHoweverMany`.
+That is not only so for a handover. In `TestAClearThatANewProcessRepeatsTakesNothingBack` a repeated rescan deleted the sink's own new row. A stored offset would prevent that only while it is never lost, and a missing one looks like a clear that has yet to begin.
+
+What is left to try is a mark for each finished partition, in a consumer group's offsets. It would divide the time by the number of partitions, but needs a right that users have not given.
+
 **Test** `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`, which is expected to fail.

@@ -12,6 +12,11 @@
 |---|---|
 | Nowhere: call every put `u` | Wrong for every real insert, in stores that have no empty value at all |
 | Remembering the keys whose value is empty | Unknown without a snapshot, and after every restart. The same change would be `u` at one try and `c` at the next. Storing the keys needs room without bound |
-| Reading the store just below the commit | Right, but every insert would wait for a read, in a feed that other subscriptions share. The API's `previous_value`, the log and the peers' messages would all need a new bit. It was not tried |
+| Reading the store just below the commit | Right, but it breaks the cap on each node's work. See below |
+
+That read was tried apart from the sink, with TiKV's Go client, on 4,000 inserts of one row each. A request has one version, so inserts of different transactions cannot share one.
+The stand-in, on three shared cores, answered 2,700 a second one at a time, 7,800 with four in flight and 22,500 with 64. The Debezium sink otherwise takes 1.2 million rows a second, on eight cores.
+So within the scheduler, which must have all work on shards, a stream of inserts would hold the nodes' scan slots for good, at the cost of others' snapshots and recoveries. Outside it, it would be a load on the store with no cap.
+Either would fall on every user of previous values, and almost none has an empty value. It was not put into the sink.
 
 **Test** `TestAPutOverAnEmptyValueIsAnUpdate`, which is expected to fail.

@@ -11,4 +11,6 @@ A position is lowered only between two checkpoints that have watermarks and diff
 
 Simply starting again was tried first, in the hope that the debt would be paid in steps. It committed nothing, probably since a disk that small has no room for a refill either.
 
-**Test.** `client.TestBatchesEndThoughTheWatermarksSteadyLagHoldsMoreThanTheDisk` and `TestNoPositionIsLoweredAcrossAChangeOfTheSubscription`.
+**Open** while a snapshot lasts, as another such test showed. Nothing is lost, but the sink commits nothing meanwhile. A position from within a snapshot also says which rows have come, and those are among what would be dropped, so it cannot be lowered by its time alone. Nothing was tried for that case.
+
+**Test.** `client.TestBatchesEndThoughTheWatermarksSteadyLagHoldsMoreThanTheDisk` and `TestNoPositionIsLoweredAcrossAChangeOfTheSubscription`. `TestBatchesEndUnderASteadyLagDuringASnapshot` is expected to fail.

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -63,4 +65,21 @@ func TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped(t *testing.T) {
 	if must(upgraded.SeekRolling(w.ctx, sub, 0, admission.Census{})).SkippedRows() {
 		t.Error("rows are skipped after a snapshot")
 	}
+}
+
+func TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped(t *testing.T) {
+	w := newWorld(t)
+	request := spec("s", 1, span("a", "b"))
+	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
+	must(w.Create(w.ctx, request, admission.Census{}))
+	added := w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}})
+	head := proto.CloneOf(must(w.Seek(w.ctx, added, 0, false, admission.Census{})).head)
+	head.SkippedRows = false // which that release did not record
+	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
+
+	var wrong error
+	if !w.openOn(w.etcd).Cached("s").SkippedRows() {
+		wrong = errors.New("the first keys' rows count as delivered")
+	}
+	testtool.KnownIssue(t, "upgraded-table-without-snapshot-reads-whole", wrong)
 }
