@@ -78,10 +78,7 @@ func (o *observation) streamReason() string {
 		shards = fmt.Sprintf("waiting for %d of %d shards: %d queued for a scan slot, %d catching up, %d retrying",
 			c.Total-c.Live, c.Total, c.Queued, c.CatchingUp, c.Retrying)
 	}
-	if len(o.slowest) > 0 && tso.Sub(o.now, max(o.resolved, o.slowest[0].ResolvedTs)) > HeldAfter {
-		shard := o.slowest[0]
-		shards = join(shards, fmt.Sprintf("shard %d on node %d is waiting for %s", shard.ShardId, shard.NodeId, shard.WaitingFor))
-	}
+	shards = join(shards, o.heldShardReason(HeldAfter))
 	if !o.connected() {
 		return shards
 	}
@@ -91,6 +88,27 @@ func (o *observation) streamReason() string {
 		reason = join("reading old changes from the store", reason)
 	}
 	return join(reason, shards)
+}
+
+// heldShardReason names the slowest shard, if its lag is over so much.
+func (o *observation) heldShardReason(lag time.Duration) string {
+	if len(o.slowest) == 0 || tso.Sub(o.now, max(o.resolved, o.slowest[0].ResolvedTs)) <= lag {
+		return ""
+	}
+	shard := o.slowest[0]
+	return fmt.Sprintf("shard %d on node %d is waiting for %s", shard.ShardId, shard.NodeId, shard.WaitingFor)
+}
+
+// changesReason says what holds back the changes that a snapshot needs, if they are late. Rolling pages
+// are read as of them, and once all rows are sent a consumer or a sink may be waiting for its first watermark.
+func (o *observation) changesReason() string {
+	switch watermark := o.watermark(); {
+	case watermark != 0 && tso.Sub(o.now, watermark) > monitor.PromisedLag:
+		return o.streamReason()
+	case o.sub.Rolling:
+		return o.heldShardReason(monitor.PromisedLag)
+	}
+	return ""
 }
 
 func waitingFor(what string) string {

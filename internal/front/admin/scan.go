@@ -9,6 +9,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -97,7 +98,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	plan := s.scanPlan(o.sub.Ticket(), census, left, spent)
 	forecast := plan.Forecast()
 	byPast := leftAtPastPace(elapsed-o.sub.FirstConsumerWait(), progress.Share)
-	limit := o.tightestLimit(activity, progress, byPast)
+	limit := o.tightestLimit(activity, progress, elapsed, byPast)
 	if !scan.Underestimated {
 		// The store has no known cost until a whole shard has been read.
 		scan.SecondsLeftEstimate = cmp.Or(max(forecast.Left, limit.left), byPast).Seconds()
@@ -170,7 +171,7 @@ type scanLimit struct {
 
 // tightestLimit weighs the rate limit against what the snapshot's pace so far
 // leaves. Only its past tells what a slow consumer, or a puller with no room, will allow.
-func (o *observation) tightestLimit(activity scanActivity, progress admission.Progress, byPast time.Duration) scanLimit {
+func (o *observation) tightestLimit(activity scanActivity, progress admission.Progress, elapsed, byPast time.Duration) scanLimit {
 	var byRate time.Duration
 	rate := o.sub.ScanRowsPerSecond
 	if rate > 0 {
@@ -185,16 +186,26 @@ func (o *observation) tightestLimit(activity scanActivity, progress admission.Pr
 		return scanLimit{max(byPast, byRate), "waiting for its consumer, which reads more slowly than the store can scan", true}
 	case heldBack >= 0 && byPast > byRate:
 		return scanLimit{byPast, waitingFor(activity.legs[heldBack].WaitingFor), false}
+	case rate > 0 && activity.obstacle() != "" && elapsed > 2*admission.Seconds(float64(o.progress.Snapshot().Rows)/float64(rate))+monitor.PromisedLag:
+		return scanLimit{byRate, activity.obstacle(), true} // it has come nowhere near its limit, so its legs know better
 	case rate > 0:
 		return scanLimit{byRate, fmt.Sprintf("waiting for its own rate limit of %d rows a second", rate), true}
 	}
 	return scanLimit{}
 }
 
-// reason says what a scan that is on time waits for.
-func (a scanActivity) reason() string {
+// obstacle says what some leg waits for, or returns "".
+func (a scanActivity) obstacle() string {
 	if i := slices.IndexFunc(a.legs, func(leg *peerv1.LegReport) bool { return leg.WaitingFor != "" }); i >= 0 {
 		return waitingFor(a.legs[i].WaitingFor)
+	}
+	return ""
+}
+
+// reason says what a scan that is on time waits for.
+func (a scanActivity) reason() string {
+	if obstacle := a.obstacle(); obstacle != "" {
+		return obstacle
 	}
 	if len(a.legs) == 0 {
 		return "waiting for its stream to reach the pullers that have the rest of the snapshot"

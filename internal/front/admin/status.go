@@ -162,7 +162,7 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 	case o.unread():
 		out.State, out.StateReason = o.activeState(out.Scan), scanReason
 	default:
-		out.State, out.StateReason = o.activeState(out.Scan), join(o.consumerReason(), scanReason)
+		out.State, out.StateReason = o.activeState(out.Scan), join(o.consumerReason(), scanReason, o.changesReason())
 	}
 	s.addSinkStatus(out, sub)
 	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity)
