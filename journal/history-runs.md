@@ -52,10 +52,7 @@ These shared four cores with builds and with each other, on commits from `5c3105
 | 22 of 22001-22026 | `--subscriptions 1 --writers 3 --duration 60s --extras sinks,postgres,moves,skips,restores`. The last eight did not wait for frozen processes before a restore | 21 pass, and 22010 failed by the check's fault, as above. In 22018 one read of history took 74 s, and ended as the writers stopped |
 | 22018, four more times | The same, twice on `5c3105f` and twice on a later commit | **One of each pair hung.** No row was wrong |
 
-**The hang of 22018 is only half traced.** Merges had left one shard with keys before, within and after those that begin with `r`. On one or two pullers, the piece that ends at `r` said "its catch-up scan (region_not_found)" for over three minutes after the last fault, also once the writers had stopped.
-It held a slot, the processors were idle, and another puller followed the same piece. The watchdog counted no `catch_up_stalled`.
-A stack shows that the piece was being polled, and that the poll waited in `historyRead.resume` for the end of its catch-up. It had heard nothing for over a minute. Why the node was silent is not known; a `silence_shards` came at about that time.
-By reading, `startPollLocked` gives `catchUpPatienceLocked` the count of all failures, where the watchdog gives only stalls. So after three refusals of any kind a silent poll has eight minutes.
+Both were [a lost catch-up that was awaited for minutes](bugs/lost-catch-up-after-refusals.md), which is fixed.
 
 ### Before `9d9df55`
 

@@ -1,11 +1,30 @@
 # With 64 MiB and two slots a node, snapshots waited for minutes
 
-**Found by** the history check, in [several seeds](../checks.md#the-history-checks-slow-seeds), some of which broke `delivered`.
+**Found by** the history check, in [several seeds](../checks.md#the-history-checks-slow-seeds), some of which broke `delivered`. Its small pullers now have 128 MiB.
 
 **How it showed.** Snapshots were still waiting when the check's patience ended, or were outlived by their history and begun again. No row was wrong.
 
-**Cause.** Two slots on the one or two nodes that the faults leave cannot read that much any sooner. We suspected that [stalled pages and overlays](../shared-resources.md) had a part in it too.
+**Cause.** Two slots on the one or two nodes that the faults leave cannot read that much any sooner. A page takes a slot for 21 ms, so a node gives at most 95 a second.
+Polls of the keys that begin with `r` take slots too, and go first. The check's store resolves ten times as often as TiKV, so each such shard is polled up to five times a second.
 
-**Open.** Two seeds were played again, once each, after those were fixed, on four cores of a busy machine. Neither broke a promise, but neither was quicker. Seed 76102, with `--extras all --change-rates`, was fresh 97 s after the last fault. Seed 70024, with `--shards 240`, was fresh only once the writers had stopped, and found its 12 s of history gone 136 times. So memory was not what they waited for. The other seeds were not played again.
+These are single runs on seven cores, which were mostly 55 to 80% busy. The counts are the pullers' own, from the last fault on, and the floor is for the pages alone.
+
+| Seed | Nodes with shards | Snapshots unfinished | Pages | Polls and registrations | Floor | Fresh after |
+|---|---|---|---|---|---|---|
+| 20010, `--extras all` | Mostly 1 | 26 | 2,300 | 1,100 | 25 s | 33 s; 43 s in another run |
+| 20014, `--extras all` | 2 | 30 | 4,400 | 1,400 | 23 s, if they were evenly spread | 39 s |
+| 76102, `--extras all --change-rates` | 1 | 31 | 6,400 | 4,200 | 67 s | 115 s |
+| 70024, `--shards 240` | Mostly 1 | 22 | 21,000 | 25,000 | See below | **Never: it broke `delivered`** |
+
+The slots were not idle: in seed 76102's samples 1.9 tasks ran on average, and over half of those were polls and registrations. With three cores, seed 20014 kept them 97% busy and was not fresh in 110 s.
+
+Seed 70024 keeps 12 s of history, and splits had made 473 shards. Polls were always waiting, which leaves pages one slot of the two. Such a snapshot then needs about 10 s with the node to itself, and other lanes take turns with it.
+The first in line got to about two thirds, was outlived, was sought again and was first again. Three others of its size never passed 7%. The pages of each node were not counted, so that share of the slots is inferred.
+
+**What the status says.** Nearly all said "waiting for scan slots". [Three kinds of wait were misnamed](late-snapshot-names-wrong-cause.md), which is fixed.
+The time that is left is still far too low, often 2 s for a wait of 30. The forecast spreads shards over the nodes that led them at acceptance, and gives pages every slot. The manual says so.
+
+**Open.** More slots are the remedy. One thing is left to try: a snapshot keeps its subscription's place in line when it is sought again, so one that can never fit in the store's history starves later ones that could.
+Ordering by the seek instead [outlived them all](../checks.md#snapshots-that-outlast-history). It takes a store that drops its holds.
 
 **Test.** None: what is left is a speed, which only those runs show.
