@@ -22,7 +22,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
 - Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller.
-- Seen twice, and half traced: the poll of a shard that ends at `r` waited for its catch-up for good, in [history seed 22018](history-runs.md#seeds).
+- By reading: `FirstConsumerWait` takes a store's time from a puller's, so a snapshot's `seconds_waiting_for_consumer` is off by as much as their clocks differ.
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.
 - A repair whose read hangs on an absent node keeps its other keys from rejoining.

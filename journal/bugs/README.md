@@ -319,6 +319,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [A late snapshot blamed its rate limit or its consumer, or nothing](late-snapshot-names-wrong-cause.md)
 - [An etcd that came back empty looked healthy](emptied-etcd-looks-healthy.md)
 - [Among over 500 subscriptions, a paused one lost its history with no alert](paused-hold-expires-with-no-alert.md)
 - [While an alarm of etcd stood, the status blamed consumers](etcd-nospace-alarm-unnoticed.md)

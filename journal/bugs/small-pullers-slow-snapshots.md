@@ -16,15 +16,15 @@ These are single runs on seven cores, which were mostly 55 to 80% busy. The coun
 | 76102, `--extras all --change-rates` | 1 | 31 | 6,400 | 4,200 | 67 s | 115 s |
 | 70024, `--shards 240` | Mostly 1 | 22 | 21,000 | 25,000 | See below | **Never: it broke `delivered`** |
 
-The slots were not idle: in seed 76102's samples 1.9 tasks ran on average, and over half of those were polls and registrations. With three cores, seed 20014 kept them 97% busy and was not fresh in 110 s.
+The slots were not idle: in seed 76102's samples 1.8 tasks ran on average, and over half of those were polls and registrations. On three cores beside builds, seed 20014 was not fresh in 110 s.
 
-Seed 70024 keeps 12 s of history, and splits had made 473 shards. Polls were always waiting, which leaves pages one slot of the two. Such a snapshot then needs about 10 s with the node to itself, and other lanes take turns with it.
-The first in line got to about two thirds, was outlived, was sought again and was first again. Three others of its size never passed 7%. The pages of each node were not counted, so that share of the slots is inferred.
+Seed 70024 keeps 12 s of history, and splits had made 473 shards. Polls were waiting in nearly every sample, which leaves pages one slot of the two. Such a snapshot then needs about 10 s with the node to itself, and other lanes take turns with it.
+The first in line got to about two thirds, was outlived, was sought again and was first again. Three others of its size did not pass 7% in the last two minutes. The pages of each node were not counted, so that share of the slots is inferred.
 
 **What the status says.** Nearly all said "waiting for scan slots". [Three kinds of wait were misnamed](late-snapshot-names-wrong-cause.md), which is fixed.
 The time that is left is still far too low, often 2 s for a wait of 30. The forecast spreads shards over the nodes that led them at acceptance, and gives pages every slot. The manual says so.
 
 **Open.** More slots are the remedy. One thing is left to try: a snapshot keeps its subscription's place in line when it is sought again, so one that can never fit in the store's history starves later ones that could.
-Ordering by the seek instead [outlived them all](../checks.md#snapshots-that-outlast-history). It takes a store that drops its holds.
+Ordering by the seek instead [outlived them all](../checks.md#snapshots-that-outlast-history).
 
 **Test.** None: what is left is a speed, which only those runs show.
