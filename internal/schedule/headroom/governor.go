@@ -229,8 +229,10 @@ func (g *Governor) limitLocked(gate *Gate, link *resource, minQuantum float64) {
 		shortage = fmt.Sprintf("the %s of puller %s, which is over capacity", tightest.kind, g.config.Self)
 	case tightest.scarce() && rate < newcomers:
 		shortage = fmt.Sprintf("spare capacity on the %s of puller %s", tightest.kind, g.config.Self)
-	case newcomers <= rate:
+	case newcomers <= rate && g.newcomers.givingWay:
 		shortage = "established subscriptions, which need " + g.shortPath
+	case newcomers <= rate:
+		shortage = "its rate to recover from giving way to established subscriptions, which lately needed " + g.shortPath
 	}
 	gate.setRates(rate, newcomers, shortage)
 	room := newcomers
