@@ -1,0 +1,16 @@
+# Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller
+
+**Found by** [a review](../lag-past-5-s.md) of the cases in which the manual lets lag pass 5 s.
+
+**How it showed.** These waits are by design, and no row is wrong:
+
+- Rows stop once no puller has reached etcd for a minute.
+- They stop within 5 s at a puller that has lost both etcd and its peers, or that lost etcd and a peer together.
+- After a lone puller was killed and came back at another address, `consume --take-over` took 60.1 s.
+
+**Cause.** Take a partition with a consumer and its puller on one side, and etcd and a successor on the other. Neither side can tell whether the other is dead. If both consumers get rows, the old one can overwrite the new one's. So one of them must wait, with any puller.
+But which one waits, and for how long, is [our choice](../takeover-lease.md#pullers-that-go-on-without-etcd). A puller that stopped 5 s after losing etcd would never keep a successor for a minute. One that never stopped would keep a successor until the partition healed.
+
+**Open.** Each of the three can be removed, but only by making another worse. Left to try: go on past the minute while every puller that may give leases hears all the others, and have successors wait for one of those.
+
+**Test.** No test asserts a speed. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` holds the rule that makes them wait.
