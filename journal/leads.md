@@ -98,5 +98,3 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Replacing certificates under load.
 - The unit under systemd itself.
 - In the history check, a former owner of a sink that wakes after its destination was restored.
-
-`scenarios/metadata-outage.yaml` fails its derived `lag` check with 8.4 s, on `5c3105f` and on `def7ed4`. A puller dies while all are cut off from placement, and lag ends when that heals, so its heirs probably wait for routes. Not traced.
