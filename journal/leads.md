@@ -61,7 +61,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
-- A false alarm of an etcd restore would refill every copy. None has been seen.
+- A false alarm of an etcd restore would refill every copy. Two were found and fixed, both with two clusters on one store.
+- A change that changes nothing moves no epoch, so it does not void an opposite one that is still on its way.
 - Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
 
 ## Kafka and webhooks

@@ -132,6 +132,8 @@ func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
 	for _, sub := range export.GetSubscriptions() {
 		size, count := proto.Size(sub), len(sub.GetSpec().GetRanges())
 		if used > 0 && (used+size > maxBytes || ranges+count > maxImportRanges) {
+			full := exports[len(exports)-1]
+			full.NextAfter = new(full.Subscriptions[len(full.Subscriptions)-1].GetSpec().GetName())
 			exports, used, ranges = append(exports, empty()), 0, 0
 		}
 		last := exports[len(exports)-1]

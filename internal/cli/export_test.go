@@ -52,6 +52,9 @@ func TestAnImportOfManyShortRangesIsSplitAndEndsWithTheClustersState(t *testing.
 	if first, last := requests[0], requests[1]; first.GetOldClusterGone() || !last.GetOldClusterGone() || len(last.Holds) != 1 || last.GetScanCap() != 3 {
 		t.Errorf("the last has the holds %v and a cap of %d; the first releases: %t", last.Holds, last.GetScanCap(), first.GetOldClusterGone())
 	}
+	if requests[0].NextAfter == nil || requests[1].NextAfter != nil {
+		t.Error("a puller cannot tell which request is the last")
+	}
 }
 
 func TestTheDefaultTimeoutGrowsWithAnImport(t *testing.T) {

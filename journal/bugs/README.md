@@ -37,6 +37,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
@@ -166,6 +167,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Exports, imports and etcd
 
+- [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
+- [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
+- [A restore of etcd's volume went unnoticed if only positions had been stored since](quiet-volume-restore-unnoticed.md)
 - [`import --current` dropped the refill that an earlier import had begun](current-import-after-unfinished-refill.md)
 - [A return to the etcd that had been left froze copies](return-to-old-etcd-freezes-copy.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)

@@ -6,7 +6,12 @@
 
 **Cause.** Epochs order all that reaches a place, and the clear's was above the heir's. Only a handover in the usual order gave the heir the later one.
 
-**Fix.** After a change, a seek or an import, any sink at the same place that follows cleared keys under an older epoch scans them again. Leaving those keys out of the clear would be wrong for a receiver that keeps a copy for each subscription.
-If two sinks have each yet to clear the other's keys, only one can have the later epoch. Rescan the other's keys once both have caught up.
+**Fix.** Any sink at the same place that follows cleared keys under an older epoch scans them again. Leaving those keys out of the clear would be wrong for a receiver that keeps a copy for each subscription.
 
-**Test.** `catalog.TestKeysThatOneSinkClearsAreSentAgainByAnotherAtItsPlace`.
+The first fix looked for heirs after a change, a seek and an import. An independent model-run test of that fix found the other ways to a later epoch: a create, a move, a restore, and an heir's own rescan. It also found an heir whose place was not known yet.
+So the rule now follows from the records alone, and the upkeep applies it every second. Requests and starting sinks apply it at once. A head stores which clears were still owed when its epoch began, since they may be acknowledged before anybody looks.
+Two sinks that owe clears of each other's keys would outbid one another while their receiver is down, so a second rescan waits for the heir's own clear. A watermark may cover the void keys for a second or two after that.
+
+The same test found that the rescan sent rows to a subscription with `--snapshot=no`. Such an heir now gets only the epoch. The clear still takes its earlier changes out of a copy that the two share.
+
+**Test.** `catalog.TestKeysThatOneSinkClearsAreSentAgainByAnotherAtItsPlace`, and those of `heirs_upkeep_test.go`.

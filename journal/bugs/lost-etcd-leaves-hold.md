@@ -14,4 +14,4 @@ At first that missed a hold which was renamed after the export, by a restart. A 
 
 **Open** A plain `import` still leaves the hold. The witnesses would allow a guess: the importing puller's own data directory shows that it has served the exported catalog. But so it does in a trial that is rolled back, and when one puller is borrowed from a cluster that is stopped or goes on. The guess would trade a day's disk for promised history.
 
-**Test** `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord`, whose plain import is expected to fail, and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.
+**Test** `TestAPlainImportEndsTheHoldOfAClusterThatIsGone`, which is expected to fail, `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord` and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.

@@ -121,6 +121,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		return nil, err
 	}
 	acceptTS := a.head.AcceptTs
+	a.head.HeardEdition = a.heardEdition()
 	ops := append(slices.Concat(putHeadOps(a.name, a.head), a.also), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
 	if hold := a.sharedHold; hold != nil {

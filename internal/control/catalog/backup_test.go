@@ -86,12 +86,7 @@ func TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord(t *testing.T) {
 	acked := w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, acked)))
 	w.leadInformed(k, 10*time.Second)
-	w.wantHeld(start, acked)
-	var wrong error
-	if slices.Contains(w.fake.Held(), start) {
-		wrong = errors.New("the old cluster's hold stands, though that may be gone")
-	}
-	testtool.KnownIssue(t, "lost-etcd-leaves-hold", wrong)
+	w.wantHeld(start, acked) // The old cluster is still running.
 
 	export.OldClusterGone = new(true)
 	must(w.Import(w.ctx, export, noCensus))
@@ -103,6 +98,30 @@ func TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord(t *testing.T) {
 	must(w.Import(w.ctx, own, noCensus))
 	w.leadInformed(k, 10*time.Second)
 	w.wantHeld(acked)
+}
+
+func TestAPlainImportEndsTheHoldOfAClusterThatIsGone(t *testing.T) {
+	old := newStillWorld(t)
+	start := old.consume("orders").StartTS
+	ctx, stop := context.WithCancel(old.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { _ = old.Run(ctx) })
+	old.leadInformed(newUpkeep(old.Catalog), 0)
+	export := must(old.Export(old.ctx))
+	old.awaitTestimony()
+	stop()
+	running.Wait()
+	must(old.etcd.Delete(old.ctx, rootPrefix, clientv3.WithPrefix()))
+
+	w := old.withNewEtcd()
+	must(w.Import(w.ctx, export, noCensus))
+	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, w.fake.Advance(time.Minute))))
+	w.leadInformed(newUpkeep(w.Catalog), 10*time.Second)
+	var wrong error
+	if slices.Contains(w.fake.Held(), start) {
+		wrong = errors.New("the old cluster's hold stands")
+	}
+	testtool.KnownIssue(t, "lost-etcd-leaves-hold", wrong)
 }
 
 func TestAHoldThatWasRenamedAfterTheExportGoesToo(t *testing.T) {

@@ -127,6 +127,9 @@ func (c *Catalog) Run(ctx context.Context) error {
 	group.Go(func() { c.followQuota(ctx) })
 	group.Go(func() { c.probeEtcd(ctx) })
 	group.Go(func() { c.keepWitnessing(ctx) })
+	for _, witness := range c.witnesses {
+		group.Go(func() { c.keepTellingOfCopies(ctx, witness) })
+	}
 	group.Go(func() { c.storeReturns(ctx) })
 	c.commitWrites(ctx)
 	group.Wait()

@@ -27,6 +27,8 @@ type Change struct {
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts       int
 	ChangesOnly bool
+	// newEpoch makes it a change even if it asks for nothing.
+	newEpoch bool
 }
 
 // ParseChange checks everything that can be checked without the subscription.
@@ -150,7 +152,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 		return nil, edit{}, invalid("subscription %q follows none of the keys to scan again", sub.Name)
 	case len(ranges) > MaxRanges:
 		return nil, edit{}, overLimit("ranges", len(ranges), MaxRanges)
-	case len(added)+len(removed)+len(rescan)+change.Parts == 0:
+	case len(added)+len(removed)+len(rescan)+change.Parts == 0 && !change.newEpoch:
 		return nil, edit{}, nil
 	}
 	division, err := change.divide(ctx, e, ranges, added, count)
@@ -277,7 +279,11 @@ func (s *Subscription) partsMeeting(set keys.Set) []int {
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
 	head := e.sub.reaccept(staged, shape)
 	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
-	head.UnseenAfter, head.UnseenBefore = 0, 0 // These keys and parts are the latest word.
+	if edit.divided || !slices.Equal(shape.ranges, e.sub.Ranges) {
+		head.UnseenAfter, head.UnseenBefore = 0, 0 // These keys and parts are the latest word.
+	} else if head.ImportTs == e.sub.Epoch { // A rescan says nothing of them, and hides no later export.
+		head.UnseenAfter, head.UnseenBefore = e.sub.stateEpoch(), e.sub.Epoch
+	}
 	head.SkippedRows = e.sub.SkippedRows() || len(edit.unscannedAdds) > 0
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))

@@ -50,3 +50,12 @@ func TestAnUpdateThatWasOvertakenChangesNothing(t *testing.T) {
 	_, err := w.Update(late, "orders", new(true), nil)
 	catalogtest.WantError(t, err, codes.Aborted, "the current revision")
 }
+
+func TestAnUpdateThatChangesNothingStillOvertakes(t *testing.T) {
+	w := newWorld(t)
+	late := must(w.IfRevision(w.ctx, "orders", new(w.create("orders", 1, span("a", "b")).settingsRevision())))
+	must(w.Update(w.ctx, "orders", new(false), nil))
+
+	_, err := w.Update(late, "orders", new(true), nil)
+	catalogtest.WantError(t, err, codes.Aborted, "the current revision")
+}

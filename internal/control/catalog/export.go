@@ -78,9 +78,9 @@ func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Exp
 	if export.GetOldClusterGone() {
 		holds = slices.Concat(export.Holds, c.readTestimonies(ctx).holdsOf(export.CatalogId))
 	}
-	// The hold of a restore has waited for this export. If that comes in several requests, only the last has holds.
-	if c.meta.RestoredTs != 0 && (export.GetOldClusterGone() || restoredSome && len(export.Holds) > 0) {
-		holds = append(holds, c.meta.RestoredTs)
+	// The hold of a restore has waited for this export. If that comes in several requests, each but the last names a next one.
+	if c.meta.RestoredTs != 0 && (export.GetOldClusterGone() || restoredSome && export.NextAfter == nil) {
+		holds = slices.Concat(holds, c.meta.HoldsBeforeRestore, []uint64{c.meta.RestoredTs})
 	}
 	if len(holds) == 0 {
 		return nil

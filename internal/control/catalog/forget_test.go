@@ -8,7 +8,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-func TestAReplayToBeforeAnOldRescanRepeatsIt(t *testing.T) {
+func TestAReplayToBeforeARecentRescanRepeatsIt(t *testing.T) { replayToBeforeARescan(t, time.Second) }
+
+func TestAReplayToBeforeAnOldRescanRepeatsIt(t *testing.T) { replayToBeforeARescan(t, 30*24*time.Hour) }
+
+func replayToBeforeARescan(t *testing.T, age time.Duration) {
 	for name, forget := range map[string]func(*world){
 		"a seek":   func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{})) },
 		"a change": func(w *world) { w.change(Change{Name: "orders", Remove: keys.Set{w.Cached("orders").Ranges[1]}}) },
@@ -18,7 +22,7 @@ func TestAReplayToBeforeAnOldRescanRepeatsIt(t *testing.T) {
 			w.create("orders", 1, span("a", "m"), span("n", "o"), span("p", "q"))
 			before := w.Progress(w.settle("orders"))[0].TS
 			w.change(Change{Name: "orders", Rescan: keys.Set{span("c", "f")}})
-			w.fake.Advance(30 * 24 * time.Hour)
+			w.fake.Advance(age)
 			w.settle("orders")
 			forget(w)
 			sub := must(w.Seek(w.ctx, w.settle("orders"), before, false, admission.Census{}))
@@ -28,7 +32,7 @@ func TestAReplayToBeforeAnOldRescanRepeatsIt(t *testing.T) {
 
 			w.fake.Collect(w.Progress(w.settle("orders"))[0].TS)
 			forget(w)
-			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 {
+			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 && age > w.HoldTTL() {
 				t.Errorf("no seek can go behind the rescan of %v, and it is still kept", kept)
 			}
 		})

@@ -2,41 +2,142 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"slices"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// RefillHeirs must follow a change, a seek or an import of sub. If sub's sink clears keys that another sink delivers to the same place,
-// that one is owed their rows again, and an epoch above the clear's, under which its changes would lose for good. It may be repeated.
-func (c *Catalog) RefillHeirs(ctx context.Context, sub *Subscription, count CountShards) error {
-	place, editions := sub.SinkIdentity().GetPlace(), sub.shape.editions
-	if cleared, _ := editions.since(0); place == "" || sub.head.Spec.Sink == "" || len(cleared) == 0 {
+// If one sink clears keys that another delivers to the same place under an earlier epoch, that heir is owed their rows again, and an epoch
+// above the clear's, under which its changes would lose for good. This follows from the records alone, whatever brought them about, and
+// the upkeep sees to it. Requests, and sinks that are about to start, do the same at once.
+
+// heardEdition is stored because a sink may have acknowledged its clears before anybody looks for heirs.
+func (a *acceptance) heardEdition() *uint64 {
+	switch {
+	case a.head.Spec.Sink == "" || len(a.shape.editions.edits) == 0:
+		return nil
+	case a.positions == nil:
+		return new(uint64)
+	}
+	return new(a.positions.oldestEdition())
+}
+
+// place returns where s's sink delivers, or "" if that is nowhere or not known yet.
+func (s *Subscription) place() string {
+	if s.head.Spec.Sink == "" {
+		return ""
+	}
+	return s.SinkIdentity().GetPlace()
+}
+
+// voids returns the keys of heir that e's sink clears under a later epoch.
+func (e entry) voids(heir *Subscription) keys.Set {
+	if heir.Epoch >= e.sub.Epoch || heir.Failure != "" {
 		return nil
 	}
-	ctx = context.WithValue(ctx, epochKey{}, nil) // That condition was sub's.
-	acked := c.Progress(sub).oldestEdition()
-	voided := func(heir *Subscription) keys.Set {
-		if heir.Epoch >= sub.Epoch || heir.Failure != "" || heir.head.Spec.Sink == "" || heir.SinkIdentity().GetPlace() != place {
-			return nil
+	heard := min(e.progress.oldestEdition(), heir.Epoch)
+	if stored := e.sub.head.HeardEdition; stored != nil {
+		heard = min(heard, *stored)
+	}
+	cleared, _ := e.sub.shape.editions.since(heard)
+	return cleared.Subtract(e.sub.Ranges).Intersect(heir.Ranges)
+}
+
+// mustClearFirst reports whether e has a clear of other keys to acknowledge, and is owed no more rows than it is to get anyway. Two sinks
+// that each owe a clear of the other's keys would otherwise outbid one another for as long as their receiver is down.
+func (e entry) mustClearFirst(rescan keys.Set) bool {
+	return len(e.owedClears().clear) > 0 && len(rescan.Subtract(e.sub.shape.editions.rescannedAfter(e.progress.oldestEdition()))) == 0
+}
+
+// mayBeGiver reports whether s remembers a clear of keys that it does not follow.
+func (s *Subscription) mayBeGiver() bool {
+	cleared, _ := s.shape.editions.since(0)
+	return len(cleared.Subtract(s.Ranges)) > 0
+}
+
+// sinksByPlace returns the sinks at the places that are wanted.
+func (c *Catalog) sinksByPlace(wanted func(place string) bool) map[string][]entry {
+	sinks := map[string][]entry{}
+	for _, e := range c.snapshot() {
+		if place := e.sub.place(); place != "" && wanted(place) {
+			sinks[place] = append(sinks[place], e)
 		}
-		cleared, _ := editions.since(min(acked, heir.Epoch))
-		return cleared.Subtract(sub.Ranges).Intersect(heir.Ranges)
+	}
+	return sinks
+}
+
+// refillAmong gives each heir among the sinks of one place its rescan. It reports whether it has made any, and whether any must wait.
+func (c *Catalog) refillAmong(ctx context.Context, sinks []entry, count CountShards) (changed, waiting bool, failed error) {
+	givers := slices.DeleteFunc(slices.Clone(sinks), func(e entry) bool { return len(sinks) == 1 || !e.sub.mayBeGiver() })
+	for _, heir := range sinks {
+		var lost keys.Set
+		for _, giver := range givers {
+			lost = lost.Union(giver.voids(heir.sub))
+		}
+		if len(lost) == 0 {
+			continue
+		}
+		if !heir.sub.WantsRows() { // It takes only changes, and needs only the epoch.
+			lost = nil
+		}
+		if heir.mustClearFirst(lost) {
+			waiting = true
+			continue
+		}
+		// Whoever else has seen the same makes no second rescan.
+		once := context.WithValue(context.WithValue(ctx, revisionKey{}, nil), epochKey{}, heir.sub.Epoch)
+		_, err := c.Change(once, Change{Name: heir.sub.Name, Rescan: lost, newEpoch: true}, count)
+		if now := c.Cached(heir.sub.Name); err == nil || now == nil || now.Epoch != heir.sub.Epoch {
+			changed = true
+			continue
+		}
+		failed = status.Errorf(status.Code(err), "another sink clears keys that subscription %q delivers to the same place, and their rescan failed; it will be tried again: %s",
+			heir.sub.Name, status.Convert(err).Message())
+	}
+	return changed, waiting, failed
+}
+
+// RefillHeirs gives sub's heirs their rescans now.
+func (c *Catalog) RefillHeirs(ctx context.Context, sub *Subscription, count CountShards) error {
+	if sub.place() == "" || !sub.mayBeGiver() {
+		return nil
 	}
 	if err := c.Confirm(ctx); err != nil {
 		return err
 	}
-	for _, heir := range c.All() {
-		lost := voided(heir)
-		if len(lost) == 0 {
-			continue
-		}
-		if _, err := c.Change(ctx, Change{Name: heir.Name, Rescan: lost}, count); err != nil && status.Code(err) != codes.NotFound {
-			return status.Errorf(status.Code(err), "subscription %q now clears keys that %q delivers to the same place, and their rescan failed; repeat this request: %s",
-				sub.Name, heir.Name, status.Convert(err).Message())
+	return c.refillAt(ctx, sub.place(), count)
+}
+
+func (c *Catalog) refillAt(ctx context.Context, own string, count CountShards) error {
+	for { // A rescan raises the heir's epoch, and it may owe a clear itself.
+		changed, _, err := c.refillAmong(ctx, c.sinksByPlace(func(place string) bool { return place == own })[own], count)
+		if !changed || err != nil {
+			return err
 		}
 	}
-	return nil
+}
+
+// tryRefillHeirs holds no sink up, since an heir may have to catch up before it can be given a rescan.
+func (c *Catalog) tryRefillHeirs(ctx context.Context, name string) {
+	if sub := c.Cached(name); sub != nil && sub.place() != "" {
+		_ = c.refillAt(ctx, sub.place(), uncounted) // The upkeep reports what keeps failing.
+	}
+}
+
+func (u *upkeep) refillAllHeirs(ctx context.Context) (failed error) {
+	complete, settled := u.Revision(), true
+	if u.LatestHead() <= u.heirsSettled {
+		return nil
+	}
+	for _, sinks := range u.sinksByPlace(func(string) bool { return true }) {
+		changed, waiting, err := u.refillAmong(ctx, sinks, uncounted)
+		settled, failed = settled && !changed && !waiting, errors.Join(failed, err)
+	}
+	if settled && failed == nil {
+		u.heirsSettled = complete
+	}
+	return failed
 }

@@ -162,8 +162,13 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 
 // Update sets whichever of paused and scanRowsPerSecond are not nil.
 func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRowsPerSecond *uint64) (*Subscription, error) {
+	if paused != nil && !*paused {
+		if err := c.mendBeforeResume(ctx, name); err != nil {
+			return nil, err
+		}
+	}
 	resumed := false
-	sub, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+	sub, err := c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
 		if paused != nil {
 			resumed = head.Paused && !*paused
 			head.Paused = *paused
@@ -171,9 +176,7 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		if scanRowsPerSecond != nil {
 			head.ScanRowsPerSecond = *scanRowsPerSecond
 		}
-		if !proto.Equal(head, sub.head) {
-			noteUpdate(head)
-		}
+		noteUpdate(head) // One that changes nothing must still void those that it has overtaken.
 		return nil
 	})
 	if err == nil && resumed {

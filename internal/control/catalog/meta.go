@@ -19,7 +19,11 @@ func (c *Catalog) claim(ctx context.Context, heard testimonies) (*catalogv1.Test
 		if err != nil {
 			return nil, err
 		}
-		next, err := c.withRestore(ctx, found, heard)
+		relevant, err := c.withoutStrangers(ctx, found, heard)
+		if err != nil {
+			return nil, err
+		}
+		next, err := c.withRestore(ctx, found, relevant)
 		if err != nil {
 			return nil, err
 		}
@@ -27,9 +31,13 @@ func (c *Catalog) claim(ctx context.Context, heard testimonies) (*catalogv1.Test
 			if next.CatalogId, err = c.Now(ctx); err != nil {
 				return nil, err
 			}
-			next.Adopted = found.Meta != nil
+			if next.Adopted = found.Meta != nil; next.Adopted {
+				if err := c.noteEldest(ctx, next); err != nil {
+					return nil, err
+				}
+			}
 		}
-		next.FormatVersion, next.HasPredecessor = formatVersion, next.HasPredecessor || heard.tellOfCatalogBefore(next.CatalogId)
+		next.FormatVersion, next.HasPredecessor = formatVersion, next.HasPredecessor || heard.tellOfCatalogBesides(next.CatalogId)
 		if proto.Equal(next, found.Meta) {
 			return found.Testimony, nil
 		}

@@ -82,12 +82,12 @@ func (in *imported) mend(now uint64) {
 }
 
 // supersedes reports whether the export is of a later state than the catalog has, as after etcd was restored from a backup.
-func (in *imported) supersedes(sub *Subscription, restoredTS uint64) bool {
-	if in.mendsRestore {
-		return sub.Epoch < restoredTS
+func (in *imported) supersedes(sub *Subscription, isUnmended bool) bool {
+	if in.mendsBefore != 0 {
+		return sub.Epoch < in.mendsBefore
 	}
 	epoch := in.head.ExportedEpoch
-	unmended := sub.Lost && sub.Epoch < restoredTS && !in.head.Lost
+	unmended := sub.Lost && isUnmended && !in.head.Lost
 	unseen := sub.head.UnseenAfter < epoch && epoch < sub.head.UnseenBefore
 	updated := in.epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
 	return unmended || unseen || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0

@@ -74,6 +74,9 @@ func (c *Catalog) withRestore(ctx context.Context, found sighting, heard testimo
 	}
 	if restored {
 		c.logger.Warn("etcd was restored from a backup, so every copy gets its rows again")
+		holds := heard.holdsOf(next.CatalogId)
+		slices.Sort(holds)
+		next.HoldsBeforeRestore = slices.Compact(holds)
 		if next.RestoredTs, err = c.holdAllHistory(ctx); err != nil {
 			return nil, err
 		}
@@ -115,42 +118,67 @@ func (c *Catalog) stopIfRestored(ctx context.Context, heard ...*catalogv1.Testim
 	}
 }
 
-// mendRestored gives each subscription from before a restore a new epoch, and its copy its rows again.
+// mendRestored mends each subscription that is from before a restore, or has since gone on in another catalog.
 func (c *Catalog) mendRestored(ctx context.Context) error {
-	restoredTS := c.meta.RestoredTs
-	older := slices.DeleteFunc(c.snapshot(), func(e entry) bool { return e.sub.Epoch >= restoredTS || e.sub.Lost })
-	return forEach(ctx, older, func(ctx context.Context, e entry) error {
-		err := c.importOverItself(ctx, e)
-		if err == nil || status.Code(err) == codes.Unavailable || ctx.Err() != nil {
-			return err
+	elsewhere := c.readServedElsewhere(ctx)
+	return forEach(ctx, c.snapshot(), func(ctx context.Context, e entry) error {
+		if e.sub.Epoch < c.meta.RestoredTs {
+			return c.mendOlder(ctx, e, c.meta.RestoredTs, "etcd was restored from a backup")
 		}
-		// Most often the backup is older than the store's history.
-		reason := "etcd was restored from a backup, and " + status.Convert(err).Message() + "; import a later export, or seek with a snapshot"
-		_, err = c.modify(ctx, e.sub.Name, func(sub *Subscription, head *catalogv1.Head) error {
-			if sub.Epoch < restoredTS {
-				head.Lost, head.Failure = true, reason
-			}
-			return nil
-		})
-		return err
+		return c.mendOvertaken(ctx, e, elsewhere)
 	})
 }
 
-func (c *Catalog) importOverItself(ctx context.Context, e entry) error {
+// mendOlder gives a subscription a new epoch, and its copy its rows again, unless it has had one since ts.
+func (c *Catalog) mendOlder(ctx context.Context, e entry, ts uint64, cause string) error {
+	if e.sub.Lost && (ts == c.meta.RestoredTs || ts <= e.sub.head.OvertakenTs) {
+		return nil
+	}
+	var err error
+	if !e.sub.Lost {
+		if err = c.importOverItself(ctx, e, ts); err == nil || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted || ctx.Err() != nil {
+			return err
+		}
+	}
+	// Most often the backup is older than the store's history.
+	reason := cause + ", and " + status.Convert(err).Message() + "; import a later export, or seek with a snapshot"
+	_, err = c.modify(ctx, e.sub.Name, func(sub *Subscription, head *catalogv1.Head) error {
+		if sub.Epoch >= ts {
+			return nil
+		}
+		if !head.Lost {
+			head.Lost, head.Failure = true, reason
+		}
+		if ts != c.meta.RestoredTs {
+			head.OvertakenTs = ts
+		}
+		return nil
+	})
+	if status.Code(err) == codes.NotFound {
+		return nil
+	}
+	return err
+}
+
+func (c *Catalog) importOverItself(ctx context.Context, e entry, before uint64) error {
 	in, err := parseExported(e.export())
 	if err != nil {
 		return err
 	}
-	in.head.RestoredEpoch, in.mendsRestore = e.sub.epochOr(e.sub.head.RestoredEpoch), true
+	in.head.RestoredEpoch, in.mendsBefore = e.sub.epochOr(e.sub.head.RestoredEpoch), before
 	if present, err := c.findImported(ctx, in); present != nil || in.replaces == nil {
 		return err // Another puller was first, or it has been deleted.
 	}
-	uncounted := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
 	return c.restore(ctx, []*imported{in}, uncounted)
 }
 
-// isUnmended reports whether sub is still as a backup of etcd had it. Nobody knows what it followed, or numbered, after that.
-func (c *Catalog) isUnmended(sub *Subscription) bool { return sub.Epoch < c.meta.RestoredTs }
+// uncounted is for scans that nobody has asked for. They only lack a forecast.
+func uncounted(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
+
+// isUnmended reports whether sub is still as a backup of etcd, or an etcd that was left, had it. Nobody knows what it followed, or numbered, after that.
+func (c *Catalog) isUnmended(sub *Subscription) bool {
+	return sub.Epoch < max(c.meta.RestoredTs, sub.head.OvertakenTs)
+}
 
 // stateEpoch returns when s was last given its keys and parts, as far as an export can be later. An import only passes those on.
 func (s *Subscription) stateEpoch() uint64 {

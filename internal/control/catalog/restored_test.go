@@ -15,7 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// newAgedWorld has an etcd whose log is well ahead of its revision. A real backup keeps its revision, which a copy of the records cannot.
+// newAgedWorld has an etcd whose log is well ahead of its revision.
 func newAgedWorld(t *testing.T) *world {
 	etcd := catalogtest.Etcd(t)
 	for range 200 {
@@ -24,11 +24,17 @@ func newAgedWorld(t *testing.T) *world {
 	return newWorldOn(t, etcd)
 }
 
-// backUpEtcd returns another etcd with the catalog's records, and a Raft log of its own.
+// backUpEtcd returns another etcd with the catalog's records at their revisions, and a Raft log of its own.
 func (w *world) backUpEtcd() *clientv3.Client {
-	etcd := catalogtest.Etcd(w.t)
-	for _, record := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
-		must(etcd.Put(w.ctx, string(record.Key), string(record.Value)))
+	etcd, all := catalogtest.Etcd(w.t), must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix()))
+	for revision := must(etcd.Get(w.ctx, metaKey)).Header.Revision + 1; revision <= all.Header.Revision; revision++ {
+		puts := []clientv3.Op{clientv3.OpPut("/other", "")}
+		for _, record := range all.Kvs {
+			if record.ModRevision == revision {
+				puts = append(puts, clientv3.OpPut(string(record.Key), string(record.Value)))
+			}
+		}
+		must(etcd.Txn(w.ctx).Then(puts...).Commit())
 	}
 	return etcd
 }
@@ -256,5 +262,44 @@ func TestASeekAfterARestoreDoesNotHideALaterExport(t *testing.T) {
 				t.Errorf("it follows %v", sub.Ranges)
 			}
 		})
+	}
+}
+
+func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
+	w := newAgedWorld(t)
+	etcd := w.backUpEtcd()
+	w.consume("first")
+	w.consume("second")
+	w.lead(newUpkeep(w.Catalog), 0) // under a term that the backup does not know
+	w.awaitTestimony()
+	export := must(w.Export(w.ctx))
+	export.Holds, export.CatalogId = nil, 0 // as an earlier release saves it
+	restored := w.openOn(etcd)
+	for i, exported := range export.Subscriptions {
+		request := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: export.ClusterId, Subscriptions: export.Subscriptions[i : i+1]}
+		if i == 0 {
+			request.NextAfter = &exported.Spec.Name
+		}
+		must(restored.Import(w.ctx, request, noCensus))
+		for _, hold := range append(must(w.sight(w.ctx)).Holds, restored.meta.RestoredTs) {
+			if ended := slices.Contains(must(restored.sight(w.ctx)).Holds, hold); ended != (i == 1) {
+				t.Errorf("request %d ends hold %d: %t", i, hold, ended)
+			}
+		}
+	}
+}
+
+func TestARescanAfterARestoreDoesNotHideALaterExport(t *testing.T) {
+	w := newAgedWorld(t)
+	w.consume("orders")
+	etcd := w.backUpEtcd()
+	latest := w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
+	later := must(w.Export(w.ctx))
+	restored := w.openOn(etcd)
+	for range 2 {
+		must(restored.Change(w.ctx, Change{Name: "orders", Rescan: keys.Set{span("a", "b")}}, noCensus))
+	}
+	if sub := must(restored.Import(w.ctx, later, noCensus))[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
+		t.Errorf("it follows %v", sub.Ranges)
 	}
 }

@@ -60,6 +60,7 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.
 func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.SinkIdentity, check func(*Subscription) error) (*Subscription, error) {
+	defer c.tryRefillHeirs(ctx, name)
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place, found.Mark), found)
 		if IsAt(head.SinkIdentity, found.Place, found.Mark) {
@@ -71,6 +72,7 @@ func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.S
 
 // TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
 func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
+	c.tryRefillHeirs(ctx, name)
 	return c.takeOver(ctx, name, part, check)
 }
 

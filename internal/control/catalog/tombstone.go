@@ -36,7 +36,7 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 	tombstone := &catalogv1.Tombstone{
 		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
 		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
-		RestoredTs: c.meta.RestoredTs,
+		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch,
 	}
 	if c.isUnmended(sub) {
 		tombstone.EverFollowed = nil

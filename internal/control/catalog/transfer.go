@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -72,8 +73,8 @@ type imported struct {
 	deleted *catalogv1.Tombstone
 	// replaces is an earlier state of it that the catalog has, or nil.
 	replaces *Subscription
-	// mendsRestore says that it is the catalog's own state, as etcd was restored to it.
-	mendsRestore bool
+	// mendsBefore is set if it is the catalog's own state, which must be replaced while its epoch is before that.
+	mendsBefore uint64
 	// saidCurrent is the operator's word that the export is.
 	saidCurrent bool
 	// result is set once the subscription is known to be in the catalog.
@@ -149,12 +150,17 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	if err != nil {
 		return err
 	}
+	elsewhere := sync.OnceValue(func() served { return c.readServedElsewhere(ctx) })
 	publishing := false
 	defer func() { c.endSharedHold(ctx, hold, publishing) }()
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		if in.replaces == nil {
 			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
 				return err
+			}
+			if last := in.deleted; last.Id != 0 && elsewhere()[copyOf(in.name, in.head)] > max(last.Epoch, last.Id) {
+				last.EverFollowed = nil
+				doubt(last)
 			}
 			if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
 				return err
@@ -213,7 +219,7 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 	case e.sub.ID != in.head.Id:
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
-	case in.supersedes(e.sub, c.meta.RestoredTs):
+	case in.supersedes(e.sub, c.isUnmended(e.sub)):
 		in.replaces, in.deleted = e.sub, c.tombstoneOf(e)
 		return nil, nil
 	}

@@ -33,12 +33,8 @@ type testimonies []*catalogv1.Testimony
 // readTestimonies returns those about this store. A puller must start with a bad disk too, so it does without any that it cannot read.
 func (c *Catalog) readTestimonies(ctx context.Context) (heard testimonies) {
 	for _, witness := range c.witnesses {
-		notes, err := call(ctx, "a witness", witness.Notes)
-		if err != nil {
-			c.logger.Warn("cannot read what was last seen of etcd", "error", err)
-		}
-		for _, note := range notes {
-			if seen := new(catalogv1.Testimony); proto.Unmarshal(note, seen) == nil && seen.Meta.GetClusterId() == c.store.ClusterID() {
+		for _, seen := range c.readNotes(ctx, witness) {
+			if seen.Meta.GetClusterId() == c.store.ClusterID() {
 				heard = append(heard, seen)
 			}
 		}
@@ -46,22 +42,34 @@ func (c *Catalog) readTestimonies(ctx context.Context) (heard testimonies) {
 	return heard
 }
 
+func (c *Catalog) readNotes(ctx context.Context, witness Witness) (all []*catalogv1.Testimony) {
+	notes, err := call(ctx, "a witness", witness.Notes)
+	if err != nil {
+		c.logger.Warn("cannot read what was last seen of etcd", "error", err)
+	}
+	for _, note := range notes {
+		if seen := new(catalogv1.Testimony); proto.Unmarshal(note, seen) == nil {
+			all = append(all, seen)
+		}
+	}
+	return all
+}
+
 // areAheadOf reports whether the catalog was once seen in a later state than it has.
 func (heard testimonies) areAheadOf(present *catalogv1.Testimony) bool {
 	meta := present.Meta
 	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool {
-		if seen.Meta.ImportedFrom == meta.CatalogId && seen.Meta.ImportedTs > meta.RestoredTs {
-			return true // Its subscriptions have gone on elsewhere, under later epochs.
-		}
 		same := seen.Meta.CatalogId == meta.CatalogId || meta.CatalogId == 0 && seen.Meta.Adopted
+		// An operator may have deleted the record of the hold, which the keeper then writes again.
+		later := seen.HeadRevision > present.HeadRevision || seen.HoldRevision > present.HoldRevision && present.HoldRevision != 0
 		// Revisions from either side of a restore cannot be compared.
-		return same && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && seen.HeadRevision > present.HeadRevision)
+		return same && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && later)
 	})
 }
 
-// tellOfCatalogBefore reports whether an older catalog than that one has had subscriptions.
-func (heard testimonies) tellOfCatalogBefore(id uint64) bool {
-	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool { return seen.Meta.CatalogId < id })
+// tellOfCatalogBesides reports whether another catalog than that one has had subscriptions.
+func (heard testimonies) tellOfCatalogBesides(id uint64) bool {
+	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool { return seen.Meta.CatalogId != id })
 }
 
 // lastRefillOf returns when a restore, or an import into some catalog other than own, last sent the rows of a catalog's subscriptions again.
@@ -76,7 +84,7 @@ func (heard testimonies) lastRefillOf(id, own uint64) (ts uint64) {
 	return ts
 }
 
-// noteImport lets the witnesses hear that another catalog's subscriptions now run here.
+// noteImport lets the witnesses hear of the refills that another catalog's subscriptions have begun here.
 func (c *Catalog) noteImport(ctx context.Context, from uint64, restored []*imported) error {
 	if from == 0 || from == c.meta.CatalogId || len(restored) == 0 {
 		return nil
@@ -89,7 +97,6 @@ func (c *Catalog) noteImport(ctx context.Context, from uint64, restored []*impor
 		meta := found.Meta
 		meta.ImportedFrom = from
 		for _, in := range restored {
-			meta.ImportedTs = max(meta.ImportedTs, in.result.Epoch)
 			if in.needsRefill() {
 				meta.RefilledTs = max(meta.RefilledTs, in.result.Epoch)
 			}
@@ -114,6 +121,7 @@ func (heard testimonies) holdsOf(id uint64) (holds []uint64) {
 type sighting struct {
 	*catalogv1.Testimony
 	revision, metaRevision int64
+	heldTS                 uint64
 }
 
 func (c *Catalog) sight(ctx context.Context) (sighting, error) {
@@ -126,7 +134,8 @@ func (c *Catalog) sight(ctx context.Context) (sighting, error) {
 		seen.HeadRevision = kv.ModRevision
 	}
 	for _, kv := range resp.Responses[2].GetResponseRange().Kvs {
-		seen.Holds = termsOf(decodeHold(kv.Value))
+		hold := decodeHold(kv.Value)
+		seen.Holds, seen.HoldRevision, seen.heldTS = termsOf(hold), kv.ModRevision, hold.Ts
 	}
 	for _, kv := range resp.Responses[0].GetResponseRange().Kvs {
 		seen.Meta, err = c.parseMeta(kv.Value)
@@ -143,8 +152,8 @@ func (c *Catalog) keepWitnessing(ctx context.Context) {
 		looked time.Time
 	)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
-		placed, _ := c.placedHold()
-		if c.LatestHead() <= last.HeadRevision && slices.Equal(termsOf(placed), last.Holds) && time.Since(looked) < probeInterval {
+		_, holdRevision := c.placedHold()
+		if c.LatestHead() <= last.HeadRevision && holdRevision <= last.HoldRevision && time.Since(looked) < probeInterval {
 			continue
 		}
 		looked = time.Now()
@@ -165,12 +174,14 @@ func (c *Catalog) testify(ctx context.Context, seen *catalogv1.Testimony, told [
 		return // It has filled no copy.
 	}
 	for i, witness := range c.witnesses {
-		if !proto.Equal(told[i], seen) {
-			bounded, cancel := context.WithTimeout(ctx, callTimeout)
-			if witness.PutNote(bounded, fmt.Sprint(seen.Meta.CatalogId), marshal(seen)) == nil {
-				told[i] = seen
-			}
-			cancel()
+		if !proto.Equal(told[i], seen) && putNote(ctx, witness, fmt.Sprint(seen.Meta.CatalogId), seen) == nil {
+			told[i] = seen
 		}
 	}
+}
+
+func putNote(ctx context.Context, witness Witness, name string, seen *catalogv1.Testimony) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return witness.PutNote(ctx, name, marshal(seen))
 }

@@ -37,11 +37,8 @@ func (w *world) backUpVolume() *clientv3.Client {
 	return backup
 }
 
-// seekOften leaves any copy of the records behind in revisions, as a real backup would be.
-func (w *world) seekOften() (latest *Subscription) {
-	for range 10 {
-		latest = must(w.SeekRolling(w.ctx, w.Cached("orders"), 0, admission.Census{}))
-	}
+func (w *world) seekWitnessed() *Subscription {
+	latest := must(w.SeekRolling(w.ctx, w.Cached("orders"), 0, admission.Census{}))
 	w.awaitTestimony()
 	return latest
 }
@@ -52,6 +49,10 @@ func TestACreateAfterEtcdIsLostClearsTheCopy(t *testing.T) {
 	if w.uncleared("b") == nil {
 		t.Error("a copy that nothing has filled is cleared")
 	}
+	w.settle("orders")
+	check(t, w.Delete(w.ctx, "orders"))
+	w.create("orders", 1, span("a", "z"))
+	check(t, w.uncleared("b"))
 	w.awaitTestimony()
 
 	lost := w.withNewEtcd()
@@ -82,9 +83,26 @@ func TestTheRestoreOfAnEarlierReleasesEtcdIsNoticed(t *testing.T) {
 	if w.meta.RestoredTs != 0 {
 		t.Fatal("the upgrade was taken for a restore")
 	}
-	latest := w.seekOften()
+	latest := w.seekWitnessed()
 	if sub := w.openOn(backup).Cached("orders"); sub.Epoch < latest.Epoch {
 		t.Errorf("the epoch fell from %d to %d", latest.Epoch, sub.Epoch)
+	}
+}
+
+func TestAnotherClusterOfAnEarlierReleaseIsNotTakenForABackup(t *testing.T) {
+	first := newStillWorld(t)
+	second := &world{t: t, ctx: t.Context(), fake: first.fake, Catalog: first.openOn(catalogtest.Etcd(t))}
+	for _, w := range []*world{first, second} {
+		held := w.create("orders", 1, span("a", "z")).StartTS + 1
+		must(w.etcd.Put(w.ctx, holdKey, string(marshal(&catalogv1.Hold{TermTs: held, Ts: held}))))
+		w.editMeta(w.etcd, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
+	}
+	backup := first.backUpEtcd()
+	first.Catalog = first.openOn(first.etcd)
+	catalogtest.Background(t, first.Run)
+	first.seekWitnessed()
+	if second.openOn(second.etcd).meta.RestoredTs != 0 || first.openOn(backup).meta.RestoredTs == 0 {
+		t.Error("the other cluster and the backup are not told apart")
 	}
 }
 
@@ -92,7 +110,7 @@ func TestTheRestoreOfEtcdsVolumeIsNoticedOnce(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
 	backup := w.backUpVolume()
-	latest := w.seekOften()
+	latest := w.seekWitnessed()
 	if w.openOn(w.etcd).meta.RestoredTs != 0 {
 		t.Fatal("a restart was taken for a restore")
 	}
@@ -109,7 +127,7 @@ func TestARunningPullerIsItsOwnWitness(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
 	backup := w.backUpVolume()
-	w.seekOften()
+	w.seekWitnessed()
 	running := w.openOn(w.etcd)
 	running.etcd, running.witnesses = backup, nil
 	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
@@ -141,18 +159,21 @@ func TestAnEtcdThatHasLostTheCatalogIsReported(t *testing.T) {
 	}
 }
 
-func TestAReturnToTheEtcdThatWasLeftCountsAsARestore(t *testing.T) {
-	old := newStillWorld(t)
-	old.create("orders", 1, span("a", "z"))
-	w := old.withNewEtcd()
-	moved := must(w.Import(w.ctx, must(old.Export(old.ctx)), noCensus))[0]
+func TestTheRestoreOfEtcdsVolumeIsNoticedThoughOnlyPositionsWereStoredSince(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	sub, k := w.settle("orders"), newUpkeep(w.Catalog)
+	w.leadInformed(k, 10*time.Second)
+	backup := w.backUpVolume()
 	w.awaitTestimony()
-	back := old.openOn(old.etcd).Cached("orders")
-	if back.Epoch < moved.Epoch {
-		t.Errorf("the epoch fell from %d to %d", moved.Epoch, back.Epoch)
+	if w.openOn(backup).meta.RestoredTs != 0 {
+		t.Fatal("a copy that lacks nothing raises an alarm")
 	}
-	if old.openOn(old.etcd).Cached("orders").Epoch != back.Epoch || w.openOn(w.etcd).meta.RestoredTs != 0 {
-		t.Error("there was a second alarm")
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+	w.leadInformed(k, 10*time.Second)
+	w.awaitTestimony()
+	if w.openOn(w.etcd).meta.RestoredTs != 0 || w.openOn(backup).meta.RestoredTs == 0 {
+		t.Error("a restart and a restore are not told apart")
 	}
 }
 

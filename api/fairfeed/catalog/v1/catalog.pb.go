@@ -37,12 +37,17 @@ type Meta struct {
 	CatalogId uint64 `protobuf:"varint,5,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
 	// Whether an earlier release made the catalog, so that its older backups have no catalog_id.
 	Adopted bool `protobuf:"varint,6,opt,name=adopted,proto3" json:"adopted,omitempty"`
-	// Whether another catalog has served this store before.
+	// Whether another catalog has served this store.
 	HasPredecessor bool `protobuf:"varint,7,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
-	// The other catalog whose export was last imported, when that was, and when such an import last began a refill.
-	ImportedFrom  uint64 `protobuf:"varint,8,opt,name=imported_from,json=importedFrom,proto3" json:"imported_from,omitempty"`
-	ImportedTs    uint64 `protobuf:"varint,9,opt,name=imported_ts,json=importedTs,proto3" json:"imported_ts,omitempty"`
-	RefilledTs    uint64 `protobuf:"varint,10,opt,name=refilled_ts,json=refilledTs,proto3" json:"refilled_ts,omitempty"`
+	// The other catalog whose export was last imported, and when such an import last began a refill.
+	ImportedFrom uint64 `protobuf:"varint,8,opt,name=imported_from,json=importedFrom,proto3" json:"imported_from,omitempty"`
+	RefilledTs   uint64 `protobuf:"varint,10,opt,name=refilled_ts,json=refilledTs,proto3" json:"refilled_ts,omitempty"`
+	// The holds that the catalog was seen to have before its last restore, which the backup may not know.
+	HoldsBeforeRestore []uint64 `protobuf:"varint,11,rep,packed,name=holds_before_restore,json=holdsBeforeRestore,proto3" json:"holds_before_restore,omitempty"`
+	// If it was adopted, the subscription that it had had for longest by then, and since when.
+	EldestName    string `protobuf:"bytes,12,opt,name=eldest_name,json=eldestName,proto3" json:"eldest_name,omitempty"`
+	EldestId      uint64 `protobuf:"varint,13,opt,name=eldest_id,json=eldestId,proto3" json:"eldest_id,omitempty"`
+	EldestSinceTs uint64 `protobuf:"varint,14,opt,name=eldest_since_ts,json=eldestSinceTs,proto3" json:"eldest_since_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,16 +138,37 @@ func (x *Meta) GetImportedFrom() uint64 {
 	return 0
 }
 
-func (x *Meta) GetImportedTs() uint64 {
+func (x *Meta) GetRefilledTs() uint64 {
 	if x != nil {
-		return x.ImportedTs
+		return x.RefilledTs
 	}
 	return 0
 }
 
-func (x *Meta) GetRefilledTs() uint64 {
+func (x *Meta) GetHoldsBeforeRestore() []uint64 {
 	if x != nil {
-		return x.RefilledTs
+		return x.HoldsBeforeRestore
+	}
+	return nil
+}
+
+func (x *Meta) GetEldestName() string {
+	if x != nil {
+		return x.EldestName
+	}
+	return ""
+}
+
+func (x *Meta) GetEldestId() uint64 {
+	if x != nil {
+		return x.EldestId
+	}
+	return 0
+}
+
+func (x *Meta) GetEldestSinceTs() uint64 {
+	if x != nil {
+		return x.EldestSinceTs
 	}
 	return 0
 }
@@ -154,7 +180,11 @@ type Testimony struct {
 	// The revision of etcd at which a subscription was last written.
 	HeadRevision int64 `protobuf:"varint,2,opt,name=head_revision,json=headRevision,proto3" json:"head_revision,omitempty"`
 	// The terms of the cluster's GC hold.
-	Holds         []uint64 `protobuf:"varint,3,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	Holds []uint64 `protobuf:"varint,3,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	// The revision at which the record of that hold was last written. It follows the positions.
+	HoldRevision int64 `protobuf:"varint,4,opt,name=hold_revision,json=holdRevision,proto3" json:"hold_revision,omitempty"`
+	// A testimony has either the fields above or this one.
+	Served        *Served `protobuf:"bytes,5,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +240,82 @@ func (x *Testimony) GetHolds() []uint64 {
 	return nil
 }
 
+func (x *Testimony) GetHoldRevision() int64 {
+	if x != nil {
+		return x.HoldRevision
+	}
+	return 0
+}
+
+func (x *Testimony) GetServed() *Served {
+	if x != nil {
+		return x.Served
+	}
+	return nil
+}
+
+// Some of the copies that a catalog has served.
+type Served struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	CatalogId uint64                 `protobuf:"varint,2,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// By a hash of the subscription's name and place, an epoch that the copy may have been given.
+	Epochs        map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Served) Reset() {
+	*x = Served{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Served) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Served) ProtoMessage() {}
+
+func (x *Served) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Served.ProtoReflect.Descriptor instead.
+func (*Served) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Served) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Served) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
+}
+
+func (x *Served) GetEpochs() map[uint64]uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ScanCap       uint32                 `protobuf:"varint,1,opt,name=scan_cap,json=scanCap,proto3" json:"scan_cap,omitempty"`
@@ -219,7 +325,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +337,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +350,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -302,9 +408,13 @@ type Head struct {
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// The epoch of the export, if import_ts is of any other import.
 	ExportedEpoch uint64 `protobuf:"varint,31,opt,name=exported_epoch,json=exportedEpoch,proto3" json:"exported_epoch,omitempty"`
-	// Set by a seek that follows a restore or an import. An export with an epoch between these still has later keys and parts.
+	// Set by a seek or a rescan that follows a restore or an import. An export with an epoch between these still has later keys and parts.
 	UnseenAfter  uint64 `protobuf:"varint,32,opt,name=unseen_after,json=unseenAfter,proto3" json:"unseen_after,omitempty"`
 	UnseenBefore uint64 `protobuf:"varint,33,opt,name=unseen_before,json=unseenBefore,proto3" json:"unseen_before,omitempty"`
+	// Set if it was found to have gone on in another catalog, under that epoch, and could not be mended.
+	OvertakenTs uint64 `protobuf:"varint,34,opt,name=overtaken_ts,json=overtakenTs,proto3" json:"overtaken_ts,omitempty"`
+	// For a sink that has edits, the last edition that every part had acknowledged when this epoch began.
+	HeardEdition *uint64 `protobuf:"varint,35,opt,name=heard_edition,json=heardEdition,proto3,oneof" json:"heard_edition,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -322,7 +432,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +444,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +457,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Head) GetId() uint64 {
@@ -553,6 +663,20 @@ func (x *Head) GetUnseenBefore() uint64 {
 	return 0
 }
 
+func (x *Head) GetOvertakenTs() uint64 {
+	if x != nil {
+		return x.OvertakenTs
+	}
+	return 0
+}
+
+func (x *Head) GetHeardEdition() uint64 {
+	if x != nil && x.HeardEdition != nil {
+		return *x.HeardEdition
+	}
+	return 0
+}
+
 func (x *Head) GetUpdateUnixMs() int64 {
 	if x != nil {
 		return x.UpdateUnixMs
@@ -616,7 +740,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +752,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +765,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -712,7 +836,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +848,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +861,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -792,7 +916,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +928,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +941,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -902,13 +1026,14 @@ type Tombstone struct {
 	Lost        bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Meta.restored_ts as of the delete.
 	RestoredTs    uint64 `protobuf:"varint,10,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
+	Epoch         uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1045,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1058,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1006,6 +1131,13 @@ func (x *Tombstone) GetRestoredTs() uint64 {
 	return 0
 }
 
+func (x *Tombstone) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // The cluster's GC hold, as the leading puller last placed it.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1026,7 +1158,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1170,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1183,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1106,7 +1238,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1250,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1263,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1151,7 +1283,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1295,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1308,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1205,7 +1337,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1349,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1362,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1258,7 +1390,7 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xe6\x02\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xe3\x03\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1271,20 +1403,34 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aadopted\x18\x06 \x01(\bR\aadopted\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x12#\n" +
 	"\rimported_from\x18\b \x01(\x04R\fimportedFrom\x12\x1f\n" +
-	"\vimported_ts\x18\t \x01(\x04R\n" +
-	"importedTs\x12\x1f\n" +
 	"\vrefilled_ts\x18\n" +
 	" \x01(\x04R\n" +
-	"refilledTsB\f\n" +
+	"refilledTs\x120\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestore\x12\x1f\n" +
+	"\veldest_name\x18\f \x01(\tR\n" +
+	"eldestName\x12\x1b\n" +
+	"\teldest_id\x18\r \x01(\x04R\beldestId\x12&\n" +
+	"\x0feldest_since_ts\x18\x0e \x01(\x04R\reldestSinceTsB\f\n" +
 	"\n" +
-	"_etcd_lead\"u\n" +
+	"_etcd_leadJ\x04\b\t\x10\n" +
+	"\"\xcf\x01\n" +
 	"\tTestimony\x12-\n" +
 	"\x04meta\x18\x01 \x01(\v2\x19.fairfeed.catalog.v1.MetaR\x04meta\x12#\n" +
 	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
-	"\x05holds\x18\x03 \x03(\x04R\x05holds\"%\n" +
-	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd0\n" +
+	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12#\n" +
+	"\rhold_revision\x18\x04 \x01(\x03R\fholdRevision\x123\n" +
+	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\"\xc2\x01\n" +
+	"\x06Served\x12\x1d\n" +
 	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\x02 \x01(\x04R\tcatalogId\x12?\n" +
+	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x1a9\n" +
+	"\vEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
+	"\bSettings\x12\x19\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xaf\v\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1318,7 +1464,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
 	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12!\n" +
 	"\funseen_after\x18  \x01(\x04R\vunseenAfter\x12#\n" +
-	"\runseen_before\x18! \x01(\x04R\funseenBefore\x12$\n" +
+	"\runseen_before\x18! \x01(\x04R\funseenBefore\x12!\n" +
+	"\fovertaken_ts\x18\" \x01(\x04R\vovertakenTs\x12(\n" +
+	"\rheard_edition\x18# \x01(\x04H\x00R\fheardEdition\x88\x01\x01\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
@@ -1330,7 +1478,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"leftTopics\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x0e_heard_edition\"\xb4\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -1368,7 +1517,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xf2\x02\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\x88\x03\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1384,7 +1533,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x04lost\x18\t \x01(\bR\x04lost\x12\x1f\n" +
 	"\vrestored_ts\x18\n" +
 	" \x01(\x04R\n" +
-	"restoredTs\"\xb9\x01\n" +
+	"restoredTs\x12\x14\n" +
+	"\x05epoch\x18\v \x01(\x04R\x05epoch\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -1405,57 +1555,61 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Testimony)(nil),           // 1: fairfeed.catalog.v1.Testimony
-	(*Settings)(nil),            // 2: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                // 3: fairfeed.catalog.v1.Head
-	(*Shape)(nil),               // 4: fairfeed.catalog.v1.Shape
-	(*Census)(nil),              // 5: fairfeed.catalog.v1.Census
-	(*Progress)(nil),            // 6: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),           // 7: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                // 8: fairfeed.catalog.v1.Hold
-	nil,                         // 9: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),     // 10: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 11: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 12: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 13: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 14: fairfeed.v1.SubscriptionSpec
-	(*v1.SinkIdentity)(nil),     // 15: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 16: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 17: fairfeed.v1.SinkReceipts
-	(*v1.KeyRange)(nil),         // 18: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 19: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 20: fairfeed.v1.SinkReceipt
+	(*Served)(nil),              // 2: fairfeed.catalog.v1.Served
+	(*Settings)(nil),            // 3: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                // 4: fairfeed.catalog.v1.Head
+	(*Shape)(nil),               // 5: fairfeed.catalog.v1.Shape
+	(*Census)(nil),              // 6: fairfeed.catalog.v1.Census
+	(*Progress)(nil),            // 7: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),           // 8: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                // 9: fairfeed.catalog.v1.Hold
+	nil,                         // 10: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                         // 11: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),     // 12: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 13: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 14: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 15: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 16: fairfeed.v1.SubscriptionSpec
+	(*v1.SinkIdentity)(nil),     // 17: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 18: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),     // 19: fairfeed.v1.SinkReceipts
+	(*v1.KeyRange)(nil),         // 20: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 21: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 22: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
-	14, // 1: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	9,  // 2: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	15, // 3: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	16, // 4: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	17, // 5: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	15, // 6: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	18, // 7: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 8: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	10, // 9: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	19, // 10: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	18, // 11: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	12, // 12: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	11, // 13: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	13, // 14: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	18, // 15: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	20, // 16: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	18, // 17: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	18, // 18: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	18, // 19: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	18, // 20: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 1: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
+	10, // 2: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	16, // 3: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	11, // 4: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	17, // 5: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	18, // 6: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	19, // 7: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	17, // 8: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	20, // 9: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 10: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	12, // 11: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	21, // 12: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	20, // 13: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	14, // 14: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	13, // 15: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	15, // 16: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	20, // 17: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	22, // 18: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	20, // 19: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	20, // 20: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	20, // 21: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	20, // 22: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -1464,13 +1618,14 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 		return
 	}
 	file_fairfeed_catalog_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func (w *world) bindHere(name string) {
+	must(w.BindSink(w.ctx, name, &fairfeedv1.SinkIdentity{Place: "here"}, func(*Subscription) error { return nil }))
+}
+
+// createAt creates a sink at the place that all such share.
+func (w *world) createAt(name string, followed ...keys.Range) {
+	request := spec(name, 1, followed...)
+	request.Options.Sink, request.SinkPlace = hook, "here"
+	must(w.Create(w.ctx, request, admission.Census{}))
+	w.bindHere(name)
+}
+
+func (w *world) wantInherited(heir, giver, key string) {
+	w.t.Helper()
+	if sub := w.Cached(heir); sub.Epoch < w.Cached(giver).Epoch || !w.OwedAt(sub, 0).Contains(key) {
+		w.t.Errorf("%s has epoch %d against %d, and is owed %v", heir, sub.Epoch, w.Cached(giver).Epoch, w.OwedAt(sub, 0))
+	}
+}
+
+func TestAnHeirIsRefilledWhateverHasRaisedTheGiversEpoch(t *testing.T) {
+	handed := keys.Set{span("m", "n")}
+	for name, raise := range map[string]func(*world){
+		"a create": func(w *world) {
+			check(w.t, w.Delete(w.ctx, "giver"))
+			w.createAt("giver", span("a", "b"))
+		},
+		"a move": func(w *world) {
+			must(w.MoveSink(w.ctx, w.Cached("giver"), hook, true, true, admission.Census{}))
+			w.bindHere("giver")
+		},
+		"a seek, before the sink starts": func(w *world) {
+			must(w.Seek(w.ctx, w.Cached("giver"), 0, false, admission.Census{}))
+			must(w.TakeOverSink(w.ctx, "giver", 0, func(*Subscription) error { return nil }))
+		},
+		"a change that is acknowledged before anybody looks": func(w *world) {
+			w.change(Change{Name: "giver", Add: keys.Set{span("p", "q")}})
+			w.settle("giver")
+			w.leadInformed(newUpkeep(w.Catalog), time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createAt("giver", span("a", "b"), handed[0])
+			w.createAt("heir", span("x", "z"))
+			w.change(Change{Name: "giver", Remove: handed})
+			w.change(Change{Name: "heir", Add: handed})
+			w.settle("heir")
+			raise(w)
+			w.wantInherited("heir", "giver", "m")
+		})
+	}
+}
+
+func TestAnHeirIsRefilledWhenItsPlaceBecomesKnown(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("giver", span("a", "b"), span("m", "n"))
+	w.createSink("heir", fairfeedv1.SubscriptionSpec_ROLLING, span("m", "n"))
+	w.settle("heir")
+	w.change(Change{Name: "giver", Remove: keys.Set{span("m", "n")}})
+	w.bindHere("heir")
+	w.wantInherited("heir", "giver", "m")
+}
+
+func TestTwoSinksThatSwapKeysGetThemWithFewRescans(t *testing.T) {
+	w, one, other := newWorld(t), keys.Set{span("m", "n")}, keys.Set{span("p", "q")}
+	w.createAt("first", span("a", "b"), one[0])
+	w.createAt("second", span("x", "z"), other[0])
+	w.change(Change{Name: "first", Remove: one, Add: other})
+	w.change(Change{Name: "second", Remove: other, Add: one})
+	k := newUpkeep(w.Catalog)
+	for range 10 { // The receiver is down.
+		w.leadInformed(k, time.Second)
+	}
+	if edits := len(w.Cached("first").shape.editions.edits); edits > 2 {
+		t.Errorf("there are %d edits", edits)
+	}
+	w.settle("first")
+	w.settle("second")
+	w.leadInformed(k, time.Second)
+	w.wantInherited("first", "second", "p")
+	epoch := w.settle("second").Epoch
+	if w.leadInformed(k, time.Second); w.Cached("second").Epoch != epoch {
+		t.Error("they go on outbidding one another")
+	}
+}
+
+func TestAnHeirThatTakesOnlyChangesGetsTheEpochAndNoRows(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("giver", span("a", "b"), span("m", "n"))
+	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("m", "n"))
+	w.bindHere("events")
+	giver := w.change(Change{Name: "giver", Remove: keys.Set{span("m", "n")}})
+	check(t, w.RefillHeirs(w.ctx, giver, noCensus))
+	if sub := w.Cached("events"); sub.Epoch < giver.Epoch || sub.WantsRows() || w.Progress(sub).owesRows() {
+		t.Errorf("it is %+v", sub)
+	}
+}

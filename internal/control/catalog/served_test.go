@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// awaitServed waits until the witness has been told of a subscription as it is.
+func (w *world) awaitServed(name string) *Subscription {
+	sub := w.Cached(name)
+	eventually(func() bool {
+		own := served{}
+		w.readServed(w.ctx, w.fake, true, own)
+		return own[copyOf(name, sub.head)] >= sub.servedEpoch()
+	})
+	w.awaitTestimony()
+	return sub
+}
+
+// importOrders imports one of another cluster's subscriptions, from an export such as an earlier release saves.
+func (w *world) importOrders(from *world) {
+	must(w.Import(w.ctx, &fairfeedv1.Export{
+		FormatVersion: exportVersion, ClusterId: w.fake.ID, Subscriptions: []*fairfeedv1.ExportedSubscription{from.entry("orders").export()},
+	}, noCensus))
+}
+
+func TestASubscriptionThatHasGoneOnElsewhereIsMendedOnceAndAlone(t *testing.T) {
+	for kind, create := range map[string]func(*world, string){
+		"consumer": func(w *world, name string) { w.create(name, 1, span("a", "z")) },
+		"sink":     func(w *world, name string) { w.createAt(name, span("a", "z")) },
+	} {
+		for how, move := range map[string]func(w, old *world){
+			"imported": func(w, old *world) { w.importOrders(old) },
+			"exported whole": func(w, old *world) {
+				export := must(old.Export(old.ctx))
+				export.Subscriptions = export.Subscriptions[:1]
+				must(w.Import(w.ctx, export, noCensus))
+			},
+			"created": func(w, _ *world) { create(w, "orders") },
+		} {
+			t.Run(kind+" "+how, func(t *testing.T) {
+				old := newWorld(t)
+				create(old, "orders")
+				create(old, "stays")
+				old.settle("orders")
+				stays, w := old.awaitServed("stays"), old.withNewEtcd()
+				move(w, old)
+				moved := w.awaitServed("orders")
+
+				back := old.openOn(old.etcd)
+				mended := back.Cached("orders")
+				if mended.Epoch < moved.Epoch || !mended.OwesRefill(back.Progress(mended)[0]) {
+					t.Errorf("the epoch was %d, and is %d", moved.Epoch, mended.Epoch)
+				}
+				if back.meta.RestoredTs != 0 || back.Cached("stays").Epoch != stays.Epoch {
+					t.Error("the rest of the cluster was taken for restored")
+				}
+				if old.openOn(old.etcd).Cached("orders").Epoch != mended.Epoch {
+					t.Error("there was a second alarm")
+				}
+			})
+		}
+	}
+}
+
+func TestAResumeMendsASinkThatHasRunElsewhereMeanwhile(t *testing.T) {
+	old := newWorld(t)
+	old.createAt("orders", span("a", "z"))
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	must(old.Update(old.ctx, "orders", new(true), nil))
+	w.awaitServed("orders")
+	old.openOn(old.etcd) // This mends it, but the other cluster goes on.
+	if epoch := w.Cached("orders").Epoch; w.openOn(w.etcd).Cached("orders").Epoch != epoch {
+		t.Error("a sink that is paused has disturbed the other")
+	}
+	w.change(Change{Name: "orders", Remove: keys.Set{span("x", "z")}})
+	latest := w.awaitServed("orders")
+	check(t, w.Delete(w.ctx, "orders"))
+
+	if sub := must(old.Update(old.ctx, "orders", new(false), nil)); sub.Epoch < latest.Epoch || sub.Paused {
+		t.Errorf("the epoch was %d, and it resumes as %+v", latest.Epoch, sub)
+	}
+}
+
+func TestConsumersThatHaveStayedAreNotTakenForThoseElsewhere(t *testing.T) {
+	old := newWorld(t)
+	epoch, w := old.create("orders", 1, span("a", "z")).Epoch, old.withNewEtcd()
+	w.importOrders(old)
+	w.awaitServed("orders")
+	old.settle("orders")
+	if old.openOn(old.etcd).Cached("orders").Epoch != epoch {
+		t.Error("it was mended")
+	}
+}
+
+func TestASubscriptionThatWasLeftForTooLongFailsUntilItIsSought(t *testing.T) {
+	old := newWorld(t)
+	old.consume("orders")
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	w.awaitServed("orders")
+	elsewhere := w.settle("orders")
+	w.fake.Collect(w.fake.Advance(time.Hour))
+
+	back := old.openOn(old.etcd)
+	if !back.Cached("orders").Lost {
+		t.Fatal("it goes on")
+	}
+	if sought := must(back.Seek(w.ctx, back.Cached("orders"), 0, true, admission.Census{})); sought.Parts[0].Session <= elsewhere.Parts[0].Session {
+		t.Errorf("it was %v, and is now %v", reader(elsewhere, 0), reader(sought, 0))
+	}
+}
+
+func TestATombstoneDoesNotVouchForACopyThatWasServedElsewhere(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	old.settle("orders")
+	export, w := must(old.Export(old.ctx)), old.withNewEtcd()
+	check(t, old.Delete(old.ctx, "orders"))
+	must(w.Import(w.ctx, export, noCensus))
+	w.awaitServed("orders")
+	if sub := must(old.Import(old.ctx, export, noCensus))[0]; !sub.OwesRefill(old.Progress(sub)[0]) {
+		t.Error("its rows are not sent again")
+	}
+}
+
+func TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt(t *testing.T) {
+	old := newWorld(t)
+	old.createAt("orders", span("a", "z"))
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	elsewhere := w.awaitServed("orders")
+	check(t, w.Delete(w.ctx, "orders"))
+	old.leadInformed(newUpkeep(old.Catalog), time.Minute)
+	var err error
+	if sub := old.settle("orders"); sub.Epoch < elsewhere.Epoch {
+		err = fmt.Errorf("it delivers under epoch %d, after %d", sub.Epoch, elsewhere.Epoch)
+	}
+	testtool.KnownIssue(t, "two-clusters-serve-one-copy", err)
+}
