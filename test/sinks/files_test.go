@@ -170,7 +170,7 @@ func (b *bucket) fail() func() {
 
 func (b *bucket) read(name string, begin func() func(record)) {
 	dir := b.rig.TempDir()
-	for object := range b.client.ListObjectsIter(b.rig.Context(), bucketName, minio.ListObjectsOptions{Prefix: name + "/part-", Recursive: true}) {
+	for object := range b.client.ListObjectsIter(b.rig.Context(), bucketName, minio.ListObjectsOptions{Prefix: name + "/", Recursive: true}) {
 		check(object.Err)
 		check(b.client.FGetObject(b.rig.Context(), bucketName, object.Key, filepath.Join(dir, object.Key), minio.GetObjectOptions{}))
 	}

@@ -128,6 +128,7 @@ func TestAFileSinkGetsPastATransactionThatOutlastsItsBucketsUptime(t *testing.T)
 	})
 	r.awaitDelivery("spells")
 	r.run("subscription", "pause", "spells")
+	r.awaitStopped("spells")
 	written := 0
 	bucket.read("spells", func() func(record) { return func(record) { written++ } })
 	if written != rows {
