@@ -1,0 +1,41 @@
+package sinks
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+)
+
+func TestPausedSinksSwapKeysAtOneReceiver(t *testing.T) {
+	t.Parallel()
+	r := startQuietRig(t)
+	hook := startReceiver(r, direct)
+	for _, name := range []string{"a", "b"} {
+		r.put(name+"/1", "v")
+		r.create(name, hook.uri("shared", quickFiles), "--prefix", "kept-by-"+name)
+	}
+	r.awaitDelivery("a", "b")
+	for _, name := range []string{"a", "b"} {
+		r.run("subscription", "pause", name)
+		r.awaitStopped(name)
+	}
+	r.run("subscription", "change", "a", "--remove-prefix", "a/", "--force")
+	r.run("subscription", "change", "b", "--remove-prefix", "b/", "--add-prefix", "a/", "--force")
+	r.run("subscription", "change", "a", "--add-prefix", "b/")
+	r.run("subscription", "resume", "a")
+	r.run("subscription", "resume", "b")
+	// Only one can have the later epoch at first. The other's keys come again once both have cleared.
+	awaitCopy := func(want table) {
+		var got []delivery
+		r.await(fmt.Sprint("a copy of ", want), func() bool {
+			r.awaitDelivery("a", "b")
+			got = hook.deliveries("shared")
+			return maps.Equal(follow(got), want)
+		})
+		expectInAnyOrder(t, "the receiver", got, want)
+	}
+	awaitCopy(table{"a/1": "v", "b/1": "v"})
+	r.put("a/1", "later")
+	r.put("b/1", "later")
+	awaitCopy(table{"a/1": "later", "b/1": "later"})
+}
