@@ -112,6 +112,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
+- [One open transaction stopped a busy rolling snapshot of other shards](open-transaction-stops-portions.md)
 - [A rolling snapshot of busy keys hardly moved on a small puller](busy-rolling-snapshot-never-ends.md)
 - [Streams that were closed in mid-flow leaked the budget for sends](closed-streams-leak-send-budget.md)
 - [A data directory that hung stopped every late consumer, and the exit](hung-data-disk-stops-consumers.md)

@@ -31,53 +31,64 @@ func (l *leg) scanRolling(ctx context.Context, o *overlay, unscanned keys.Set) e
 	defer o.end()
 	defer yielding.Wait()
 	defer cancel()
-	// The last of portions is the next.
+	// The last of portions is the next. The keys that were passed over come after them all.
+	var passedOver keys.Set
 	for portions := []keys.Set{unscanned}; ; o.watch(portions[len(portions)-1]) {
-		left, err := l.scanPortion(ctx, o, portions[len(portions)-1])
+		next := len(portions) - 1
+		left, held, err := l.scanPortion(ctx, o, portions[next], keys.NewSet(slices.Concat(portions[:next]...)...).Union(passedOver))
 		if err != nil {
 			return err
 		}
 		first := o.firstHalf(left)
-		portions = append(portions[:len(portions)-1], left.Subtract(first), first)
-		if portions = slices.DeleteFunc(portions, func(p keys.Set) bool { return len(p) == 0 }); len(portions) == 0 {
+		portions, passedOver = append(portions[:next], left.Subtract(first), first), passedOver.Union(held)
+		switch portions = slices.DeleteFunc(portions, func(p keys.Set) bool { return len(p) == 0 }); {
+		case len(portions) > 0:
+		case len(passedOver) > 0:
+			portions, passedOver = []keys.Set{passedOver}, nil
+		default:
 			return l.endScan(ctx, l.pageTS(o)())
 		}
 	}
 }
 
 // scanPortion returns the keys that are left if the overlay overflows, since any page that has been begun is then of no use.
-func (l *leg) scanPortion(ctx context.Context, o *overlay, portion keys.Set) (left keys.Set, _ error) {
+// If other keys await their turn, it passes over those that are held.
+func (l *leg) scanPortion(ctx context.Context, o *overlay, portion, others keys.Set) (left, passedOver keys.Set, _ error) {
 	scanning, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	o.onOverflow(func() { cancel(errTooBusy) })
-	held, ready, err := l.awaitReady(scanning, o, portion)
+	held, ready, err := l.awaitReady(scanning, o, portion, others)
 	if len(ready) > 0 {
 		o.scanning.Store(&ready)
 	}
+	if err == nil && len(others) > 0 {
+		held, passedOver = nil, held
+	}
 	switch {
-	case err != nil:
+	case err != nil || len(passedOver) > 0 && len(ready) == 0:
 	case len(held) > 0:
 		err = l.scanAround(scanning, o, held)
 	default:
 		err = l.scan(scanning, ready, l.pageTS(o))
 	}
 	if err == nil || !errors.Is(context.Cause(scanning), errTooBusy) {
-		return nil, err
+		return nil, passedOver, err
 	}
 	// Any other error that came at that moment comes again.
 	if err := l.awaitPagesSent(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return held.Union(ready.Intersect(l.unsent)), nil
+	return held.Union(ready.Intersect(l.unsent)), passedOver, nil
 }
 
 // awaitReady waits until the changes of portion have come as far as any that the overlay does not know of.
-// A shard that an open transaction keeps from doing so holds up no other. After an error, all are held.
-func (l *leg) awaitReady(ctx context.Context, o *overlay, portion keys.Set) (held, ready keys.Set, _ error) {
+// A shard that an open transaction keeps from doing so holds up no other, of portion or of others. After an error, all are held.
+func (l *leg) awaitReady(ctx context.Context, o *overlay, portion, others keys.Set) (held, ready keys.Set, _ error) {
 	for began := time.Now(); ; {
-		held = l.progress().Behind(portion, o.minPageTS.Load())
+		progress, wantedTS := l.progress(), o.minPageTS.Load()
+		held = progress.Behind(portion, wantedTS)
 		ready = portion.Subtract(held)
-		if len(held) == 0 || len(ready) > 0 && time.Since(began) > maxStride {
+		if len(held) == 0 || time.Since(began) > maxStride && len(ready)+len(others.Subtract(progress.Behind(others, wantedTS))) > 0 {
 			return held, ready, nil
 		}
 		if _, _, err := await(ctx, l, time.After(resolvePoll)); err != nil {

@@ -115,6 +115,24 @@ func TestARollingSnapshotGoesOnBesideAnOpenTransaction(t *testing.T) {
 	})
 }
 
+func TestARollingSnapshotInPortionsGoesOnBesideAnOpenTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		service.config.Backfill.Gate = headroom.NewGate(1e15, overlayParts*bytesPerKey*4)
+		r := &reader{model: m, service: service, rolling: true, ts: now(), unscanned: subscribed}
+		defer m.log.Pin(0).Close()
+		m.hold(shard('b'))
+		time.Sleep(time.Second)
+		r.highTS = now()
+		r.readDuring(t, func() { time.Sleep(3 * time.Minute) })
+		if !slices.Equal(r.unscanned, keys.Set{shard('b')}) {
+			t.Errorf("after three minutes it owes %v", r.unscanned)
+		}
+		time.AfterFunc(time.Minute, func() { m.hold(keys.Range{}) })
+		r.readUntil(t, now())
+	})
+}
+
 // mergedStore has merged all the shards, whose keys may still have come to different timestamps.
 type mergedStore struct{ storeOf }
 
