@@ -5,7 +5,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Following the store
 
 - Idle shards hibernate, and fairfeed never asks a follower. A node whose loss its peers do not notice could leave them leaderless for 10 to 15 minutes.
-- A peer that is removed and added again has a new id. A shard that is registered from the stale route may never have its dead locks cleared.
 - In a pessimistic transaction, the live previous value of a key that was never locked can be older than a catch-up's.
 - PD 8.5 refuses a hold below the lowest of all holds, so a create, seek or import may be refused although its history exists.
 - Cancelling a shard's first catch-up ends TiKV's other registrations of it, other clients' too.

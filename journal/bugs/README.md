@@ -94,6 +94,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With TLS, one failed call ended the clearing of locks for good](tls-locks-never-cleared.md)
 - [A snapshot could fail for a row that was not too large](too-large-names-innocent-key.md)
 - [An unsafe recovery went unnoticed if no puller was following its shards](unsafe-recovery-unnoticed.md)
+- [Dead locks were never cleared in a shard whose peer had left its node and returned](returned-peer-keeps-dead-locks.md)
 
 ### Lag and the scan cap
 

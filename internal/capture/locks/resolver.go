@@ -4,6 +4,7 @@ package locks
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -31,6 +32,7 @@ var Timeout = wait.Backoff{First: 250 * time.Millisecond, Max: 30 * time.Second}
 
 // Store is the part of tikv.Store that a Resolver uses.
 type Store interface {
+	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error)
 	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
 	ClearLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (alive time.Duration, _ error)
 }
@@ -44,7 +46,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Resolver does not retry: a shard that is still blocked is reported again, with a fresh route. It is safe for concurrent use.
+// Resolver does not retry: a shard that is still blocked is reported again, with the feed's latest route. It is safe for concurrent use.
 type Resolver struct {
 	config Config
 	wake   wait.Signal
@@ -150,13 +152,32 @@ func (r *Resolver) clearShard(ctx context.Context, route tikv.Route, startTS uin
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for err == nil && alive == 0 && !route.Range.Empty() {
-		var locks []*tikv.Lock
-		locks, route.Range, err = r.scan(ctx, route, startTS)
-		if len(locks) > 0 {
+		var (
+			locks []*tikv.Lock
+			rest  keys.Range
+		)
+		if locks, rest, err = r.scan(ctx, route, startTS); r.renewPeer(ctx, &route, err) {
+			locks, rest, err = r.scan(ctx, route, startTS)
+		}
+		if route.Range = rest; len(locks) > 0 {
 			alive, err = r.config.Store.ClearLocks(ctx, locks, startTS)
 		}
 	}
 	return alive, err
+}
+
+// renewPeer reports whether err came of a peer that has left its node and returned under another id, and mends route if so.
+// A registration names no peer, so the feed never learns of that.
+func (r *Resolver) renewPeer(ctx context.Context, route *tikv.Route, err error) bool {
+	if refusal, ok := errors.AsType[*tikv.ShardError](err); !ok || refusal.Reason != tikv.ShardNotFound {
+		return false
+	}
+	routes, _, err := r.config.Store.Lookup(ctx, keys.Set{route.Range}, 1)
+	if err != nil || len(routes) == 0 || routes[0].Shard != route.Shard || routes[0].Node != route.Node || routes[0].Peer == route.Peer {
+		return false
+	}
+	route.Peer = routes[0].Peer
+	return true
 }
 
 // scan waits for a slot, like every read of a shard.

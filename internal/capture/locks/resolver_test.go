@@ -20,6 +20,8 @@ type lockedStore struct {
 	alive, scanTakes time.Duration
 	// refusals is how many scans fail before any succeeds.
 	refusals int
+	// peer is the id that every shard's peer has by now. The feed knows it as 0.
+	peer uint64
 
 	mu                    sync.Mutex
 	scans, scanning, peak int
@@ -43,7 +45,20 @@ func (s *lockedStore) ScanLocks(ctx context.Context, route tikv.Route, _ uint64)
 	if s.scans <= s.refusals {
 		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.NotLeader}
 	}
+	if route.Peer != s.peer {
+		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.ShardNotFound}
+	}
 	return []*tikv.Lock{{TxnSize: route.Shard}}, keys.Range{}, nil
+}
+
+func (s *lockedStore) Lookup(_ context.Context, set keys.Set, _ int) ([]tikv.Route, keys.Set, error) {
+	route := routeOf(uint64(set[0].Start[0]))
+	route.Peer = s.peer
+	return []tikv.Route{route}, nil, nil
+}
+
+func routeOf(shard uint64) tikv.Route {
+	return tikv.Route{Range: keys.Range{Start: string(rune(shard)), End: string(rune(shard + 1))}, Shard: shard, Node: 1}
 }
 
 func (s *lockedStore) ClearLocks(_ context.Context, locks []*tikv.Lock, _ uint64) (time.Duration, error) {
@@ -69,7 +84,7 @@ func (s *lockedStore) report(t *testing.T) {
 			s.mu.Lock()
 			for shard := range uint64(shards) {
 				if !s.cleared[shard] {
-					resolver.Report(tikv.Route{Range: keys.Everything, Shard: shard, Node: 1}, 100)
+					resolver.Report(routeOf(shard), 100)
 				}
 			}
 			s.mu.Unlock()
@@ -100,6 +115,14 @@ func TestRefusedScanIsTriedAgain(t *testing.T) {
 	store := &lockedStore{scanTakes: time.Millisecond, refusals: 5}
 	store.report(t)
 	if len(store.cleared) != shards || store.scans > 2*shards {
+		t.Errorf("%d shards were cleared in %d scans", len(store.cleared), store.scans)
+	}
+}
+
+func TestLocksAreClearedThoughTheFeedsRouteNamesAFormerPeer(t *testing.T) {
+	store := &lockedStore{scanTakes: time.Millisecond, peer: 7}
+	store.report(t)
+	if len(store.cleared) != shards {
 		t.Errorf("%d shards were cleared in %d scans", len(store.cleared), store.scans)
 	}
 }
