@@ -2,9 +2,10 @@ package client
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -52,7 +53,8 @@ type acker struct {
 
 	latest, durable atomic.Pointer[[]byte]
 	scheduled       atomic.Bool
-	sending         sync.Mutex
+	// sending is full during a call, so that an older position cannot follow a newer.
+	sending chan struct{}
 }
 
 func (a *acker) set(position []byte) {
@@ -92,8 +94,15 @@ func (a *acker) flush(ctx context.Context) error {
 }
 
 func (a *acker) send(ctx context.Context) error {
-	a.sending.Lock()
-	defer a.sending.Unlock()
+	if a.latest.Load() == a.durable.Load() { // even if ctx has ended
+		return nil
+	}
+	select {
+	case a.sending <- struct{}{}:
+		defer func() { <-a.sending }()
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
 	position := a.latest.Load()
 	if position == a.durable.Load() {
 		return nil

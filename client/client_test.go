@@ -205,6 +205,31 @@ func TestStreamsThatWaitForATurnAcknowledgeTheirLatestPosition(t *testing.T) {
 	})
 }
 
+func TestFlushEndsWithItsContextBehindAnAckThatIsStuck(t *testing.T) {
+	f := newFixture(t, 1)
+	f.stored = make(chan struct{})
+	stream := f.subscribe(client.Options{})
+	f.client.WaitLongForAcks()
+	stream.Ack([]byte("position"))
+	f.eventually(func() bool { return f.ackCalls > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	flushed := make(chan error, 1)
+	go func() { flushed <- stream.Flush(ctx) }()
+	select {
+	case err := <-flushed:
+		if status.Code(err) != codes.DeadlineExceeded {
+			t.Errorf("Flush returned %v", err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("Flush has outlasted its context")
+	}
+	close(f.stored)
+	if err := stream.Flush(t.Context()); err != nil || !slices.Equal(f.acks(), []string{"position"}) {
+		t.Errorf("once the cluster answered, Flush returned %v, with %q acknowledged", err, f.acks())
+	}
+}
+
 func TestRefusedAckEndsTheStream(t *testing.T) {
 	f := newFixture(t, 1)
 	fenced := status.Error(codes.Aborted, "another consumer has taken over")

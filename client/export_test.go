@@ -1,3 +1,6 @@
 package client
 
 const AcksAtOnce = acksAtOnce
+
+// WaitLongForAcks gives c the patience that a long outage would.
+func (c *Client) WaitLongForAcks() { c.acks.patience.Took(maxPatience) }

@@ -137,7 +137,7 @@ func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeReq
 	merge.ResumeAtStart(request, plan)
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	s := &Stream{events: make(chan Event, bufferedEvents), request: request, life: life, cancel: cancel}
-	s.acks = &acker{queue: c.acks, name: request.Name, life: life, refuse: cancel}
+	s.acks = &acker{queue: c.acks, name: request.Name, life: life, refuse: cancel, sending: make(chan struct{}, 1)}
 	if !request.Peek {
 		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, plan.TurnWaitMs > 0, cancel), make(chan struct{})
 		s.workers.Go(func() {

@@ -42,18 +42,15 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Consumers and gateways
 
 - Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
-- `Flush` may ignore its context behind an `Ack` that is stuck.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - `Options.Gateway` gives no heartbeats while no puller answers.
-- The consumer in [http.md](../docs/http.md) does not handle `reassigned`. The text says to.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
 - `errDiskFull` blames `--disk-limit` also when the disk itself has failed.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
-- Unrelated replies on a connection keep the watchdog of `Open` from firing.
 - Reconnecting with only a session writes to etcd, which may be full.
 
 ## Exports and imports

@@ -221,6 +221,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A gateway kept asking a frozen puller](gateway-sticks-to-frozen-puller.md)
 - [A late `Ack` landed after a reconnection with no position, and rows were lost](late-ack-after-reconnect-with-session.md)
 - [A peek that named a session got positions that could be acknowledged](peek-with-session-acknowledges.md)
+- [`Flush` outlasted its context behind an acknowledgement that was stuck](flush-outlasts-its-context.md)
 - [After many keys were added, checkpoints outgrew a plain consumer's message limit](position-outgrows-grpc-limit.md)
 - [The Python example exited when etcd was nearly full](python-example-dies-when-etcd-is-full.md)
 - [Changes came again, out of order, with no `Rewind`](replay-without-rewind.md)

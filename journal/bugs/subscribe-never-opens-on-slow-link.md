@@ -8,4 +8,6 @@
 
 **Fix.** A try lasts for as long as its answer is arriving; see [the same for legs](slow-link-stops-stream-for-good.md). `consume` says after 5 s that it is waiting.
 
+Replies to other calls on the connection prolong a try too. That makes no hang: a puller that gives them is running, and bounds each of its own waits in `Open`.
+
 **Test.** `client.TestAPlanThatIsSlowToCrossTheLinkArrives`.
