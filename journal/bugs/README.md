@@ -340,6 +340,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A status that overlapped a change gave the start as the position](describe-during-change.md)
 - [While etcd was down, every status blamed the consumer](etcd-outage-blames-consumer.md)
 - [An outage of etcd stopped every stream, and no critical alert fired](etcd-outage-pages-nobody.md)
+- [A snapshot that a seek had passed was not announced as queued](seek-passes-snapshots-unannounced.md)
 - [A healthy sink with a long flush interval paged as stalled](healthy-sink-pages-as-stalled.md)
 
 ### Security

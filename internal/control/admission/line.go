@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
@@ -11,21 +10,17 @@ import (
 // Ticket is a snapshot's place in the Line.
 type Ticket struct {
 	Name string
-	// Accepted is zero for a snapshot that has yet to join, and so is the youngest.
-	Accepted time.Time
-	// ID orders those accepted at once.
-	ID uint64
+	// Rank orders a lane, lowest first. It is 0 for a snapshot that has yet to join, which counts as the last.
+	Rank uint64
 	// Shards is its size at acceptance, Left how many it has to go, and Nodes how many hold them.
 	Shards, Left uint64
 	Nodes        int
 }
 
-// lane is the scheduler's: snapshots within a factor of about eight in size go oldest first, and lanes take turns.
-func (t Ticket) lane() queue.Lane { return queue.BySize(queue.Page, t.Shards) }
+// Lane is the scheduler's: snapshots within a factor of about eight in size share one, and lanes take turns.
+func (t Ticket) Lane() queue.Lane { return queue.BySize(queue.Page, t.Shards) }
 
-func compareAge(a, b Ticket) int {
-	return cmp.Or(a.Accepted.Compare(b.Accepted), cmp.Compare(a.ID, b.ID))
-}
+func compareRanks(a, b Ticket) int { return cmp.Compare(a.Rank, b.Rank) }
 
 // Line is the unfinished snapshots, in the order that the scheduler serves them. The zero value is empty.
 type Line struct {
@@ -42,10 +37,10 @@ type place struct {
 
 // NewLine sorts tickets in place.
 func NewLine(tickets []Ticket) Line {
-	slices.SortFunc(tickets, compareAge)
+	slices.SortFunc(tickets, compareRanks)
 	line, left := Line{lanes: map[queue.Lane][]place{}}, map[queue.Lane]uint64{}
 	for _, ticket := range tickets {
-		lane := ticket.lane()
+		lane := ticket.Lane()
 		left[lane] += ticket.Left
 		line.lanes[lane], line.nodes = append(line.lanes[lane], place{ticket, left[lane]}), max(line.nodes, ticket.Nodes)
 	}
@@ -66,12 +61,12 @@ func (l Line) Rivals(ticket Ticket) Rivals {
 	var rivals Rivals
 	nodes := float64(max(l.nodes, ticket.Nodes, 1))
 	for lane, places := range l.lanes {
-		if lane != ticket.lane() {
+		if lane != ticket.Lane() {
 			rivals.Beside = append(rivals.Beside, float64(places[len(places)-1].through)/nodes)
 			continue
 		}
-		older, _ := slices.BinarySearchFunc(places, ticket, func(p place, t Ticket) int { return compareAge(p.Ticket, t) })
-		if ticket.Accepted.IsZero() {
+		older, _ := slices.BinarySearchFunc(places, ticket, func(p place, t Ticket) int { return compareRanks(p.Ticket, t) })
+		if ticket.Rank == 0 {
 			older = len(places)
 		}
 		if older > 0 {

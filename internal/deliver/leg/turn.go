@@ -22,9 +22,9 @@ func (t turn) request(due time.Time, bytes int) headroom.Request {
 }
 
 // snapshotTurn is the same for all of a newcomer's legs and on every puller, so that they agree on who goes first.
-// The rank is the subscription's id, which is its time of creation, so the oldest does.
 func snapshotTurn(sub *catalog.Subscription) turn {
-	return turn{queue.BySize(queue.Page, sub.Census.Shards), sub.ID}
+	ticket := sub.Ticket()
+	return turn{ticket.Lane(), ticket.Rank}
 }
 
 // changesTurn is for the changes that the leg owes in ranges. Repairs of about one size go one

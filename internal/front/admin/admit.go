@@ -38,6 +38,7 @@ func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission
 	if request.rolling {
 		return census, nil
 	}
+	// A seek counts as the last too: what it passes must still end within the hold.
 	last := admission.Ticket{Shards: census.Shards, Nodes: len(census.ByNode)}
 	holdTTL := s.cfg.Catalog.LongestHold()
 	err = cmp.Or(s.scanPlan(last, census, float64(census.Shards), 0).Forecast().Admit(holdTTL),

@@ -127,6 +127,20 @@ func TestOtherSnapshotsCountUntilPausedOrDeleted(t *testing.T) {
 	}
 }
 
+// The scheduler goes by the subscription's age, so a seek passes snapshots that were accepted before it.
+func TestASnapshotThatASeekPassesIsToldSo(t *testing.T) {
+	w := newWorld(t)
+	w.measure(40)
+	must(w.create(snapshotOf("old", 3600)))
+	must(w.create(snapshotOf("young", 3600)))
+	if pacing := must(w.SeekSubscription(w.ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "old", Snapshot: true})).Scan.Pacing; pacing != nil {
+		t.Errorf("the one that is served first is %s", pacing.Reason)
+	}
+	if pacing := w.show("young").Scan.Pacing; !strings.Contains(pacing.GetReason(), "queued behind the snapshot of old") {
+		t.Errorf("the pacing of the one that waits is %v", pacing)
+	}
+}
+
 func TestALongScanIsAdvisedToRollAndIsThenNeverRefused(t *testing.T) {
 	w := newWorld(t)
 	w.measure(40)
