@@ -125,7 +125,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 				b.err = errShed
 				break
 			}
-			b.split.end = nil
+			b.split.short = nil
 		}
 		switch event.Kind {
 		case Opened:
@@ -164,8 +164,8 @@ func (b *Batches) end(ctx context.Context, checkpoint Event) (batch *Batch, err 
 		return b.hand(ctx, checkpoint)
 	}
 	err = errShed
-	if lowered, ok := b.split.lower(checkpoint); ok {
-		batch, err = b.hand(ctx, lowered)
+	if end, ok := b.split.atEnd(checkpoint); ok {
+		batch, err = b.hand(ctx, end)
 	}
 	b.err = cmp.Or(err, errShed)
 	return batch, err

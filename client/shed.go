@@ -1,8 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"errors"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -16,14 +17,14 @@ var errShed = errors.New("changes that were far ahead of their watermark were dr
 type split struct {
 	// endTS is the newest change that was handed over, and firstEndTS what that was at first. Both are 0 between splits.
 	endTS, firstEndTS uint64
-	// end is the position at endTS, once that stays.
-	end  []byte
-	shed bool
+	// short is the last checkpoint below endTS, once that stays.
+	short *Event
+	shed  bool
 }
 
 // overflow is told the newest change of a full disk.
 func (s *split) overflow(newest uint64) {
-	if s.shed = s.end != nil; s.shed {
+	if s.shed = s.short != nil; s.shed {
 		return
 	}
 	if s.endTS = max(s.endTS, newest); s.firstEndTS == 0 {
@@ -31,17 +32,27 @@ func (s *split) overflow(newest uint64) {
 	}
 }
 
-// fallShort takes a checkpoint below the end. Only one with a watermark shows that no snapshot is under way.
+// fallShort takes a checkpoint below the end. Those of an exact snapshot stand still, and so never pass the first end.
 func (s *split) fallShort(checkpoint Event) {
-	if s.end == nil && checkpoint.TS >= s.firstEndTS && checkpoint.Watermark != 0 {
-		s.end, _ = position.WithTS(checkpoint.Position, s.endTS)
+	if checkpoint.TS > s.firstEndTS && (s.short == nil || haveOneReader(s.short.Position, checkpoint.Position)) {
+		s.short = &checkpoint
 	}
 }
 
-// lower returns the checkpoint at the end, given one at or above it. That is sound only if nothing but time has passed since the end was fixed.
-func (s *split) lower(checkpoint Event) (_ Event, ok bool) {
-	lowered, err := position.WithTS(checkpoint.Position, s.endTS)
-	ok = err == nil && checkpoint.Watermark != 0 && bytes.Equal(lowered, s.end)
-	checkpoint.Position, checkpoint.TS, checkpoint.Watermark = lowered, s.endTS, s.endTS
-	return checkpoint, ok
+// atEnd returns the checkpoint at the end, given one at or above it, which shows that every change up to there has come.
+// That one may count snapshot rows that were shed, or whose stand-ins were. So the result counts those of the last below the end.
+func (s *split) atEnd(passed Event) (_ Event, ok bool) {
+	end := *s.short
+	token, err := position.WithTS(end.Position, s.endTS)
+	if end.Position, end.TS = token, s.endTS; end.Watermark != 0 {
+		end.Watermark = s.endTS
+	}
+	return end, err == nil && haveOneReader(token, passed.Position)
+}
+
+// haveOneReader reports whether two positions are of one state of the subscription.
+func haveOneReader(a, b []byte) bool {
+	first, _, err := position.Decode(a)
+	second, _, _ := position.Decode(b)
+	return err == nil && proto.Equal(first, second)
 }

@@ -3,10 +3,11 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -57,15 +58,59 @@ func TestNoPositionIsLoweredAcrossAChangeOfTheSubscription(t *testing.T) {
 	}
 }
 
-func TestBatchesEndUnderASteadyLagDuringASnapshot(t *testing.T) {
-	events := laggingEvents(0, func(uint64) uint64 { return 1 })
-	for i := range events {
-		events[i].Watermark = 0
-	}
+// storeUntilAPosition returns the first batch that has one, and all that was handed over with it.
+func storeUntilAPosition(t *testing.T, events []Event) (batch *Batch, stored []string) {
 	batches := newBatches(playEvents(events...), BatchOptions{MemoryBytes: 1, Disk: NewDisk(t.TempDir(), 0), Split: true})
-	batch, err := batches.Next(t.Context())
-	for err == nil && batch.Position == nil {
-		batch, err = batches.Next(t.Context())
+	for batch == nil || batch.Position == nil {
+		var changes []string
+		batch, changes = nextBatch(t, batches)
+		stored = append(stored, changes...)
 	}
-	testtool.KnownIssue(t, "steady-lag-never-commits", err)
+	return batch, stored
+}
+
+func rowKey(number uint64) string { return fmt.Sprintf("row%03d", number) }
+
+// rowAndCheckpoint returns a snapshot's row as of ts, and the checkpoint that counts it and those of lower numbers.
+func rowAndCheckpoint(number, ts uint64) []Event {
+	token, _ := position.Encode(&pullerv1.Reader{}, position.Position{TS: ts, Unscanned: keys.Set{{Start: rowKey(number + 1), End: "s"}}})
+	return []Event{rowsEvent(Change{Key: []byte(rowKey(number)), CommitTS: ts, Op: Snapshot}), {Kind: Checkpoint, TS: ts, Position: token}}
+}
+
+// The checkpoints are 2 apart, so that some pass the end, and count a row that lies above it.
+func TestBatchesEndUnderASteadyLagDuringASnapshot(t *testing.T) {
+	for lag := uint64(5); lag <= 6; lag++ {
+		var events []Event
+		for ts := uint64(1); ts < 100; ts++ {
+			if events = append(events, rowsEvent(putAt("k", ts))); ts > lag && (ts-lag)%2 == 0 {
+				events = append(events, rowAndCheckpoint((ts-lag)/2, ts-lag)...)
+			}
+		}
+		batch, stored := storeUntilAPosition(t, events)
+		_, at, err := position.Decode(batch.Position)
+		if err != nil || at.TS != batch.TS || batch.Watermark != 0 || at.Unscanned.Contains(rowKey(1)) {
+			t.Fatalf("the batch up to %d has the position %+v and the watermark %d: %v", batch.TS, at, batch.Watermark, err)
+		}
+		for ts := uint64(1); ts < 100; ts++ {
+			if has := slices.Contains(stored, fmt.Sprintf("k@%03d", ts)); has != (ts <= at.TS) {
+				t.Errorf("%v are stored with a position at %d", stored, at.TS)
+			}
+			if !at.Unscanned.Contains(rowKey(ts)) && !slices.Contains(stored, fmt.Sprintf("%s@%03d", rowKey(ts), 2*ts)) {
+				t.Errorf("the position counts %s, which is not among %v", rowKey(ts), stored)
+			}
+		}
+	}
+}
+
+// A later position that still owed rows would turn the snapshot into a rolling one, and repeat some.
+func TestAnExactSnapshotThatFillsTheDiskEndsWhole(t *testing.T) {
+	events := rowAndCheckpoint(1, 1)[:1]
+	for number := uint64(2); number < 5; number++ {
+		events = append(append(events, rowsEvent(putAt("k", number))), rowAndCheckpoint(number, 1)...)
+	}
+	whole, _ := position.Encode(&pullerv1.Reader{}, position.Position{TS: 9})
+	batch, stored := storeUntilAPosition(t, append(events, Event{Kind: Checkpoint, TS: 9, Watermark: 9, Position: whole}))
+	if batch.Watermark != 9 || len(stored) != 7 {
+		t.Errorf("%v are stored with the watermark %d", stored, batch.Watermark)
+	}
 }
