@@ -7,6 +7,11 @@
 **Cause.** A marker with no intent had to have its predecessor.
 
 **Fix.** Its own files are as good, if no older marker is left. They were written after the predecessor, so a backup that has them can lack that only by a reader's doing.
-A marker that has no files, or has lost them to the reader too, cannot be told from a late one. The sink then still stops, and asks for a snapshot.
 
-**Test.** `files.TestAMarkerStaysThoughALiveBackupHasNeitherItsIntentNorItsPredecessor`.
+**Second fix.** That left a marker which has no files, or has lost them to the reader too, as a model's reading of the first fix showed. The evidence lay in another folder than the marker, and a live backup reads the two at different times.
+Each intent now has a twin in its marker's folder, so one listing shows both. The intents at the top stay: only their age shows a restore, and a reader that follows `9d9df55`'s manual may delete the twins.
+It costs one more write and delete for each marker, and no round trip. A restore can leave up to 32 empty twins that nobody removes.
+
+Trusting any marker that the part has acknowledged, or passed, was rejected: a former owner's late marker lies below its successor's acknowledgements too.
+
+**Test.** `files.TestAMarkerStaysThoughALiveBackupHasNeitherItsIntentNorItsPredecessor`, `TestAMarkerStaysThoughALiveBackupLacksItsFilesToo` and `TestOldIntentsGoWithTheirTwins`.

@@ -45,7 +45,7 @@ func (f fixture) open(session uint64) *writer {
 
 func (f fixture) expectFiles(want ...string) {
 	f.Helper()
-	paths, _ := filepath.Glob(filepath.Join(f.env.FileDir, "orders/part-0/*/*"))
+	paths, _ := filepath.Glob(filepath.Join(f.env.FileDir, "orders/part-0/*/[^_]*"))
 	var got []string
 	for _, path := range paths {
 		got = append(got, strings.TrimLeft(filepath.Base(path), "0"))

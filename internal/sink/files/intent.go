@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 // A marker that lands after a restore lacks its files or its predecessor. So does one that a reader has dealt with.
 // To tell them apart, a writer leaves an empty file, its intent, when all that a marker needs is stored.
 // A backup that lacks any of that has only older intents, which no reader could bring about.
+// A backup of a live place copies its folders at different times, so the intent has a twin beside the marker.
 
 // firstIntent is as old as the place's name, and stands for the intent of each part that has had none. Intents' names begin with it.
 const firstIntent = "_fairfeed-intent"
@@ -32,6 +34,18 @@ func (c chain) intentName(m marker) string {
 	return fmt.Sprintf("%s-%d", c.intentStem(m.Sequence), m.Session)
 }
 
+// readIntent undoes intentName.
+func (c chain) readIntent(intent string) (sequence, session uint64, err error) {
+	_, err = fmt.Sscanf(strings.TrimPrefix(intent, c.intentPrefix()), "%d-%d", &sequence, &session)
+	return sequence, session, err
+}
+
+// withTwin returns the paths of an intent and of its twin.
+func (c chain) withTwin(intent string) []string {
+	sequence, _, _ := c.readIntent(intent)
+	return []string{intent, path.Join(path.Dir(c.stem(sequence)), intent)}
+}
+
 func createEmpty(ctx context.Context, p place, name string) error {
 	if err := p.Create(ctx, name, nil); !errors.Is(err, fs.ErrExist) {
 		return err
@@ -46,13 +60,23 @@ func exists(ctx context.Context, p place, name string) (bool, error) {
 
 // intend leaves m's intent, and returns those that are due to be removed. A rival's for the same number stays, since it may yet win.
 func (c chain) intend(ctx context.Context, m marker) (older []string, _ error) {
-	err := together(func() error { return createEmpty(ctx, c.place, c.intentName(m)) }, func() (err error) {
+	var intents []string
+	requests := []func() error{func() (err error) {
 		if m.Sequence%intentsPerRemoval == 0 {
-			older, err = c.place.List(ctx, "", c.intentPrefix())
+			intents, err = c.place.List(ctx, "", c.intentPrefix())
 		}
 		return err
-	})
-	return slices.DeleteFunc(older, func(name string) bool { return name > c.intentStem(m.Sequence) }), err
+	}}
+	for _, name := range c.withTwin(c.intentName(m)) {
+		requests = append(requests, func() error { return createEmpty(ctx, c.place, name) })
+	}
+	err := together(requests...)
+	for _, intent := range intents {
+		if intent < c.intentStem(m.Sequence) {
+			older = append(older, c.withTwin(intent)...)
+		}
+	}
+	return older, err
 }
 
 func (c chain) remove(ctx context.Context, names []string) error {
@@ -66,8 +90,7 @@ func (c chain) remove(ctx context.Context, names []string) error {
 
 // mayReplace reports whether an intent may be that of a writer who went on from m. An earlier owner's that is far ahead is from before a restore.
 func (c chain) mayReplace(intent string, m marker) bool {
-	var sequence, session uint64
-	_, err := fmt.Sscanf(strings.TrimPrefix(intent, c.intentPrefix()), "%d-%d", &sequence, &session)
+	sequence, session, err := c.readIntent(intent)
 	return err != nil || sequence == m.Sequence+1 || sequence > m.Sequence && session >= m.Session
 }
 
@@ -77,8 +100,10 @@ func (c chain) followsRestore(ctx context.Context, m marker, below string) (bool
 	if len(m.Takeovers) == 0 {
 		return false, nil
 	}
-	if intended, err := exists(ctx, c.place, c.intentName(m)); intended || err != nil {
-		return false, err
+	for _, name := range c.withTwin(c.intentName(m)) {
+		if intended, err := exists(ctx, c.place, name); intended || err != nil {
+			return false, err
+		}
 	}
 	intents, err := c.place.List(ctx, "", c.intentPrefix())
 	if err != nil || slices.ContainsFunc(intents, func(name string) bool { return c.mayReplace(name, m) }) {
