@@ -209,6 +209,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A gateway that got SIGTERM freed its consumers' leases at once](stopped-gateway-frees-plain-lease.md)
 - [`Batches` repeated changes after a restart in the replay that follows a change of parts](batches-repeat-after-restart-in-replay.md)
 - [A seek took effect again after its command had returned](late-seek-skips-changes.md)
+- [A change that the network had delayed undid a later one that changed nothing](late-change-undoes-empty-one.md)
 - [A peek ended the consumer's refill](peek-ends-consumers-refill.md)
 - [A consumer that crashed every three seconds never got a row](crashing-consumer-never-gets-a-turn.md)
 - [A batch was handed out long after a successor had begun](batch-goes-on-after-takeover.md)

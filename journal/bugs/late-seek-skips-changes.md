@@ -10,6 +10,6 @@
 
 A late pause, resume, rate or sink's address still took effect, since those move no epoch. Every update now names the revision of the settings in the same way. Raising the epoch for them would have needed the store, without which a pause must work.
 An update that changed nothing, such as a resume of a running subscription, did not void a late one, as an independent model-run test of this fix found. Every update now moves the revision.
-A change that changes nothing still moves no epoch, so repeat a failed change before asking for its opposite.
+[A change that changed nothing](late-change-undoes-empty-one.md) had the same fault.
 
 **Test.** `catalog.TestAnUpdateThatChangesNothingStillOvertakes`; `test.TestATryThatArrivesLateChangesNothing` and `TestAPauseThatArrivesLateChangesNothing`; `catalog.TestARequestThatWasOvertakenChangesNothing` and `TestAnUpdateThatWasOvertakenChangesNothing`.

@@ -1851,7 +1851,8 @@ type SeekSubscriptionRequest struct {
 	// Whether to deliver a rolling snapshot beside the changes after ts.
 	Rolling bool `protobuf:"varint,4,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	// Acts only if this is the subscription's epoch, and otherwise fails with ABORTED, which names that. Begin with 0.
-	// A try that arrives after its repeat then changes nothing. The Go client and a gateway set it for you.
+	// After a change that found nothing to do, the time of that change stands in for the epoch.
+	// A try that arrives after its repeat then changes nothing. The Go client sets it for you.
 	IfEpoch       *uint64 `protobuf:"varint,5,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

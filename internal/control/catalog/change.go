@@ -69,8 +69,14 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		}
 	}
 	shape, edit, err := change.reshape(ctx, e, mayBeInCopy, count)
-	if err != nil || shape == nil {
+	if err != nil {
 		return e.sub, err
+	}
+	if shape == nil {
+		if same, err := c.noteEmptyChange(ctx, e.sub); same != nil || err != nil {
+			return same, err
+		}
+		return c.Change(ctx, change, count)
 	}
 	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
 		return nil, err
@@ -303,6 +309,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1.Head {
 	head := proto.CloneOf(s.head)
 	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
+	head.EmptyChangeTs = 0
 	shape.summarizeIn(head)
 	return head
 }

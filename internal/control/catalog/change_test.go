@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -99,9 +100,13 @@ func TestBadChangeChangesNothing(t *testing.T) {
 		}
 		wantError(t, err, codes.InvalidArgument, cause)
 	}
-	w.change(Change{Name: "orders", Add: keys.Set{span("b", "c")}, Remove: keys.Set{span("0", "9")}})
 	if w.revision() != before {
 		t.Error("etcd was written to")
+	}
+	want := proto.CloneOf(w.Cached("orders").head)
+	got := w.change(Change{Name: "orders", Add: keys.Set{span("b", "c")}, Remove: keys.Set{span("0", "9")}}).head
+	if want.EmptyChangeTs = got.EmptyChangeTs; !proto.Equal(got, want) || w.revision() != before+1 {
+		t.Errorf("a change with nothing to do has stored more than its time: %v", got)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -26,10 +28,25 @@ func (c *Catalog) IfEpoch(ctx context.Context, name string, epoch *uint64) (cont
 
 // checkEpoch is for a write that is conditional on the revision of replaced.
 func checkEpoch(ctx context.Context, replaced *Subscription) error {
-	if epoch, set := ctx.Value(epochKey{}).(uint64); set && replaced != nil && replaced.Epoch != epoch {
-		return position.IfEpoch.Failed(epoch, replaced.Epoch)
+	if epoch, set := ctx.Value(epochKey{}).(uint64); set && replaced != nil && replaced.namedEpoch() != epoch {
+		return position.IfEpoch.Failed(epoch, replaced.namedEpoch())
 	}
 	return nil
+}
+
+// namedEpoch is what a request must name. Unlike the epoch, it also moves at a change that finds nothing to do.
+func (s *Subscription) namedEpoch() uint64 { return max(s.Epoch, s.head.EmptyChangeTs) }
+
+// noteEmptyChange voids the requests that such a change has overtaken, and disturbs no stream. It returns nil if sub is outdated.
+func (c *Catalog) noteEmptyChange(ctx context.Context, sub *Subscription) (_ *Subscription, err error) {
+	if err := checkEpoch(ctx, sub); err != nil {
+		return nil, err
+	}
+	head := proto.CloneOf(sub.head)
+	if head.EmptyChangeTs, err = c.Now(ctx); err != nil {
+		return nil, err
+	}
+	return c.swapHead(ctx, sub, head)
 }
 
 type revisionKey struct{}

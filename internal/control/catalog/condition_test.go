@@ -8,6 +8,8 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // Each request is admitted, and then held up while its repeat succeeds.
@@ -58,4 +60,22 @@ func TestAnUpdateThatChangesNothingStillOvertakes(t *testing.T) {
 
 	_, err := w.Update(late, "orders", new(true), nil)
 	catalogtest.WantError(t, err, codes.Aborted, "the current revision")
+}
+
+func TestAChangeThatChangesNothingStillOvertakes(t *testing.T) {
+	w, handed := newWorld(t), keys.Set{span("m", "n")}
+	created := w.create("orders", 1, span("a", "z"))
+	named := created.Epoch
+	for range 2 {
+		late := must(w.IfEpoch(w.ctx, "orders", &named))
+		if same := must(w.Change(late, Change{Name: "orders", Add: handed}, noCensus)); same.Epoch != created.Epoch || same.Edition != 0 {
+			t.Errorf("consumers must hear of it: %+v", same)
+		}
+		_, err := w.Change(late, Change{Name: "orders", Remove: handed}, noCensus)
+		catalogtest.WantError(t, err, codes.Aborted, "the current epoch")
+		named, _ = position.IfEpoch.Current(err)
+	}
+	repeat := must(w.IfEpoch(w.ctx, "orders", &named))
+	must(w.Change(repeat, Change{Name: "orders", Remove: handed}, noCensus))
+	catalogtest.WantError(t, w.Delete(repeat, "orders"), codes.Aborted, "the current epoch")
 }

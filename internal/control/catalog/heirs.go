@@ -88,9 +88,9 @@ func (c *Catalog) refillAmong(ctx context.Context, sinks []entry, count CountSha
 			continue
 		}
 		// Whoever else has seen the same makes no second rescan.
-		once := context.WithValue(context.WithValue(ctx, revisionKey{}, nil), epochKey{}, heir.sub.Epoch)
+		once := context.WithValue(context.WithValue(ctx, revisionKey{}, nil), epochKey{}, heir.sub.namedEpoch())
 		_, err := c.Change(once, Change{Name: heir.sub.Name, Rescan: lost, newEpoch: true}, count)
-		if now := c.Cached(heir.sub.Name); err == nil || now == nil || now.Epoch != heir.sub.Epoch {
+		if now := c.Cached(heir.sub.Name); err == nil || now == nil || now.namedEpoch() != heir.sub.namedEpoch() {
 			changed = true
 			continue
 		}
