@@ -12,6 +12,6 @@ The first fix looked for heirs after a change, a seek and an import. An independ
 So the rule now follows from the records alone, and the upkeep applies it every second. Requests and starting sinks apply it at once. A head stores which clears were still owed when its epoch began, since they may be acknowledged before anybody looks.
 Two sinks that owe clears of each other's keys would outbid one another while their receiver is down, so a second rescan waits for the heir's own clear. A watermark may cover the void keys for a second or two after that.
 
-The same test found that the rescan sent rows to a subscription with `--snapshot=no`. Such an heir now gets only the epoch. The clear still takes its earlier changes out of a copy that the two share.
+The same test found that the rescan sent rows to a subscription with `--snapshot=no`. Giving such an heir only the epoch [lost its earlier changes](clear-takes-heirs-changes.md).
 
 **Test.** `catalog.TestKeysThatOneSinkClearsAreSentAgainByAnotherAtItsPlace`, and those of `heirs_upkeep_test.go`.

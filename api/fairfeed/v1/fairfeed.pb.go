@@ -1755,6 +1755,7 @@ type ChangeSubscriptionRequest struct {
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither the keys that are added nor those that change parts. Once the call has
 	// succeeded, every later change to the added keys is delivered. Repeat it after UNAVAILABLE.
+	// It also lets a sink clear keys that one with no snapshot delivers to the same place.
 	ChangesOnly bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// As in a seek.
 	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`

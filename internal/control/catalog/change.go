@@ -78,6 +78,10 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		}
 		return c.Change(ctx, change, count)
 	}
+	heirsUnscanned, err := c.leavesHeirsUnscanned(e, change, shape.ranges)
+	if err != nil {
+		return nil, err
+	}
 	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
 		return nil, err
 	}
@@ -109,6 +113,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	for {
 		a.head = change.head(e, staged, shape, edit)
+		a.head.HeirsUnscanned = heirsUnscanned
 		shape.noteScansIn(a.head, a.positions)
 		if changed, err := c.publish(ctx, a, e.sub); changed != nil || err != nil {
 			return changed, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -46,6 +47,44 @@ func (e entry) voids(heir *Subscription) keys.Set {
 	return cleared.Subtract(e.sub.Ranges).Intersect(heir.Ranges)
 }
 
+// losesTo reports whether s needs a later epoch, and returns the keys whose rows it must send again.
+func (s *Subscription) losesTo(givers []entry) (lost keys.Set, voided bool) {
+	for _, giver := range givers {
+		some := giver.voids(s)
+		voided = voided || len(some) > 0
+		if s.WantsRows() || !giver.sub.head.HeirsUnscanned {
+			lost = lost.Union(some)
+		}
+	}
+	return lost, voided
+}
+
+// leavesHeirsUnscanned returns Head.HeirsUnscanned for after a change that leaves e those ranges. Only rows can restore the changes
+// that a clear takes from a shared copy, and only the operator knows whether the copy is shared. So it refuses to guess.
+func (c *Catalog) leavesHeirsUnscanned(e entry, change Change, ranges keys.Set) (bool, error) {
+	owed, place := e.owedClears().clear, e.sub.place()
+	allowed := e.sub.head.HeirsUnscanned && len(owed) > 0
+	cleared := e.sub.Ranges.Subtract(ranges)
+	if !allowed {
+		cleared = cleared.Union(owed.Subtract(ranges))
+	}
+	if place == "" || len(cleared) == 0 || change.newEpoch {
+		return allowed, nil
+	}
+	for _, other := range c.sinksAt(place) {
+		shared := other.sub.Ranges.Intersect(cleared)
+		switch {
+		case len(shared) == 0 || other.sub.ID == e.sub.ID || other.sub.WantsRows() || other.sub.Failure != "":
+		case change.ChangesOnly:
+			return true, nil
+		default:
+			return false, status.Errorf(codes.FailedPrecondition, "that would clear the keys from %.80q where subscription %q delivers their changes with no snapshot; "+
+				"if the two fill one copy, first have that one scan those keys again, and otherwise add --changes-only", shared[0].Start, other.sub.Name)
+		}
+	}
+	return allowed, nil
+}
+
 // mustClearFirst reports whether e has a clear of other keys to acknowledge, and is owed no more rows than it is to get anyway. Two sinks
 // that each owe a clear of the other's keys would otherwise outbid one another for as long as their receiver is down.
 func (e entry) mustClearFirst(rescan keys.Set) bool {
@@ -56,6 +95,14 @@ func (e entry) mustClearFirst(rescan keys.Set) bool {
 func (s *Subscription) mayBeGiver() bool {
 	cleared, _ := s.shape.editions.since(0)
 	return len(cleared.Subtract(s.Ranges)) > 0
+}
+
+func giversAmong(sinks []entry) []entry {
+	return slices.DeleteFunc(slices.Clone(sinks), func(e entry) bool { return len(sinks) == 1 || !e.sub.mayBeGiver() })
+}
+
+func (c *Catalog) sinksAt(own string) []entry {
+	return c.sinksByPlace(func(place string) bool { return place == own })[own]
 }
 
 // sinksByPlace returns the sinks at the places that are wanted.
@@ -71,17 +118,11 @@ func (c *Catalog) sinksByPlace(wanted func(place string) bool) map[string][]entr
 
 // refillAmong gives each heir among the sinks of one place its rescan. It reports whether it has made any, and whether any must wait.
 func (c *Catalog) refillAmong(ctx context.Context, sinks []entry, count CountShards) (changed, waiting bool, failed error) {
-	givers := slices.DeleteFunc(slices.Clone(sinks), func(e entry) bool { return len(sinks) == 1 || !e.sub.mayBeGiver() })
+	givers := giversAmong(sinks)
 	for _, heir := range sinks {
-		var lost keys.Set
-		for _, giver := range givers {
-			lost = lost.Union(giver.voids(heir.sub))
-		}
-		if len(lost) == 0 {
+		lost, voided := heir.sub.losesTo(givers)
+		if !voided {
 			continue
-		}
-		if !heir.sub.WantsRows() { // It takes only changes, and needs only the epoch.
-			lost = nil
 		}
 		if heir.mustClearFirst(lost) {
 			waiting = true
@@ -113,7 +154,7 @@ func (c *Catalog) RefillHeirs(ctx context.Context, sub *Subscription, count Coun
 
 func (c *Catalog) refillAt(ctx context.Context, own string, count CountShards) error {
 	for { // A rescan raises the heir's epoch, and it may owe a clear itself.
-		changed, _, err := c.refillAmong(ctx, c.sinksByPlace(func(place string) bool { return place == own })[own], count)
+		changed, _, err := c.refillAmong(ctx, c.sinksAt(own), count)
 		if !changed || err != nil {
 			return err
 		}

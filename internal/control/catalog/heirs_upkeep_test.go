@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -95,14 +97,53 @@ func TestTwoSinksThatSwapKeysGetThemWithFewRescans(t *testing.T) {
 	}
 }
 
-func TestAnHeirThatTakesOnlyChangesGetsTheEpochAndNoRows(t *testing.T) {
-	w := newWorld(t)
+// shareKeysWithEvents has a sink with no snapshot deliver some of the giver's keys, which it returns.
+func (w *world) shareKeysWithEvents() keys.Set {
 	w.createAt("giver", span("a", "b"), span("m", "n"))
 	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("m", "n"))
 	w.bindHere("events")
-	giver := w.change(Change{Name: "giver", Remove: keys.Set{span("m", "n")}})
-	check(t, w.RefillHeirs(w.ctx, giver, noCensus))
-	if sub := w.Cached("events"); sub.Epoch < giver.Epoch || sub.WantsRows() || w.Progress(sub).owesRows() {
-		t.Errorf("it is %+v", sub)
+	w.settle("events")
+	return keys.Set{span("m", "n")}
+}
+
+func TestAnHeirThatTakesOnlyChangesGetsTheEpochAndNoRows(t *testing.T) {
+	w := newWorld(t)
+	shared := w.shareKeysWithEvents()
+	for _, change := range []Change{{Name: "giver", Remove: shared, ChangesOnly: true}, {Name: "giver", Add: keys.Set{span("p", "q")}}} {
+		giver := w.change(change)
+		check(t, w.RefillHeirs(w.ctx, giver, noCensus))
+		if sub := w.Cached("events"); sub.Epoch < giver.Epoch || sub.WantsRows() || w.Progress(sub).owesRows() {
+			t.Errorf("it is %+v", sub)
+		}
 	}
+}
+
+func TestAChangeThatWouldClearAnothersChangesIsRefused(t *testing.T) {
+	w := newWorld(t)
+	removal := Change{Name: "giver", Remove: w.shareKeysWithEvents()}
+	before := w.revision()
+	_, err := w.Change(w.ctx, removal, noCensus)
+	wantError(t, err, codes.FailedPrecondition, `subscription "events"`)
+	if w.revision() != before {
+		t.Error("etcd was written to")
+	}
+
+	w.change(Change{Name: "events", Rescan: removal.Remove})
+	w.settle("events")
+	check(t, w.RefillHeirs(w.ctx, w.change(removal), noCensus))
+	w.wantInherited("events", "giver", "m")
+}
+
+func TestAClearThatIsRepeatedTakesNoChangesFromAnHeir(t *testing.T) {
+	w, handed := newWorld(t), keys.Set{span("m", "n")}
+	w.createAt("giver", span("a", "b"), handed[0])
+	w.change(Change{Name: "giver", Remove: handed, ChangesOnly: true})
+	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, handed[0])
+	w.bindHere("events")
+	w.settle("events")
+
+	_, err := w.Change(w.ctx, Change{Name: "giver", Add: keys.Set{span("p", "q")}}, noCensus)
+	wantError(t, err, codes.FailedPrecondition, `subscription "events"`)
+	check(t, w.RefillHeirs(w.ctx, must(w.Seek(w.ctx, w.Cached("giver"), 0, false, admission.Census{})), noCensus))
+	w.wantInherited("events", "giver", "m")
 }

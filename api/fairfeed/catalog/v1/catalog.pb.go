@@ -417,6 +417,8 @@ type Head struct {
 	HeardEdition *uint64 `protobuf:"varint,35,opt,name=heard_edition,json=heardEdition,proto3,oneof" json:"heard_edition,omitempty"`
 	// When a change last found nothing to do, if that was in this epoch. Requests then name this in place of the epoch.
 	EmptyChangeTs uint64 `protobuf:"varint,36,opt,name=empty_change_ts,json=emptyChangeTs,proto3" json:"empty_change_ts,omitempty"`
+	// Whether the clears that it owes may take changes from a sink at its place that has never had a snapshot. Otherwise that one gets the rows.
+	HeirsUnscanned bool `protobuf:"varint,37,opt,name=heirs_unscanned,json=heirsUnscanned,proto3" json:"heirs_unscanned,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -684,6 +686,13 @@ func (x *Head) GetEmptyChangeTs() uint64 {
 		return x.EmptyChangeTs
 	}
 	return 0
+}
+
+func (x *Head) GetHeirsUnscanned() bool {
+	if x != nil {
+		return x.HeirsUnscanned
+	}
+	return false
 }
 
 func (x *Head) GetUpdateUnixMs() int64 {
@@ -1439,7 +1448,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd7\v\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x80\f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1476,7 +1485,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\runseen_before\x18! \x01(\x04R\funseenBefore\x12!\n" +
 	"\fovertaken_ts\x18\" \x01(\x04R\vovertakenTs\x12(\n" +
 	"\rheard_edition\x18# \x01(\x04H\x00R\fheardEdition\x88\x01\x01\x12&\n" +
-	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x12$\n" +
+	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x12'\n" +
+	"\x0fheirs_unscanned\x18% \x01(\bR\x0eheirsUnscanned\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
