@@ -177,7 +177,7 @@ func TestANewClientAsksForAShortLeaseAndThenForLongerOnes(t *testing.T) {
 	f.eventually(func() bool { return len(f.wantedMs) > 0 })
 	var first uint32
 	f.locked(func() { first = f.wantedMs[0] })
-	if first == 0 || first >= 5000 {
+	if first == 0 || first > 2500 { // The rest of a life goes on the row in hand.
 		t.Fatalf("it asked for %d ms", first)
 	}
 	f.eventually(func() bool { return f.wantedMs[len(f.wantedMs)-1] > first })

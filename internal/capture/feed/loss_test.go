@@ -121,8 +121,12 @@ func TestEmptyShardsAreLossesThoughTheyAreSoonMergedAway(t *testing.T) {
 		r.routerTurn(tikv.MaxLookup)
 		r.directory = []tikv.Route{route(4, 8, 1, "a", "q")}
 		r.reroute()
-		if len(failed) != len(old) {
-			t.Fatalf("the subscriptions of %d shards were failed", len(failed))
+		var got []keys.Range
+		for len(failed) > 0 {
+			got = append(got, <-failed)
+		}
+		if len(got) != len(old) || slices.ContainsFunc(old, func(lost tikv.Route) bool { return !slices.Contains(got, lost.Range) }) {
+			t.Fatalf("the subscriptions of %v were failed", got)
 		}
 	})
 }

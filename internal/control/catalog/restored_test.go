@@ -89,18 +89,28 @@ func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
 
 // The cache is ahead of etcd's records whatever etcd's revision, so none of its conditional writes could succeed again.
 func TestARunningPullerStopsWhenEtcdIsRestored(t *testing.T) {
-	w := newAgedWorld(t)
-	w.consume("orders")
-	etcd := w.backUpEtcd()
-	w.settle("orders")
-	running := w.openOn(w.etcd)
-	for revision := int64(0); revision <= running.Revision(); { // as --bump-revision does
-		revision = must(etcd.Put(w.ctx, "/other", "")).Header.Revision
+	for lost, meanwhile := range map[string]func(*world, *Subscription){
+		"a takeover": func(w *world, _ *Subscription) { w.settle("orders") },
+		// No testimony shows this one.
+		"a position": func(w *world, sub *Subscription) {
+			check(w.t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+		},
+	} {
+		t.Run(lost, func(t *testing.T) {
+			w := newAgedWorld(t)
+			sub := w.consume("orders")
+			etcd := w.backUpEtcd()
+			meanwhile(w, sub)
+			running := w.openOn(w.etcd)
+			for revision := int64(0); revision <= running.Revision(); { // as --bump-revision does
+				revision = must(etcd.Put(w.ctx, "/other", "")).Header.Revision
+			}
+			running.etcd = etcd
+			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+			defer cancel()
+			wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
+		})
 	}
-	running.etcd = etcd
-	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
-	defer cancel()
-	wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
 }
 
 // restoreTooLate backs etcd up, calls meanwhile, and restores the backup once the store has lost its history.

@@ -159,6 +159,21 @@ func TestAnEtcdThatHasLostTheCatalogIsReported(t *testing.T) {
 	}
 }
 
+func TestAReturnToTheEtcdThatWasLeftRaisesTheEpochOnce(t *testing.T) {
+	old := newStillWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	w := old.withNewEtcd()
+	moved := must(w.Import(w.ctx, must(old.Export(old.ctx)), noCensus))[0]
+	w.awaitTestimony()
+	back := old.openOn(old.etcd).Cached("orders")
+	if back.Epoch < moved.Epoch {
+		t.Errorf("the epoch fell from %d to %d", moved.Epoch, back.Epoch)
+	}
+	if old.openOn(old.etcd).Cached("orders").Epoch != back.Epoch || w.openOn(w.etcd).meta.RestoredTs != 0 {
+		t.Error("there was a second alarm")
+	}
+}
+
 func TestTheRestoreOfEtcdsVolumeIsNoticedThoughOnlyPositionsWereStoredSince(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))

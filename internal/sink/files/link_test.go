@@ -154,6 +154,9 @@ func TestAMarkerOnItsWayDoesNotStayInARestoredPlace(t *testing.T) {
 				if deliver(w, "3") == nil {
 					t.Error("the writer went on")
 				}
+				if _, err := os.Stat(f.path(chain{}.name(3))); err == nil && !dies {
+					t.Error("the writer has left its marker for a successor to remove")
+				}
 				want := []string{"", "1", "2"}[backedUp]
 				if held, err := holdings(t.Context(), w.chain.place, sinktest.Source); err != nil || string(held.Positions[0]) != want {
 					t.Errorf("other parts take the place to hold %q: %v", held.Positions[0], err)
