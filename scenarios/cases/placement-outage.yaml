@@ -24,5 +24,8 @@ timeline:
 pass:
   - {check: safety, subs: all, basis: promise}
   - {check: lag, subs: standing, stat: max, under_s: 7, basis: derived}
+  - {check: excess_lag, subs: standing, window_s: [0, 10], stat: max, under_s: 2, basis: derived}
+  - {check: excess_lag, subs: standing, window_s: [12, 30], stat: max, under_s: 2, basis: derived}
+  - {check: excess_lag, subs: standing, window_s: [32, 50], stat: max, under_s: 2, basis: derived}
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
