@@ -107,3 +107,31 @@ The records of seeds 22010 and 20013 had not been kept, so those two were judged
 
 Both tightenings have a test that fails without them, and seeds 22010 to 22013 pass with them.
 Two rules stay looser than the manual. Any restore excuses a stop, even where the sink could have caught up. And after a seek back, a partial watermark is excused until the last read, and not just until `ahead_ts`.
+
+## The tests that changed with the later fixes
+
+An independent model read every change to an existing test, helper or scenario from `5c3105f` to `ddc2ffd`, outside the history check. Six had lost something. The product passes each as it was put back.
+
+| Test | What it had lost |
+|---|---|
+| `TestARunningPullerStopsWhenEtcdIsRestored` | Its text was unchanged, but the new testimonies stopped the puller too. It passed with the running puller's check of the Raft log taken out. A case that loses only a position now fails without that check |
+| `placement-outage.yaml` | After a failure, `excess_lag` gave way to 7 s of lag at any time. It is judged again, but for the 2 s after each return. It was 0.21 s at most, in one run |
+| A marker on its way to a restored place | It looked only after a successor had tidied up, and so no longer showed that a living writer withdraws its marker |
+| A return to the etcd that was left | Its successors do not ask that the other cluster raises no alarm, or try a cluster that told no witness |
+| Empty shards that are soon merged away | It counted the losses, and no longer compared their ranges |
+| A consumer that crashes every three seconds | Its successor allowed a first lease of anything under 5 s. That is now 2.5 s |
+
+| Change | Why it stands |
+|---|---|
+| The slots' `finishAll` calls `Served` for reads | So does the product after a read that succeeds. A read that fails has its own new test |
+| The merge's fake cluster | Its new conditions are off in every older test |
+| `holdSnapshot` | It slows a snapshot only after 13 s. The kill must still come in mid-snapshot, and the audit is the same |
+| Kafka's reader waits for open transactions | The audit sees more, and nothing promises that a pause leaves none open. The commit that a pause abandoned was fixed, and has its own test |
+| `comparePartitioners` | The same keys go to a fresh topic with as many partitions |
+| The bucket's reader | It left out the intents for a while, and copies the whole place again |
+| The copy of etcd keeps its revisions | One seek must now be noticed, where the tests made ten. Nine tests still fail if a starting puller ignores the Raft log |
+| Polls beside a lock have room for three rows, and not two | Twice that is still written, and a second lock was added. The earlier case passes too, once its commit has its lock's start |
+| A puller joins despite a damaged layout | The promise changed. All three kinds of damage are still tried |
+
+Four reproductions were judged afresh, and each was wrong as its page says: [the late marker](bugs/late-marker.md), [aborted records](bugs/clear-stuck-behind-aborted-records.md), [retention](bugs/retention-hides-cleared-keys.md) and [a rolling deploy](bugs/batches-applied-twice-after-takeover.md).
+Those pages have the corrections. In one run each, they showed the bug on `9d9df55`, held there without their triggers, and held on `ddc2ffd`.

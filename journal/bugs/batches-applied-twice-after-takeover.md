@@ -15,4 +15,13 @@ That check is silent if the predecessor stops or crashes between the reading and
 
 **Test.** `test.TestASuccessorReadsItsPositionOnceItsPredecessorHasStopped`, `TestASuccessorThatReadItsPositionTooEarlyIsStopped` and `lease.TestASuccessorHearsHowFarItsOwnPredecessorCame`.
 
-The first reproduction never starts its last successor again, so it cannot finish when that one is stopped. An independent check made one that does: it counts 1,892 for 1,795 on `9d9df55`, and is exact after the fix, with 12 of 30 successors stopped.
+**The reproduction.** The first one gives `Options.Position`, and never starts a successor again. If the last is stopped, it ends with rows missing and none counted twice, and gives no verdict.
+With these lines in its consumer, it counts 3,335 for 3,268 on `9d9df55`, and is exact after the fix. From 1 to 12 of the 30 successors were stopped.
+
+```diff
+ batch, err := batches.Next(ctx)
++if status.Code(err) == codes.FailedPrecondition {
++	check(syscall.Exec(os.Args[0], os.Args, os.Environ()))
++}
+ check(err) // ABORTED: stop at once.
+```

@@ -10,4 +10,14 @@
 
 **Test** `TestAClearGetsPastWhatTakesLongerThanTheTimeoutToRead`.
 
-An independent check found the first reproduction's limit of 120 s impossible: its two parts need 125 s to read the topic over their link. One that measures its limit, and forbids failures, shows the bug on `9d9df55`, and not after the fix.
+**The reproduction.** The first one's limit of 120 s cannot be met while each part reads the topic: kcat takes 65 s for that, and two parts share the link. These lines measure the limit, and also forbid failures.
+On `9d9df55` both checks fail. After the fix the clear takes 129 s of 140, with none.
+
+```diff
++began=$SECONDS; kcat -C -b "$bootstrap" -t t -e -q -X isolation.level=read_uncommitted >/dev/null || exit 2
++LIMIT=$((2 * (SECONDS - began) + 10))
++failures() { grep -rh --include='*.log' 'will try again' . | wc -l; }; before=$(failures)
+ sub change s --remove-prefix gone/ --force; put o/later x
+ check "the sink is past the clear within ${LIMIT:-120} s" settled s "${LIMIT:-120}"
++check "no try fails" test "$(failures)" = "$before"
+```

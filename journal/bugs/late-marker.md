@@ -20,4 +20,10 @@ Two ways were rejected. Removing whatever lies below a gap could remove a sound 
 
 **Test.** `files.TestALateMarkerDoesNotStayWhereAReaderHasDeletedItsRival` and `TestALateMarkerDoesNotOutlastItsWriterAndItsSuccessor`.
 
-The first reproduction allowed 60 s for a wait that the manual gives as a minute. An independent check found it wrong; with 90 s it shows the bug on `9d9df55`, and not after the fix.
+**The reproduction.** The first one froze the only puller, and allowed 60 s for a wait that the manual gives as a minute. The successor took 60.4 s both on `9d9df55` and after the fix, so it could run on neither.
+With every limit unchanged, this shows the bug on `9d9df55`, and holds after the fix:
+
+```diff
+-kill -STOP "$first"; puller --sink-secrets secrets
++puller --sink-secrets secrets; sleep 2; kill -STOP "$first"
+```

@@ -20,7 +20,7 @@ These are runs of `scenarios/cases/placement-outage.yaml`, a quarter of the size
 | The fix | 71, 72 | 6.1 and 5.9 s |
 | The fix, with standbys | 72 | 6.1 s |
 
-The scenario first judged the highest `excess_lag`, which failed the first run of the fix: it is the whole outage in the one sample at which the store resumes. It now allows the outage and 2 s.
+The scenario first judged the highest `excess_lag`, which failed the first run of the fix: it is the whole outage in the one sample at which the store resumes. It now allows the outage and 2 s of lag, and judges `excess_lag` at all times but the 2 s after each return.
 
 At full size on 32 cores, the longest lag was 7.6 to 9.0 s in three runs before the fix, and 7.6 to 10.1 s in eight after it, six of those on a disturbed host. So the fix does not show there. With standbys it was 8.1 s.
 In those six, the streams were fresh from 0 to at least 1.2 s after the store. Whole `larkspur-faults.yaml` then still gave **11.9 s**, on a host that withheld an eighth of the processors' time; on a quiet one it gave 12.2 s. There `excess_lag`, judged in windows of half a second, was 0.02 s until 211 s, when the store resolved again, and back at 0.2 s from 212.5 s. So about 11 s are the store's, and one the pullers'.

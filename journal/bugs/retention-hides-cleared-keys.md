@@ -16,4 +16,13 @@ kfake applies retention to compacted topics too, so the first reproduction still
 
 **Test** `TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear`, `TestLeftoversThatRetentionHasDroppedGetANotice`, and `TestAClearOfKeysThatAnExistingTopicHasDropped`, which is expected to fail.
 
-An independent check changed the reproduction's broker to follow `cleanup.policy`, as Kafka's source does. It then shows the bug on `9d9df55`, and after the fix only for a topic that exists already.
+**The reproduction.** With this change to its broker, it shows the bug on `9d9df55`, and holds after the fix. Its topic is one that the sink creates, so that says nothing of the open case.
+
+```diff
+-handle("/retain", func(*kadm.Client, string, int, *http.Request) { cluster.ApplyRetention() })
++handle("/retain", func(*kadm.Client, string, int, *http.Request) {
++	if policy := cluster.TopicInfo("t").Configs["cleanup.policy"]; policy == nil || *policy != "compact" {
++		cluster.ApplyRetention()
++	}
++})
+```
