@@ -8,13 +8,13 @@ Four bugs had this one cause: a create that sent no `Clear`, a restored volume, 
 ## The rule
 
 Each catalog has an id. Each puller leaves a testimony of it in its data directory and in PD's etcd, and keeps one in memory. It has the id, the time of the last restore, the revisions at which a subscription and the record of the GC hold were last written, and the holds' names.
-Further notes list the copies that the catalog has served, by name and place, each with an epoch.
+Further notes list the copies that the catalog has served, by name and place, each with its epoch, or with when its first consumer of that epoch came.
 
 | A testimony is of | So |
 |---|---|
 | This catalog, at a later revision or after a later restore | etcd was restored |
 | A catalog that was upgraded, at a later revision, and this one has no id, nor [shows itself to be another](bugs/second-cluster-taken-for-backup.md) | A backup from before the upgrade was restored |
-| Another catalog that has served a subscription's copy under a later epoch | That subscription alone is mended as after a restore, when a puller starts or it is resumed. Its tombstone vouches for no export |
+| Another catalog that has served a subscription's copy since this one created, imported or mended it | That subscription alone is mended as after a restore, when it is resumed, or a puller starts while it is not paused. Its tombstone vouches for no export |
 | A restore of an export's catalog, or an import of it that began a refill, after the export | `--current` is not believed |
 | Another catalog of this store | Any copy may have rows, so every first snapshot begins with `Clear` |
 | The catalog that an export names | `--old-cluster-gone` releases its last holds too |
@@ -34,8 +34,8 @@ A testimony is read before the catalog is, and was itself read from etcd. So an 
 
 - A puller reads three small keys every 2 s. It also writes a file and a key of PD's: every 5 s while positions advance, and at most five times a second while subscriptions are being written. The copies take up to 256 more of each, of about 1 KB, which a start and a resume read.
 - After a move to another etcd, or a restore, first snapshots clear for good. So do those of two clusters on the same store.
-- Three false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; a second cluster is given a subscription of the same name, and the first one's consumers are away from then until a puller starts; or a cluster of an earlier release is upgraded after another on the same store that had no subscription.
+- Three false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; a second cluster is given a subscription of the same name, and the first one's consumers are away from then until a puller starts or it is resumed; or a cluster of an earlier release is upgraded after another on the same store that had no subscription.
 
 ## What it cannot do
 
-It cannot prove that an export is current, since a testimony may understate. So `import --current` [still refills Kafka and webhook sinks](bugs/wrong-current-import.md). For consumers, a second return to an etcd, after a first return from it, needs an export. Only about the latest 16,000 copies are listed. A copy that [two clusters serve at once](bugs/two-clusters-serve-one-copy.md) can freeze. And [every witness can be lost](bugs/etcd-lost-with-every-witness.md).
+It cannot prove that an export is current, since a testimony may understate. So `import --current` [still refills Kafka and webhook sinks](bugs/wrong-current-import.md). Only about the latest 16,000 copies are listed. A copy that [two clusters serve at once](bugs/two-clusters-serve-one-copy.md) can freeze. And [every witness can be lost](bugs/etcd-lost-with-every-witness.md).

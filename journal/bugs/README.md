@@ -170,9 +170,17 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
 - [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
+- [After two restores of etcd, or one from before the upgrade, a GC hold stayed](second-restore-leaves-hold.md)
 - [A restore of etcd's volume went unnoticed if only positions had been stored since](quiet-volume-restore-unnoticed.md)
 - [`import --current` dropped the refill that an earlier import had begun](current-import-after-unfinished-refill.md)
 - [A return to the etcd that had been left froze copies](return-to-old-etcd-freezes-copy.md)
+- [A PostgreSQL sink stopped on its return, and blamed an import](postgres-return-not-mended.md)
+- [A resume during an outage of PD skipped the mend](resume-in-pd-outage-skips-mend.md)
+- [A mend made an abandoned state pass for the later one](mended-export-undoes-later-state.md)
+- [After a return, a copy kept the keys that had been added in the other cluster](return-keeps-keys-added-elsewhere.md)
+- [A change or a seek before the resume hid a return](change-before-resume-hides-return.md)
+- [A restart in the first cluster, or a second return, let a consumer's epoch fall](restart-hides-consumers-return.md)
+- [A return went unnoticed if the consumer had acknowledged between the import and its move](ack-after-import-hides-return.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)
 - [One sink's clear took the changes of a sink with no snapshot out of a copy that they shared](clear-takes-heirs-changes.md)

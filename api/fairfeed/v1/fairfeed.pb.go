@@ -2219,6 +2219,8 @@ type ExportedSubscription struct {
 	CreatedScanRowsPerSecond *uint64 `protobuf:"varint,21,opt,name=created_scan_rows_per_second,json=createdScanRowsPerSecond,proto3,oneof" json:"created_scan_rows_per_second,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, or 0. It orders the states of one epoch.
 	UpdateUnixMs int64 `protobuf:"varint,22,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
+	// Set if epoch only mended a restore of etcd, or a return from another: the epoch at which it was given this state.
+	RestoredEpoch uint64 `protobuf:"varint,23,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2426,6 +2428,13 @@ func (x *ExportedSubscription) GetCreatedScanRowsPerSecond() uint64 {
 func (x *ExportedSubscription) GetUpdateUnixMs() int64 {
 	if x != nil {
 		return x.UpdateUnixMs
+	}
+	return 0
+}
+
+func (x *ExportedSubscription) GetRestoredEpoch() uint64 {
+	if x != nil {
+		return x.RestoredEpoch
 	}
 	return 0
 }
@@ -4678,7 +4687,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"catalog_id\x18\t \x01(\x04R\tcatalogIdB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xd2\b\n" +
+	"\x11_old_cluster_gone\"\xf9\b\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4711,7 +4720,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
 	"formerKeys\x12C\n" +
 	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12$\n" +
-	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12>\n" +
+	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12%\n" +
+	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_second\"o\n" +
 	"\fSinkReceipts\x12.\n" +

@@ -102,8 +102,11 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: c.logger, keep: keptHistory}
 	}
-	var err error
-	if c.opened, err = c.claim(ctx, c.readTestimonies(ctx)); err != nil {
+	heard, err := c.readTestimonies(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if c.opened, err = c.claim(ctx, heard); err != nil {
 		return nil, err
 	}
 	c.meta = c.opened.Meta

@@ -76,11 +76,18 @@ func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Exp
 	var holds []uint64
 	// Only the operator knows. A cluster that is stopped looks like one that is gone, and still needs its history.
 	if export.GetOldClusterGone() {
-		holds = slices.Concat(export.Holds, c.readTestimonies(ctx).holdsOf(export.CatalogId))
+		holds = export.Holds
+	}
+	if export.GetOldClusterGone() && export.CatalogId != 0 {
+		heard, err := c.readTestimonies(ctx)
+		if err != nil {
+			return err
+		}
+		holds = slices.Concat(holds, heard.holdsOf(&catalogv1.Meta{CatalogId: export.CatalogId}))
 	}
 	// The hold of a restore has waited for this export. If that comes in several requests, each but the last names a next one.
-	if c.meta.RestoredTs != 0 && (export.GetOldClusterGone() || restoredSome && export.NextAfter == nil) {
-		holds = slices.Concat(holds, c.meta.HoldsBeforeRestore, []uint64{c.meta.RestoredTs})
+	if export.GetOldClusterGone() || restoredSome && export.NextAfter == nil {
+		holds = slices.Concat(holds, holdsOfRestores(c.meta))
 	}
 	if len(holds) == 0 {
 		return nil

@@ -49,6 +49,20 @@ func (c *Catalog) doubtIfPlaceWasUsed(ctx context.Context, in *imported) error {
 	return nil
 }
 
+// doubtIfServedSince is for a copy that may have been given other keys than the catalog last knew of.
+func (in *imported) doubtIfServedSince(readElsewhere func() (served, error)) error {
+	last := in.deleted
+	if last.Id == 0 {
+		return nil
+	}
+	elsewhere, err := readElsewhere()
+	if in.mendsBefore != 0 || elsewhere[copyOf(in.name, in.head)] > max(last.Epoch, last.Id) {
+		last.EverFollowed = nil
+		doubt(last)
+	}
+	return err
+}
+
 // needsRefill reports whether every key is to be scanned again.
 func (in *imported) needsRefill() bool {
 	return in.isOutdated() && (wantsRows(in.head) || in.deleted.HadSnapshot)
@@ -89,7 +103,7 @@ func (in *imported) supersedes(sub *Subscription, isUnmended bool) bool {
 	epoch := in.head.ExportedEpoch
 	unmended := sub.Lost && isUnmended && !in.head.Lost
 	unseen := sub.head.UnseenAfter < epoch && epoch < sub.head.UnseenBefore
-	updated := in.epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
+	updated := in.epoch != 0 && epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
 	return unmended || unseen || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
 }
 

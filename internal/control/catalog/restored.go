@@ -74,7 +74,7 @@ func (c *Catalog) withRestore(ctx context.Context, found sighting, heard testimo
 	}
 	if restored {
 		c.logger.Warn("etcd was restored from a backup, so every copy gets its rows again")
-		holds := heard.holdsOf(next.CatalogId)
+		holds := append(heard.holdsOf(next), holdsOfRestores(next)...)
 		slices.Sort(holds)
 		next.HoldsBeforeRestore = slices.Compact(holds)
 		if next.RestoredTs, err = c.holdAllHistory(ctx); err != nil {
@@ -83,6 +83,14 @@ func (c *Catalog) withRestore(ctx context.Context, found sighting, heard testimo
 	}
 	next.EtcdLead, err = c.leastLead(ctx)
 	return next, err
+}
+
+// holdsOfRestores returns the holds that a catalog's restores have placed or left behind.
+func holdsOfRestores(meta *catalogv1.Meta) []uint64 {
+	if meta.RestoredTs == 0 {
+		return nil
+	}
+	return append(slices.Clone(meta.HoldsBeforeRestore), meta.RestoredTs)
 }
 
 // holdAllHistory keeps what a later export needs, of which the backup knows nothing. It returns the time, which names the hold.
@@ -120,10 +128,16 @@ func (c *Catalog) stopIfRestored(ctx context.Context, heard ...*catalogv1.Testim
 
 // mendRestored mends each subscription that is from before a restore, or has since gone on in another catalog.
 func (c *Catalog) mendRestored(ctx context.Context) error {
-	elsewhere := c.readServedElsewhere(ctx)
+	elsewhere, err := c.readServedElsewhere(ctx)
+	if err != nil {
+		return err
+	}
 	return forEach(ctx, c.snapshot(), func(ctx context.Context, e entry) error {
 		if e.sub.Epoch < c.meta.RestoredTs {
 			return c.mendOlder(ctx, e, c.meta.RestoredTs, "etcd was restored from a backup")
+		}
+		if e.sub.Paused {
+			return nil // It may still be running elsewhere, and the resume asks again.
 		}
 		return c.mendOvertaken(ctx, e, elsewhere)
 	})

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -22,32 +23,31 @@ const (
 	copiesPerNote = 64
 )
 
-// served has an epoch for each copy.
+// served has a time for each copy, at which it was in use. That is no earlier than any epoch that it was given.
 type served map[uint64]uint64
 
 // copyOf stands for the copy that a subscription fills, in whichever catalog.
 func copyOf(name string, head *catalogv1.Head) uint64 {
 	if head.Spec.Sink != "" {
-		name += "\x00" + head.SinkIdentity.GetPlace()
+		name += "\x00" + cmp.Or(head.SinkIdentity.GetPlace(), head.Spec.Sink) // A table has no identity here.
 	}
 	sum := sha256.Sum256([]byte(name))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// servedEpoch returns an epoch that s's copy may have been given, or 0.
-func (s *Subscription) servedEpoch() uint64 {
-	switch {
-	case s.Paused || s.Lost:
+// servedSince returns a time from which s's copy may have been in use here, or 0.
+func (s *Subscription) servedSince() uint64 {
+	switch isSink := s.head.Spec.Sink != ""; {
+	case s.Lost:
 		return 0
-	case s.head.Spec.Sink != "" && s.SinkIdentity() == nil:
+	case !isSink && s.HasHadConsumer():
+		return s.Epoch + 1 // The time is not stored, so whoever tells of it looks at the clock.
+	case s.Paused, isSink && s.SinkIdentity() == nil && !KeepsPositions(s.head.Spec.Sink):
 		return 0
-	case s.head.Spec.Sink != "":
-		return s.Epoch
-	case s.head.RestoredEpoch != 0:
-		return 0
+	case !isSink && s.head.RestoredEpoch != 0 && s.head.ImportTs == s.Epoch:
+		return 0 // Two idle clusters would otherwise mend by turns.
 	}
-	// Consumers are known by the name alone, which two clusters may both have in use. If mends or seeks counted, those would refill by turns for ever.
-	return max(s.ID, s.head.ImportTs)
+	return s.Epoch
 }
 
 func (s served) add(id, epoch uint64) (news bool) {
@@ -57,38 +57,38 @@ func (s served) add(id, epoch uint64) (news bool) {
 	return news
 }
 
-// readServed returns what a witness has heard of this catalog, or else of all others.
-func (c *Catalog) readServed(ctx context.Context, witness Witness, own bool, into served) {
-	for _, seen := range c.readNotes(ctx, witness) {
+// readServed returns what those witnesses have heard of this catalog, or else of all others.
+func (c *Catalog) readServed(ctx context.Context, own bool, witnesses ...Witness) (served, error) {
+	notes, err := c.readNotes(ctx, witnesses...)
+	all := served{}
+	for _, seen := range notes {
 		if note := seen.Served; note.GetClusterId() == c.store.ClusterID() && own == (note.CatalogId == c.meta.CatalogId) {
 			for id, epoch := range note.Epochs {
-				into.add(id, epoch)
+				all.add(id, epoch)
 			}
 		}
 	}
+	return all, err
 }
 
-func (c *Catalog) readServedElsewhere(ctx context.Context) served {
-	elsewhere := served{}
-	for _, witness := range c.witnesses {
-		c.readServed(ctx, witness, false, elsewhere)
-	}
-	return elsewhere
+func (c *Catalog) readServedElsewhere(ctx context.Context) (served, error) {
+	return c.readServed(ctx, false, c.witnesses...)
 }
 
 func (c *Catalog) mendOvertaken(ctx context.Context, e entry, elsewhere served) error {
 	if len(elsewhere) == 0 {
 		return nil
 	}
-	epoch := elsewhere[copyOf(e.sub.Name, e.sub.head)]
-	if epoch <= max(e.sub.Epoch, e.sub.head.OvertakenTs) {
+	// A change or a seek raises the epoch too, but does not undo what the other cluster has done to the copy.
+	sub, used := e.sub, elsewhere[copyOf(e.sub.Name, e.sub.head)]
+	if used <= max(sub.ID, sub.head.ImportTs, sub.head.OvertakenTs) {
 		return nil
 	}
-	if e.sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.advanceTS > epoch }) {
-		return nil // Its consumers have stayed here, so those elsewhere are others.
+	if sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.advanceTS > max(used, sub.Epoch) }) {
+		return nil // Its consumers were here after those elsewhere had come, so those are others.
 	}
-	c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", e.sub.Name)
-	return c.mendOlder(ctx, e, epoch, "it has gone on in another cluster")
+	c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", sub.Name)
+	return c.mendOlder(ctx, e, max(used, sub.Epoch+1), "it has gone on in another cluster")
 }
 
 // mendBeforeResume is for a subscription that has run elsewhere while it was paused here.
@@ -97,44 +97,78 @@ func (c *Catalog) mendBeforeResume(ctx context.Context, name string) error {
 	if err != nil || !e.sub.Paused {
 		return err
 	}
-	return c.mendOvertaken(ctx, e, c.readServedElsewhere(ctx))
+	elsewhere, err := c.readServedElsewhere(ctx)
+	if err != nil {
+		return err
+	}
+	return c.mendOvertaken(ctx, e, elsewhere)
 }
 
-// keepTellingOfCopies runs until ctx ends. The witness's own notes keep the copies of deleted subscriptions.
-func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
-	var (
-		notes  [servedNotes]served
-		untold = map[uint64]bool{}
-		looked int64
-	)
-	for i := range notes {
-		notes[i] = served{}
+// servedBook is all that a catalog has served, and which of its notes a witness has yet to be given.
+type servedBook struct {
+	notes  [servedNotes]served
+	untold map[uint64]bool
+}
+
+// readBook takes every witness's word, so that one with an empty disk gives no consumer's coming a later time.
+func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, error) {
+	known, err := c.readServed(ctx, true, c.witnesses...)
+	if err != nil {
+		return nil, err
 	}
-	told := served{}
-	c.readServed(ctx, witness, true, told)
-	for id, epoch := range told {
-		notes[id%servedNotes].add(id, epoch)
+	told, err := c.readServed(ctx, true, witness)
+	book := &servedBook{untold: map[uint64]bool{}}
+	for i := range book.notes {
+		book.notes[i] = served{}
 	}
-	for ; ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
-		if complete := c.Revision(); c.LatestHead() > looked {
-			for _, sub := range c.All() {
-				if sub.revision <= looked {
-					continue
-				}
-				if id := copyOf(sub.Name, sub.head); notes[id%servedNotes].add(id, sub.servedEpoch()) {
-					untold[id%servedNotes] = true
-				}
+	for id, used := range known {
+		if book.notes[id%servedNotes][id] = used; told[id] < used {
+			book.untold[id%servedNotes] = true
+		}
+	}
+	return book, err
+}
+
+// enterInBook adds the subscriptions that were written after a revision.
+func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64) error {
+	subs, now := c.All(), sync.OnceValues(func() (uint64, error) { return c.Now(ctx) })
+	for _, sub := range subs {
+		if sub.revision <= after {
+			continue
+		}
+		id, used := copyOf(sub.Name, sub.head), sub.servedSince()
+		note := book.notes[id%servedNotes]
+		if used > sub.Epoch && used > note[id] {
+			var err error
+			if used, err = now(); err != nil {
+				return err
 			}
+		}
+		if note.add(id, used) {
+			book.untold[id%servedNotes] = true
+		}
+	}
+	return nil
+}
+
+// keepTellingOfCopies runs until ctx ends. The witnesses' own notes keep the copies of deleted subscriptions.
+func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
+	book, err := c.readBook(ctx, witness)
+	for err != nil && wait.Sleep(ctx, probeInterval) {
+		book, err = c.readBook(ctx, witness)
+	}
+	for looked := int64(0); ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
+		if complete := c.Revision(); c.LatestHead() > looked && c.enterInBook(ctx, book, looked) == nil {
 			looked = complete
 		}
-		for i := range untold {
-			notes[i].forgetOldest()
-			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: notes[i]}
+		for i := range book.untold {
+			book.notes[i].forgetOldest()
+			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i]}
 			if putNote(ctx, witness, fmt.Sprintf("%d-%02x", c.meta.CatalogId, i), &catalogv1.Testimony{Served: note}) != nil {
 				wait.Sleep(ctx, probeInterval)
 				break
 			}
-			delete(untold, i)
+			delete(book.untold, i)
 		}
 	}
 }

@@ -15,9 +15,7 @@ import (
 func (w *world) awaitServed(name string) *Subscription {
 	sub := w.Cached(name)
 	eventually(func() bool {
-		own := served{}
-		w.readServed(w.ctx, w.fake, true, own)
-		return own[copyOf(name, sub.head)] >= sub.servedEpoch()
+		return must(w.readServed(w.ctx, true, w.fake))[copyOf(name, sub.head)] >= sub.servedSince()
 	})
 	w.awaitTestimony()
 	return sub
@@ -76,7 +74,7 @@ func TestAResumeMendsASinkThatHasRunElsewhereMeanwhile(t *testing.T) {
 	w.importOrders(old)
 	must(old.Update(old.ctx, "orders", new(true), nil))
 	w.awaitServed("orders")
-	old.openOn(old.etcd) // This mends it, but the other cluster goes on.
+	old.openOn(old.etcd)
 	if epoch := w.Cached("orders").Epoch; w.openOn(w.etcd).Cached("orders").Epoch != epoch {
 		t.Error("a sink that is paused has disturbed the other")
 	}

@@ -91,10 +91,11 @@ func (c *Catalog) readPredecessor(ctx context.Context, a *acceptance, place stri
 		return nil, err
 	}
 	if deleted.Id != 0 && deleted.SinkPlace == place {
-		if place != "" { // Others may have left rows there too.
+		elsewhere, err := c.readServedElsewhere(ctx)
+		if place != "" || elsewhere[copyOf(a.name, a.head)] > deleted.Id { // Others may have left rows there too.
 			deleted.EverFollowed = nil
 		}
-		return deleted, nil
+		return deleted, err
 	}
 	used, err := c.isMarked(ctx, leftKey("name", a.name))
 	if err == nil && !used {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -42,6 +43,9 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs = sub.head.UpdateUnixMs
+	if sub.head.ImportTs == sub.Epoch {
+		out.RestoredEpoch = sub.head.RestoredEpoch
+	}
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
@@ -92,9 +96,13 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		return nil, err
 	}
 	if export.Current { // A refill clears first, so an export from before one vouches for rows that may be gone.
-		refilledTS := c.readTestimonies(ctx).lastRefillOf(export.CatalogId, c.meta.CatalogId)
+		heard, err := c.readTestimonies(ctx)
+		if err != nil {
+			return nil, err
+		}
+		refilledTS := heard.lastRefillOf(export.CatalogId, c.meta.CatalogId)
 		for _, in := range all {
-			in.saidCurrent = in.saidCurrent && in.head.ExportedEpoch >= refilledTS
+			in.saidCurrent = in.saidCurrent && max(in.epoch, in.head.ExportedEpoch) >= refilledTS
 		}
 	}
 	if err := forEach(ctx, all, func(ctx context.Context, in *imported) (err error) {
@@ -150,7 +158,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	if err != nil {
 		return err
 	}
-	elsewhere := sync.OnceValue(func() served { return c.readServedElsewhere(ctx) })
+	elsewhere := sync.OnceValues(func() (served, error) { return c.readServedElsewhere(ctx) })
 	publishing := false
 	defer func() { c.endSharedHold(ctx, hold, publishing) }()
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
@@ -158,13 +166,12 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
 				return err
 			}
-			if last := in.deleted; last.Id != 0 && elsewhere()[copyOf(in.name, in.head)] > max(last.Epoch, last.Id) {
-				last.EverFollowed = nil
-				doubt(last)
-			}
 			if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
 				return err
 			}
+		}
+		if err := in.doubtIfServedSince(elsewhere); err != nil {
+			return err
 		}
 		if in.needsRefill() || in.positions.owesRows() {
 			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {
@@ -301,7 +308,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	}
 	in.shape.summarizeIn(in.head)
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
-	in.head.ExportedEpoch = max(in.epoch, in.shape.editions.current(), in.head.StartTs)
+	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
 	for i, part := range exported.Parts {
 		acked, err := parsePosition(part, exported, in.shape, i)
 		if err != nil {
@@ -315,7 +322,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		for part, session := range in.head.Sessions {
 			in.head.Sessions[part] = nextSession(session, now)
 		}
-		if latest := max(in.epoch, in.shape.editions.current()); latest > now {
+		if latest := max(in.epoch, exported.RestoredEpoch, in.shape.editions.current()); latest > now {
 			return inFuture(latest, now)
 		}
 		in.head.SinkReceipts = importedReceipts(exported.SinkReceipts, now, in.needsRefill())

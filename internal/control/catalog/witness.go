@@ -7,6 +7,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
@@ -30,40 +32,48 @@ type Witness interface {
 // testimonies must be read before the records that they are compared with.
 type testimonies []*catalogv1.Testimony
 
-// readTestimonies returns those about this store. A puller must start with a bad disk too, so it does without any that it cannot read.
-func (c *Catalog) readTestimonies(ctx context.Context) (heard testimonies) {
-	for _, witness := range c.witnesses {
-		for _, seen := range c.readNotes(ctx, witness) {
-			if seen.Meta.GetClusterId() == c.store.ClusterID() {
-				heard = append(heard, seen)
+// readTestimonies returns those about this store.
+func (c *Catalog) readTestimonies(ctx context.Context) (testimonies, error) {
+	notes, err := c.readNotes(ctx, c.witnesses...)
+	return slices.DeleteFunc(notes, func(seen *catalogv1.Testimony) bool { return seen.Meta.GetClusterId() != c.store.ClusterID() }), err
+}
+
+// readNotes fails while the store's own notes are out of reach, since only they know of other clusters. It does
+// without any that may never be readable: a puller must start with a bad disk too.
+func (c *Catalog) readNotes(ctx context.Context, witnesses ...Witness) (all []*catalogv1.Testimony, _ error) {
+	for _, witness := range witnesses {
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		notes, err := witness.Notes(limited)
+		cancel()
+		passing := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown}, status.Code(err))
+		if passing && any(witness) == any(c.store) {
+			return nil, Unreachable(ctx, Placement, err)
+		}
+		if err != nil {
+			c.logger.Warn("cannot read what was last seen of etcd", "error", err)
+		}
+		for _, note := range notes {
+			if seen := new(catalogv1.Testimony); proto.Unmarshal(note, seen) == nil {
+				all = append(all, seen)
 			}
 		}
 	}
-	return heard
+	return all, nil
 }
 
-func (c *Catalog) readNotes(ctx context.Context, witness Witness) (all []*catalogv1.Testimony) {
-	notes, err := call(ctx, "a witness", witness.Notes)
-	if err != nil {
-		c.logger.Warn("cannot read what was last seen of etcd", "error", err)
-	}
-	for _, note := range notes {
-		if seen := new(catalogv1.Testimony); proto.Unmarshal(note, seen) == nil {
-			all = append(all, seen)
-		}
-	}
-	return all
+// mayBeOf reports whether seen tells of the catalog that has meta, of which an earlier release's backup has no id.
+func mayBeOf(seen *catalogv1.Testimony, meta *catalogv1.Meta) bool {
+	return seen.Meta.CatalogId == meta.CatalogId || meta.CatalogId == 0 && seen.Meta.Adopted
 }
 
 // areAheadOf reports whether the catalog was once seen in a later state than it has.
 func (heard testimonies) areAheadOf(present *catalogv1.Testimony) bool {
 	meta := present.Meta
 	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool {
-		same := seen.Meta.CatalogId == meta.CatalogId || meta.CatalogId == 0 && seen.Meta.Adopted
 		// An operator may have deleted the record of the hold, which the keeper then writes again.
 		later := seen.HeadRevision > present.HeadRevision || seen.HoldRevision > present.HoldRevision && present.HoldRevision != 0
 		// Revisions from either side of a restore cannot be compared.
-		return same && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && later)
+		return mayBeOf(seen, meta) && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && later)
 	})
 }
 
@@ -108,10 +118,10 @@ func (c *Catalog) noteImport(ctx context.Context, from uint64, restored []*impor
 }
 
 // holdsOf returns the holds that a catalog was last seen to have.
-func (heard testimonies) holdsOf(id uint64) (holds []uint64) {
+func (heard testimonies) holdsOf(meta *catalogv1.Meta) (holds []uint64) {
 	for _, seen := range heard {
-		if seen.Meta.CatalogId == id {
-			holds = append(holds, seen.Holds...)
+		if mayBeOf(seen, meta) {
+			holds = slices.Concat(holds, seen.Holds, holdsOfRestores(seen.Meta))
 		}
 	}
 	return holds

@@ -19,7 +19,7 @@ import (
 func (w *world) awaitTestimony() {
 	present := must(w.sight(w.ctx)).Testimony
 	eventually(func() bool {
-		return slices.ContainsFunc(w.readTestimonies(w.ctx), func(seen *catalogv1.Testimony) bool { return proto.Equal(seen, present) })
+		return slices.ContainsFunc(must(w.readTestimonies(w.ctx)), func(seen *catalogv1.Testimony) bool { return proto.Equal(seen, present) })
 	})
 }
 

@@ -259,7 +259,7 @@ type Served struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	CatalogId uint64                 `protobuf:"varint,2,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
-	// By a hash of the subscription's name and place, an epoch that the copy may have been given.
+	// By a hash of the subscription's name and place, a time at which the copy was in use, and no earlier than its epoch.
 	Epochs        map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

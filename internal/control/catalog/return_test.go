@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func (w *world) setPaused(paused bool) { must(w.Update(w.ctx, "orders", &paused, nil)) }
+
+// serve has the subscription's consumer come to this cluster, and waits until the witness knows.
+func (w *world) serve() {
+	w.setPaused(false)
+	w.settle("orders")
+	w.awaitServed("orders")
+}
+
+// moveOrders returns a second cluster, to which the subscription has moved as the manual says.
+func (w *world) moveOrders() *world {
+	w.serve()
+	w.setPaused(true)
+	other := w.withNewEtcd()
+	other.importOrders(w)
+	other.serve()
+	return other
+}
+
+func wantMended(t *testing.T, back *Catalog, elsewhere *world) {
+	t.Helper()
+	sub, left := back.Cached("orders"), elsewhere.Cached("orders")
+	if sub.ImportTS() < left.Epoch || !sub.OwesRefill(back.Progress(sub)[0]) {
+		t.Errorf("the epoch was %d, and is %d, with a mend at %d", left.Epoch, sub.Epoch, sub.ImportTS())
+	}
+}
+
+func TestAReturnIsMendedWhateverTheFirstClusterHasDoneMeanwhile(t *testing.T) {
+	for name, meanwhile := range map[string]func(old, w *world){
+		"a restart": func(old, w *world) {
+			old.openOn(old.etcd)
+			w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
+			w.awaitServed("orders")
+		},
+		"a change": func(old, _ *world) { old.change(Change{Name: "orders", Remove: keys.Set{span("a", "b")}}) },
+		"a seek":   func(old, _ *world) { must(old.Seek(old.ctx, old.Cached("orders"), 0, true, admission.Census{})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newWorld(t)
+			old.create("orders", 1, span("a", "z"))
+			w := old.moveOrders()
+			meanwhile(old, w)
+			old.setPaused(false)
+			wantMended(t, old.Catalog, w)
+		})
+	}
+}
+
+func TestAnAcknowledgementBetweenTheImportAndTheMoveHidesNoReturn(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	old.serve()
+	w.serve()
+	wantMended(t, old.openOn(old.etcd), w)
+}
+
+func TestEveryReturnIsMended(t *testing.T) {
+	for name, create := range map[string]func(*world){
+		"a consumer": func(w *world) { w.create("orders", 1, span("a", "z")) },
+		"a table": func(w *world) {
+			request := spec("orders", 1, span("a", "z"))
+			request.Options.Sink = "postgres://db.example/shop?table=orders"
+			must(w.Create(w.ctx, request, admission.Census{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			here := newWorld(t)
+			create(here)
+			there := here.moveOrders()
+			for range 3 {
+				there.setPaused(true)
+				here.setPaused(false)
+				wantMended(t, here.Catalog, there)
+				here.serve()
+				here, there = there, here
+			}
+		})
+	}
+}
+
+func TestAfterAReturnACopyLosesTheKeysThatWereAddedElsewhere(t *testing.T) {
+	for name, comeBack := range map[string]func(*world){
+		"resumed": func(w *world) { w.setPaused(false) },
+		"created again": func(w *world) {
+			check(w.t, w.Delete(w.ctx, "orders"))
+			w.create("orders", 1, span("a", "m"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newWorld(t)
+			old.create("orders", 1, span("a", "m"))
+			old.moveOrders().change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
+			comeBack(old)
+			if !must(old.Resume(old.Cached("orders"), 0, nil, 0)).Reassigned {
+				t.Error("it is not told which keys to keep")
+			}
+		})
+	}
+}
+
+func TestAMendMakesNoExportTheLaterOne(t *testing.T) {
+	old := newWorld(t)
+	old.createAt("orders", span("a", "m"))
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
+	latest := w.awaitServed("orders")
+	export := must(old.openOn(old.etcd).Export(old.ctx))
+	if export.Subscriptions[0].Epoch < latest.Epoch {
+		t.Fatal("it was not mended")
+	}
+	if sub := must(w.Import(w.ctx, export, noCensus))[0]; sub.Epoch != latest.Epoch {
+		t.Errorf("it was replaced, and follows %v", sub.Ranges)
+	}
+}
+
+// silentStore is one whose notes cannot be read for now.
+type silentStore struct {
+	*catalogtest.Store
+	silent bool
+}
+
+func (s *silentStore) Notes(ctx context.Context) ([][]byte, error) {
+	if s.silent {
+		return nil, errors.New("there is no leader")
+	}
+	return s.Store.Notes(ctx)
+}
+
+func TestNeitherAResumeNorAStartGoesOnWithoutTheStoresNotes(t *testing.T) {
+	old := newWorld(t)
+	old.createAt("orders", span("a", "z"))
+	w, store := old.moveOrders(), &silentStore{Store: old.fake}
+	config := Config{Etcd: old.etcd, Store: store, Witnesses: []Witness{store}, Logger: old.logger}
+	back := must(Open(old.ctx, config))
+
+	store.silent = true
+	_, err := back.Update(old.ctx, "orders", new(false), nil)
+	wantError(t, err, codes.Unavailable, "no leader")
+	_, err = Open(old.ctx, config)
+	wantError(t, err, codes.Unavailable, "no leader")
+
+	store.silent = false
+	must(back.Update(old.ctx, "orders", new(false), nil))
+	wantMended(t, back, w)
+}
+
+func TestAnImportEndsEveryHoldFromBeforeARestore(t *testing.T) {
+	for name, restore := range map[string]func(*world) (restored *Catalog, holds []uint64){
+		"the second": func(w *world) (*Catalog, []uint64) {
+			first, second := w.backUpEtcd(), w.backUpEtcd()
+			w.lead(newUpkeep(w.Catalog), 0)
+			w.awaitTestimony()
+			once := w.openOn(first)
+			once.testify(w.ctx, once.opened, make([]*catalogv1.Testimony, 1))
+			return w.openOn(second), append(must(w.sight(w.ctx)).Holds, once.meta.RestoredTs)
+		},
+		"of an earlier release's backup": func(w *world) (*Catalog, []uint64) {
+			backup := w.backUpEtcd()
+			w.editMeta(backup, func(meta *catalogv1.Meta) { meta.CatalogId, meta.EtcdLead = 0, nil })
+			w.lead(newUpkeep(w.Catalog), 0)
+			w.seekWitnessed()
+			upgraded := must(w.sight(w.ctx)).Testimony
+			upgraded.Meta.Adopted = true
+			w.testify(w.ctx, upgraded, make([]*catalogv1.Testimony, 1))
+			return w.openOn(backup), upgraded.Holds
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newAgedWorld(t)
+			w.consume("orders")
+			restored, holds := restore(w)
+			export := must(restored.Export(w.ctx))
+			export.OldClusterGone = new(true)
+			must(restored.Import(w.ctx, export, noCensus))
+			for _, hold := range holds {
+				if !slices.Contains(must(restored.sight(w.ctx)).Holds, hold) {
+					t.Errorf("hold %d stays", hold)
+				}
+			}
+		})
+	}
+}
