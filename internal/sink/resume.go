@@ -37,8 +37,11 @@ func checkIdentity(known, found destination.Identity) error {
 
 const refillRemedy = "`fairfeed subscription seek` with --snapshot=rolling fills it again"
 
+// restoreRemedy is for a destination that is behind, as it also is until its restore is over.
+const restoreRemedy = "if a restore is under way, `resume` the subscription after it; otherwise " + refillRemedy
+
 var (
-	errLacksRows = destination.Permanentf("the destination lacks rows that the sink has delivered, as if it were restored from a backup, emptied or replaced; %s", refillRemedy)
+	errLacksRows = destination.Permanentf("the destination lacks rows that the sink has delivered, as if it were restored from a backup, emptied or replaced; %s", restoreRemedy)
 	errUndone    = destination.Permanentf("the subscription was imported from an export that is older than its last change or seek, so the destination may lack rows; %s", refillRemedy)
 )
 
@@ -70,7 +73,7 @@ func (t Turn) ledgerStart(ledger destination.Ledger, historyGone bool) (destinat
 		return acknowledged, errLacksRows
 	}
 	return acknowledged, destination.Permanentf("the destination lacks the changes from %s to %s, and the store no longer has them; %s",
-		tso.Time(stored.ResumeTS).UTC().Format(time.RFC3339), tso.Time(t.AckedTS).UTC().Format(time.RFC3339), refillRemedy)
+		tso.Time(stored.ResumeTS).UTC().Format(time.RFC3339), tso.Time(t.AckedTS).UTC().Format(time.RFC3339), restoreRemedy)
 }
 
 // resumes reports whether a part can begin at a stored position. Earlier releases gave a table's parts each other's.
@@ -100,6 +103,12 @@ func (t Turn) examine(held destination.Holdings, idleInterval time.Duration) err
 
 func (t Turn) holdsOwn(ledger destination.Ledger) bool {
 	return holds(ledger.Last().Position, t.Dues[t.Part], ledger.IdleInterval())
+}
+
+// isBehind also counts the checkpoints that brought no changes, once a ledger would have stored one.
+func (t Turn) isBehind(stored []byte, idleInterval time.Duration) bool {
+	_, at, _ := position.Decode(stored)
+	return !holds(stored, t.Dues[t.Part], idleInterval) || t.resumes(t.Part, stored) && tso.Sub(t.AckedTS, at.TS) >= idleInterval
 }
 
 // holds reports whether a part that has stored a position has had all that is due.

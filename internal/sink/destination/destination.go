@@ -121,6 +121,10 @@ type Part struct {
 	// Vouch must be asked before a Ledger replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
+	// AckedTS is how far the part had come when it was taken over.
+	AckedTS uint64
+	// IsBehind reports whether the part has acknowledged more than a Ledger has whose last position is stored, as after a restore.
+	IsBehind func(stored []byte, idleInterval time.Duration) bool
 	// Report is told each error that the writer retries by itself.
 	Report func(error)
 	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row

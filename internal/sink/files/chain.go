@@ -57,6 +57,14 @@ type listed struct {
 type chain struct {
 	place place
 	part  int
+	// restored is read only by the chain's own writer.
+	restored restoreNote
+}
+
+// stray is a marker that does not continue its chain. Unless it is void, it has landed after a restore.
+type stray struct {
+	marker
+	void bool
 }
 
 func (c chain) root() string { return chainPrefix + strconv.Itoa(c.part) }
@@ -68,9 +76,9 @@ func (c chain) stem(sequence uint64) string {
 
 func (c chain) name(sequence uint64) string { return c.stem(sequence) + ".json" }
 
-// last returns the newest marker that continues the chain, or a zero one, and the paths of any above it. It refuses another subscription's.
-func (c chain) last(ctx context.Context, source destination.Source) (_ marker, strays []string, _ error) {
-	for below := ""; ; strays = append(strays, below) {
+// last returns the newest marker that continues the chain, or a zero one, and any above it. It refuses another subscription's.
+func (c chain) last(ctx context.Context, source destination.Source) (_ marker, strays []stray, _ error) {
+	for below := ""; ; {
 		name, err := c.lastName(ctx, below)
 		if err != nil || name == "" {
 			return marker{}, strays, err
@@ -82,10 +90,15 @@ func (c chain) last(ctx context.Context, source destination.Source) (_ marker, s
 		if err != nil {
 			return m, strays, err
 		}
-		if stray, err := c.followsRestore(ctx, m, below); !stray || err != nil {
+		var late bool
+		void, err := c.isVoid(ctx, m)
+		if !void && err == nil {
+			late, err = c.followsRestore(ctx, m, below)
+		}
+		if !void && !late || err != nil {
 			return m, strays, err
 		}
-		below = name
+		below, strays = name, append(strays, stray{m, void})
 	}
 }
 
@@ -153,7 +166,7 @@ func (c chain) read(ctx context.Context, name string) (m marker, _ error) {
 	case m.Version > markerVersion:
 		return m, destination.Permanentf("marker %s has version %d, and this fairfeed reads versions up to %d", name, m.Version, markerVersion)
 	case err != nil || name != c.name(m.Sequence):
-		return m, destination.Permanentf("marker %s is damaged", name)
+		return m, fmt.Errorf("marker %s is damaged, or a restore has yet to finish it", name)
 	}
 	return m, nil
 }
@@ -179,7 +192,7 @@ func (c chain) sweep(ctx context.Context, sequence uint64) error {
 	}
 	paths, err := c.paths(ctx, sequence)
 	for _, name := range paths {
-		if err == nil && !keep[name] {
+		if err == nil && !keep[name] && !c.mayBeRestored(name, sequence) {
 			err = c.place.Remove(ctx, name)
 		}
 	}

@@ -202,11 +202,13 @@ func TestOnlyItsOwnMarkersAreContinued(t *testing.T) {
 	f := newFixture(t, "")
 	must(t, f.open(1).Flush(at("1")), sinktest.Check(t, f.sink, f.env, sinktest.Source))
 	sinktest.Stops(t, sinktest.Check(t, f.sink, f.env, destination.Source{Name: "orders"}), `another subscription, which is or was named "orders"`)
-	for text, want := range map[string]string{`{"version":3}`: "has version 3", `{"version":1,"seq`: "is damaged"} {
+	openWith := func(text string) error {
 		must(t, os.WriteFile(filepath.Join(f.env.FileDir, "orders/part-0/000000000/000000000002.json"), []byte(text), 0o600))
 		_, err := f.sink.Open(t.Context(), f.env, sinktest.Part(2))
-		sinktest.Stops(t, err, want)
+		return err
 	}
+	sinktest.Stops(t, openWith(`{"version":3}`), "has version 3")
+	sinktest.Fails(t, openWith(`{"version":1,"seq`), "is damaged")
 }
 
 // careless is a place that lets a file be created twice.

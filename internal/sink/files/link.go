@@ -62,17 +62,18 @@ func (w *writer) checkEnd() error {
 
 // findEnd finds the marker to go on from. It removes what dead writers have left at it, or above.
 func (w *writer) findEnd() (err error) {
-	var strays []string
-	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err != nil {
+	var notes []string
+	if notes, w.chain.restored, err = w.chain.readNotes(w.ctx); err != nil {
 		return err
 	}
-	if len(strays) > 0 {
-		// A successor may have added a marker of its own under such a name.
-		if err := w.part.Confirm(w.ctx); err != nil {
-			return err
-		}
+	var strays []stray
+	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err == nil && len(strays) > 0 {
+		err = w.removeStrays(strays)
 	}
-	if err := w.chain.remove(w.ctx, strays); err != nil || w.found.Sequence == 0 {
+	if err == nil && w.part.IsBehind(w.found.Position, w.idleInterval) {
+		err = w.noteRestore(notes)
+	}
+	if err != nil || w.found.Sequence == 0 {
 		return err
 	}
 	return w.chain.sweep(w.ctx, w.found.Sequence)

@@ -48,6 +48,9 @@ func (c chain) removeLateMarkers(ctx context.Context, m marker) error {
 			if err != nil || stored.Session >= t.Session {
 				return ignoreMissing(err)
 			}
+			if c.isDisplaced(t, stored) {
+				return errStillRestoring
+			}
 			return c.place.Remove(ctx, c.name(t.Sequence))
 		})
 	}

@@ -68,10 +68,9 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	w.identity, err = f.identify(ctx, place, part.Identity.Place == "")
 	// The caller refuses any other place, such as an empty folder where a mount is missing.
 	if err == nil && cmp.Or(part.Identity.Place, w.identity.Place) == w.identity.Place {
-		err = claim(ctx, place, part.Source)
-	}
-	if err == nil {
-		err = w.findEnd()
+		if err = claim(ctx, place, part.Source); err == nil {
+			err = w.findEnd()
+		}
 	}
 	if err != nil {
 		w.Close()

@@ -1,0 +1,168 @@
+package files
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+// counter is a part whose store has one change for each number. It takes over afresh after every failure.
+type counter struct {
+	fixture
+	w                   *writer
+	session             uint64
+	now, written, acked int
+}
+
+func number(position []byte) int {
+	n, _ := strconv.Atoi(string(position))
+	return n
+}
+
+// step commits a change in the store, and tries to add a marker with all that is owed.
+func (c *counter) step() (err error) {
+	if c.now++; c.w == nil {
+		if err := c.takeOver(); err != nil {
+			return err
+		}
+	}
+	var changes []string
+	for n := c.written + 1; n <= c.now; n++ {
+		changes = append(changes, fmt.Sprint("k=", n))
+	}
+	c.acked = min(c.acked, c.written)
+	if err = c.w.Write(sinktest.Changes(changes...)); err == nil {
+		err = c.w.Flush(destination.Checkpoint{Position: fmt.Append(nil, c.now), ResumeTS: uint64(c.now)})
+	}
+	if err != nil {
+		c.stop()
+		return err
+	}
+	c.written, c.acked = c.now, c.now
+	return nil
+}
+
+func (c *counter) takeOver() error {
+	c.session++
+	part := sinktest.Part(c.session)
+	part.AckedTS = uint64(c.acked)
+	part.IsBehind = func(stored []byte, _ time.Duration) bool { return number(stored) < c.acked }
+	opened, err := c.sink.Open(c.Context(), c.env, part)
+	if err != nil {
+		return err
+	}
+	c.w = opened.(*writer)
+	if c.written = number(c.w.Last().Position); c.written == 0 && c.acked > 0 {
+		c.stop()
+		return fs.ErrNotExist
+	}
+	return nil
+}
+
+func (c *counter) stop() {
+	if c.w != nil {
+		c.w.Close()
+	}
+	c.w = nil
+}
+
+func (c *counter) expectEachChangeOnce() {
+	markers, _ := filepath.Glob(c.path("part-0/*/*.json"))
+	seen := 0
+	for i, path := range markers {
+		var m marker
+		data, err := os.ReadFile(path)
+		if must(c, err, json.Unmarshal(data, &m)); m.Sequence != uint64(i+1) {
+			c.Fatalf("marker %d follows marker %d", m.Sequence, i)
+		}
+		for _, file := range m.Files {
+			data, err := os.ReadFile(c.path(file.Path))
+			must(c, err)
+			for line := range strings.Lines(string(data)) {
+				if seen++; !strings.Contains(line, fmt.Sprintf(`"value":"%d"`, seen)) {
+					c.Fatalf("marker %d has %s in the place of change %d", m.Sequence, line, seen)
+				}
+			}
+		}
+	}
+	if seen != c.now {
+		c.Fatalf("the markers list %d changes of %d", seen, c.now)
+	}
+}
+
+func filesOf(t *testing.T, folder string) (names []string) {
+	must(t, fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, name)
+		}
+		return err
+	}))
+	return names
+}
+
+// Even seeds restore in the order of the names. The part writes now and then, and sometimes outruns the restore.
+func TestASinkThatRunsWhileItsPlaceIsRestoredEndsWithEachChangeOnce(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c, backup, random := &counter{fixture: newFixture(t, "")}, t.TempDir(), rand.New(rand.NewPCG(seed, 0))
+			defer c.stop()
+			for range 5 {
+				must(t, c.step())
+			}
+			must(t, os.CopyFS(backup, os.DirFS(c.path(""))), c.step(), c.step(), os.RemoveAll(c.path("")))
+			names := slices.DeleteFunc(filesOf(t, backup), func(name string) bool { return name == nameFile })
+			if seed%2 == 1 {
+				random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+			}
+			for _, name := range append([]string{nameFile}, names...) {
+				must(t, os.MkdirAll(filepath.Dir(c.path(name)), folderMode), os.Rename(filepath.Join(backup, name), c.path(name)))
+				for range []int{0, 0, 1, 5}[random.IntN(4)] {
+					if _ = c.step(); random.IntN(8) == 0 {
+						c.stop()
+					}
+				}
+			}
+			_ = c.step() // It may only now find that its markers were replaced.
+			must(t, c.step())
+			c.expectEachChangeOnce()
+		})
+	}
+}
+
+func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
+	for stepsBeforeItLands := range 3 {
+		c := &counter{fixture: newFixture(t, "")}
+		must(t, c.step())
+		restore := c.backUp()
+		must(t, c.step(), c.step())
+		c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
+			dead := c.w
+			c.w = nil
+			restore()
+			for range stepsBeforeItLands {
+				must(t, c.step())
+			}
+			must(t, create())
+			dead.offered = false
+			dead.Close()
+			return context.Canceled
+		}}
+		sinktest.Fails(t, c.step(), "canceled")
+		must(t, c.step())
+		c.stop()
+		c.expectEachChangeOnce()
+	}
+}
