@@ -80,3 +80,8 @@ func noteOwnWrite(ctx context.Context, sub *Subscription) {
 		*revision = sub.settingsRevision()
 	}
 }
+
+// unconditional is for what a request does to other subscriptions than its own.
+func unconditional(ctx context.Context) context.Context {
+	return context.WithValue(context.WithValue(ctx, revisionKey{}, nil), epochKey{}, nil)
+}

@@ -129,7 +129,7 @@ func (c *Catalog) refillAmong(ctx context.Context, sinks []entry, count CountSha
 			continue
 		}
 		// Whoever else has seen the same makes no second rescan.
-		once := context.WithValue(context.WithValue(ctx, revisionKey{}, nil), epochKey{}, heir.sub.namedEpoch())
+		once := context.WithValue(unconditional(ctx), epochKey{}, heir.sub.namedEpoch())
 		_, err := c.Change(once, Change{Name: heir.sub.Name, Rescan: lost, newEpoch: true}, count)
 		if now := c.Cached(heir.sub.Name); err == nil || now == nil || now.namedEpoch() != heir.sub.namedEpoch() {
 			changed = true

@@ -147,3 +147,52 @@ func TestAClearThatIsRepeatedTakesNoChangesFromAnHeir(t *testing.T) {
 	check(t, w.RefillHeirs(w.ctx, must(w.Seek(w.ctx, w.Cached("giver"), 0, false, admission.Census{})), noCensus))
 	w.wantInherited("events", "giver", "m")
 }
+
+func TestASinkThatLeavesAPlaceHandsItsKeysToThoseWithEarlierEpochs(t *testing.T) {
+	for name, leave := range map[string]func(*world, *Subscription){
+		"deleted": func(w *world, sub *Subscription) {
+			check(w.t, w.Delete(must(w.IfEpoch(w.ctx, sub.Name, &sub.Epoch)), sub.Name))
+		},
+		"removed": func(w *world, sub *Subscription) { must(w.SetSink(w.ctx, sub, "")) },
+		"moved": func(w *world, sub *Subscription) {
+			must(w.MoveSink(w.ctx, sub, hook+"2", true, true, admission.Census{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createAt("heir", span("a", "c"))
+			w.createAt("apart", span("x", "z"))
+			w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("c", "d"))
+			w.bindHere("events")
+			w.createAt("leaver", span("b", "d"))
+			leaver := w.settle("leaver")
+			reached, apart := w.Acked(leaver, 0).TS, w.settle("apart")
+			w.settle("heir")
+			w.settle("events")
+			leave(w, leaver)
+
+			heir, events := w.Cached("heir"), w.Cached("events")
+			if owed := w.OwedAt(heir, 0); heir.Epoch < leaver.Epoch || !owed.Contains("b") || owed.Contains("a") {
+				t.Errorf("the heir has epoch %d against %d, and is owed %v", heir.Epoch, leaver.Epoch, owed)
+			}
+			if at := w.Acked(events, 0); events.Epoch < leaver.Epoch || at.TS != reached || events.WantsRows() {
+				t.Errorf("the sink of changes has epoch %d against %d, and goes on from %v, not %d", events.Epoch, leaver.Epoch, at, reached)
+			}
+			if w.Cached("apart").Epoch != apart.Epoch {
+				t.Error("there was a needless rescan")
+			}
+		})
+	}
+}
+
+func TestASinkThatLeavesBeforeItsRowsHaveComeHasItsHeirScanThem(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "b"))
+	w.bindHere("events")
+	w.createAt("leaver", span("a", "b"))
+	must(w.SeekRolling(w.ctx, w.settle("leaver"), 0, admission.Census{})) // which clears first
+	check(t, w.Delete(w.ctx, "leaver"))
+	if owed := w.OwedAt(w.Cached("events"), 0); !owed.Contains("a") {
+		t.Errorf("it is owed %v", owed)
+	}
+}

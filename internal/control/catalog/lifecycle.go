@@ -111,6 +111,9 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
+		if err := c.handOver(ctx, e); err != nil {
+			return err
+		}
 		tombstone, err := c.tombstoneOp(ctx, name, c.tombstoneOf(e))
 		if err != nil {
 			return err

@@ -108,14 +108,17 @@ func (in *imported) supersedes(sub *Subscription, isUnmended bool) bool {
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.
-func (s *Subscription) refilledAfter(ts uint64) bool {
+func (s *Subscription) refilledAfter(ts uint64) bool { return len(s.keptSince(ts)) == 0 }
+
+// keptSince returns the keys that were neither asked for again nor added after ts.
+func (s *Subscription) keptSince(ts uint64) keys.Set {
 	stale := s.Ranges
 	for _, edit := range s.shape.editions.edits {
 		if edit.edition > ts {
 			stale = stale.Subtract(edit.rescan).Subtract(edit.fromStore())
 		}
 	}
-	return len(stale) == 0
+	return stale
 }
 
 // OwesRefill reports whether a part that has acknowledged so much will clear and send all its rows, whatever its destination holds.

@@ -56,6 +56,9 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	}
 	if request.move != nil {
 		request.ts = e.progress.Slowest().TS
+		if err := c.handOver(ctx, e); err != nil {
+			return nil, err
+		}
 	}
 	safepoint, err := c.safepoint(ctx)
 	if err != nil {

@@ -26,6 +26,11 @@ func (s *Subscription) PassedKeys() []*fairfeedv1.PassedKey { return s.head.Pass
 // SetSink gives a subscription another URI for the same destination, or removes its sink if uri
 // is empty. It fences every consumer and keeps the positions. The caller has checked uri.
 func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (*Subscription, error) {
+	if uri == "" {
+		if err := c.handOver(ctx, entry{sub: checked, progress: c.Progress(checked)}); err != nil {
+			return nil, err
+		}
+	}
 	return c.modify(ctx, checked.Name, func(_ *Subscription, head *catalogv1.Head) error {
 		if uri == "" && head.Spec.Sink == "" {
 			return nil
