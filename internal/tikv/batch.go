@@ -99,10 +99,16 @@ func (feedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	return b.decode(b.buffer.ReadOnlyData())
 }
 
+// empty lets go of the message, which rows point into. An event may point to rows that b.rows has outgrown.
+func (b *Batch) empty() {
+	clear(b.Events)
+	clear(b.rows)
+	b.Events, b.rows = b.Events[:0], b.rows[:0]
+}
+
 // decode reads a cdcpb.ChangeDataEvent.
 func (b *Batch) decode(data []byte) (err error) {
-	clear(b.rows) // or they would pin the buffers of earlier, larger messages
-	b.Events, b.rows = b.Events[:0], b.rows[:0]
+	b.empty()
 	b.Resolved = Resolved{Shards: b.Resolved.Shards[:0]}
 	for at := 0; at < len(data) && err == nil; {
 		var field []byte

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -157,4 +159,41 @@ func BenchmarkBatch(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*events), "ns/row")
+}
+
+// scriptedMessages decodes what next gives.
+type scriptedMessages struct {
+	messages
+	next func() []byte
+}
+
+func (m scriptedMessages) receive(batch *Batch) error { return batch.decode(m.next()) }
+
+// Otherwise every node's stream would hold a large message, and no budget would know.
+func TestAStreamLetsGoOfItsLastMessageBeforeItWaitsForTheNext(t *testing.T) {
+	var first weak.Pointer[byte]
+	received := 0
+	stream := feedStream{stream: scriptedMessages{next: func() []byte {
+		if received++; received > 1 {
+			if runtime.GC(); first.Value() != nil {
+				t.Errorf("the first message is held during the wait for message %d", received)
+			}
+			return nil
+		}
+		message := new(cdcpb.ChangeDataEvent)
+		for range 3 {
+			message.Events = append(message.Events, rowsMessage(&cdcpb.Event_Row{Key: []byte("k"), Value: make([]byte, 100)}).Events...)
+		}
+		data, err := message.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		first = weak.Make(&data[0])
+		return data
+	}}}
+	for range 3 {
+		if _, err := stream.Recv(); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -100,6 +100,7 @@ func (s *feedStream) message(r Request) *cdcpb.ChangeDataRequest {
 }
 
 func (s *feedStream) Recv() (*Batch, error) {
+	s.batch.empty() // The next may be long in coming, or wait for the room that this one had.
 	err := s.stream.receive(&s.batch)
 	if err != nil {
 		return nil, err
