@@ -219,6 +219,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)
 - [A gateway that got SIGTERM freed its consumers' leases at once](stopped-gateway-frees-plain-lease.md)
 - [`Batches` repeated changes after a restart in the replay that follows a change of parts](batches-repeat-after-restart-in-replay.md)
+- [A change of parts during a rolling snapshot made `Batches` apply changes twice](batches-repeat-unscanned-keys.md)
 - [A seek took effect again after its command had returned](late-seek-skips-changes.md)
 - [A change that the network had delayed undid a later one that changed nothing](late-change-undoes-empty-one.md)
 - [A peek ended the consumer's refill](peek-ends-consumers-refill.md)

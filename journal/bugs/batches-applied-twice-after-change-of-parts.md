@@ -15,6 +15,6 @@ Two versions failed the lab's `changing-replica.yaml` first:
 - Resuming the whole part from its position. A key that came from a slower part got its row again, but its changes between the two positions reached nobody.
 - Having the merge skip the changes of the keys that stayed. `Opened` promises every change above its timestamp.
 
-Keys that still owe a row are not dropped, since the row may be older than their changes. A restart within that replay was [a bug of its own](batches-repeat-after-restart-in-replay.md).
+Keys that still owe a row [were left out](batches-repeat-unscanned-keys.md), since the row may be older than their changes. A restart within that replay was [a bug of its own](batches-repeat-after-restart-in-replay.md).
 
 **Test.** `leg.TestKeysThatStayInTheirPartResumeFromItsStoredPosition`, `TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement` and `client.TestBatchesDropWhatTheGivenPositionCovers`.

@@ -6,7 +6,7 @@
 
 **Cause.** A key that changes parts with no scan must resume where its old part stopped. That is in the old part's stored position, which neither the cluster nor the new part has seen.
 
-**Open.** Resuming from the new part's own position would lose changes if the old part was behind it. Refusing the position would stop for good the consumers that write rows as upserts, which are right today. A change without `--changes-only` is exact.
+**Open.** Resuming from the new part's own position would lose changes if the old part was behind it. Refusing the position would stop for good the consumers that write rows as upserts, which are right today. A change without `--changes-only` is exact, but for [some keys that still owe their rows](batches-repeat-unscanned-keys.md).
 
 No rule in the cluster or the client can do better. Take two histories in which the old part was sent a change and died before its acknowledgement: in one its commit went through, and in the other it did not. The cluster and the new part see the same in both, yet must drop the change in one and apply it in the other.
 Draining the old parts before the change leaves that same gap. Waiting for each to come back with its position fails for a part that the change has removed. Only the consumers' database knows, so it would take a new option that reads every old part's position.

@@ -73,31 +73,37 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	}
 	var ahead keys.Timeline
 	if divided && from != nil {
-		if start, ahead, err = s.resumeDivided(sub, reader, *from, start); err != nil {
+		if start, ahead, err = s.resumeDivided(sub, reader, *from, position.NotedAhead(request.Position), start); err != nil {
 			return nil, err
 		}
-		// The position may be from within the replay of an earlier division.
-		ahead = ahead.Join(position.NotedAhead(request.Position, start.At.Unscanned))
 	}
 	plan, err := s.plan(ctx, sub, reader, start, request.LastWatermark)
-	if err == nil && len(ahead) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	if ahead = position.Droppable(ahead, plan); len(ahead) > 0 {
 		plan.Ahead = ahead.Proto()
 	}
-	return plan, err
+	return plan, nil
 }
 
 // resumeDivided adjusts start, which is at a position from before the keys were divided anew. That is exact for the keys that
 // stayed. The parts that had the others may have come less far, so the stream begins at the acknowledgement.
-func (s *Service) resumeDivided(sub *catalog.Subscription, reader *pullerv1.Reader, from position.Position, start catalog.Resumption) (
+// The position has a note if it is from within the replay of an earlier division.
+func (s *Service) resumeDivided(sub *catalog.Subscription, reader *pullerv1.Reader, from position.Position, noted keys.Timeline, start catalog.Resumption) (
 	_ catalog.Resumption, ahead keys.Timeline, _ error,
 ) {
-	acked, err := s.config.Catalog.Resume(sub, reader.Part, nil, 0)
-	if err != nil || acked.At.TS >= from.TS || len(sub.Parts[reader.Part].Ranges.Intersect(start.At.Unscanned)) == 0 {
+	// A position has the changes of its unscanned keys too, so only the keys that the edits add to those have not stayed.
+	edited, err := s.config.Catalog.Resume(sub, reader.Part, &position.Position{TS: from.TS}, reader.Edition)
+	if err != nil {
 		return start, nil, err
 	}
-	for _, stayed := range (keys.Set{keys.Everything}).Subtract(start.At.Unscanned) {
-		ahead.Add(stayed, from.TS)
+	stayed := keys.Set{keys.Everything}.Subtract(edited.At.Unscanned)
+	acked, err := s.config.Catalog.Resume(sub, reader.Part, nil, 0)
+	if err != nil || acked.At.TS >= from.TS || len(sub.Parts[reader.Part].Ranges.Intersect(start.At.Unscanned)) == 0 {
+		return start, noted.Only(stayed), err
 	}
+	ahead = keys.Timeline{{Range: keys.Everything, TS: from.TS}}.Join(noted).Only(stayed)
 	from.TS = acked.At.TS
 	start, err = s.config.Catalog.Resume(sub, reader.Part, &from, reader.Edition)
 	return start, ahead, err

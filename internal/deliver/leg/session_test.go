@@ -95,6 +95,34 @@ func TestASecondChangeOfPartsWithinAReplayKeepsWhatWasStored(t *testing.T) {
 	}
 }
 
+func TestKeysThatStayAndStillOweTheirRowsKeepWhatWasStoredUpToTheChange(t *testing.T) {
+	for name, storedFirst := range map[string]bool{"stored before the change": true, "after it": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			ctx, old := t.Context(), f.open(new(fairfeedv1.SubscribeRequest)).Reader
+			if err := f.catalog.Ack(ctx, "orders", token(old, catalogtest.Must(f.catalog.Now(ctx)), subscribed...)); err != nil {
+				t.Fatal(err)
+			}
+			storedTS := catalogtest.Must(f.catalog.Now(ctx))
+			sub := catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: 2}, manyShards))
+			if !storedFirst {
+				storedTS = catalogtest.Must(f.catalog.Now(ctx))
+			}
+			stored := token(old, storedTS, subscribed...)
+			plan := f.open(&fairfeedv1.SubscribeRequest{Position: stored})
+			ahead, stayed := position.Ahead(stored, plan), keys.Set{{Start: subscribed[0].Start, End: keys.Next(subscribed[0].Start)}}
+			if want := min(storedTS, sub.Edition); ahead.Min(stayed) != want || plan.MinPageTs < want {
+				t.Errorf("changes are stored up to %d, %v are dropped, and rows are read from %d on", storedTS, ahead, plan.MinPageTs)
+			}
+			// The consumer restarts within the replay.
+			stored = catalogtest.Must(position.WithAhead(token(plan.Reader, plan.ResumeTs, subscribed...), ahead))
+			if again := position.Ahead(stored, f.open(&fairfeedv1.SubscribeRequest{Position: stored})); !slices.Equal(again, ahead) {
+				t.Errorf("it then drops %v, and not %v", again, ahead)
+			}
+		})
+	}
+}
+
 // The part that had them may have come less far.
 func TestKeysThatChangePartsWithNoScanResumeFromTheAcknowledgement(t *testing.T) {
 	f := newFixture(t)

@@ -22,11 +22,26 @@ func Ahead(token []byte, plan *pullerv1.Plan) keys.Timeline {
 	if body.GetAhead() == nil || issued.Generation != reader.GetGeneration() || issued.Division != reader.GetDivision() {
 		return keys.TimelineFromProto(plan.Ahead)
 	}
-	return NotedAhead(token, keys.SetFromProto(plan.Unscanned))
+	return Droppable(NotedAhead(token), plan)
 }
 
-// NotedAhead returns what WithAhead has noted in token, less the unscanned keys: a row that is still to come may be older than its key's changes.
-func NotedAhead(token []byte, unscanned keys.Set) keys.Timeline {
+// NotedAhead returns what WithAhead has noted in token.
+func NotedAhead(token []byte) keys.Timeline {
 	body, _ := decodeBody(token)
-	return keys.TimelineFromProto(body.GetAhead()).Only(keys.Set{keys.Everything}.Subtract(unscanned))
+	return keys.TimelineFromProto(body.GetAhead())
+}
+
+// Droppable returns those of the stored changes that plan's stream need not apply again. It must apply the ones that may be
+// newer than a row which is still to come. A rolling snapshot's rows are no older than the edition, however often the stream reconnects.
+func Droppable(stored keys.Timeline, plan *pullerv1.Plan) keys.Timeline {
+	unscanned := keys.SetFromProto(plan.Unscanned)
+	droppable := stored.Only(keys.Set{keys.Everything}.Subtract(unscanned))
+	if !plan.Rolling {
+		return droppable
+	}
+	var beforeRows keys.Timeline
+	for _, step := range stored.Only(unscanned) {
+		beforeRows.Add(step.Range, min(step.TS, plan.Reader.Edition))
+	}
+	return droppable.Join(beforeRows)
 }
