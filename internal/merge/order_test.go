@@ -97,6 +97,21 @@ func TestOldChangesKeepInStep(t *testing.T) {
 	}
 }
 
+// The port ends a call that sits on wanted memory for a second, and the consumer's next stream would be in the same plight.
+func TestAPieceThatIsAheadGivesUpItsMemoryToOneThatWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slowest minimum
+		slowest.advance(1)
+		waits, began := new(budget.Waits), time.Now()
+		const askedAfter = 250 * time.Millisecond
+		time.AfterFunc(askedAfter, waits.Begin)
+		slowest.await(budget.WithWaits(t.Context(), waits), 2)
+		if held := time.Since(began); held < askedAfter || held >= time.Second {
+			t.Errorf("its message waited for %v", held)
+		}
+	})
+}
+
 // No time passes here, as for a consumer that keeps crashing within a second.
 func TestASnapshotIsCheckpointedByWhatItDelivers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
