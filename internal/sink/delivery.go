@@ -123,6 +123,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		return err
 	}
 	p.writer, p.strays = writer, strays
+	p.voided = func(epoch uint64) bool { return d.host.Catalog.Voided(d.Name, epoch) }
 	err = d.subscribe(ctx, turn, from, p)
 	switch {
 	case status.Code(err) == codes.OutOfRange && from.Position != nil:

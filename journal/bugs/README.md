@@ -186,6 +186,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)
 - [One sink's clear took the changes of a sink with no snapshot out of a copy that they shared](clear-takes-heirs-changes.md)
+- [After two sinks at one receiver swapped keys, a watermark covered rows that were void](swap-watermark-covers-void-keys.md)
 - [A sink that left a receiver froze the keys that it had shared with another](revived-sink-freezes-successor.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)

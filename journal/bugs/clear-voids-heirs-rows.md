@@ -10,7 +10,7 @@
 
 The first fix looked for heirs after a change, a seek and an import. An independent model-run test of that fix found the other ways to a later epoch: a create, a move, a restore, and an heir's own rescan. It also found an heir whose place was not known yet.
 So the rule now follows from the records alone, and the upkeep applies it every second. Requests and starting sinks apply it at once. A head stores which clears were still owed when its epoch began, since they may be acknowledged before anybody looks.
-Two sinks that owe clears of each other's keys would outbid one another while their receiver is down, so a second rescan waits for the heir's own clear. A watermark may cover the void keys for a second or two after that.
+Two sinks that owe clears of each other's keys would outbid one another while their receiver is down, so a second rescan waits for the heir's own clear. Its [watermarks wait too](swap-watermark-covers-void-keys.md).
 
 The same test found that the rescan sent rows to a subscription with `--snapshot=no`. Giving such an heir only the epoch [lost its earlier changes](clear-takes-heirs-changes.md).
 

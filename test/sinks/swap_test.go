@@ -12,7 +12,7 @@ func TestPausedSinksSwapKeysAtOneReceiver(t *testing.T) {
 	hook := startReceiver(r, direct)
 	for _, name := range []string{"a", "b"} {
 		r.put(name+"/1", "v")
-		r.create(name, hook.uri("shared", quickFiles), "--prefix", "kept-by-"+name)
+		r.create(name, hook.uri("shared", quickFiles+"&watermarks=true"), "--prefix", "kept-by-"+name)
 	}
 	r.awaitDelivery("a", "b")
 	for _, name := range []string{"a", "b"} {
@@ -22,6 +22,7 @@ func TestPausedSinksSwapKeysAtOneReceiver(t *testing.T) {
 	r.run("subscription", "change", "a", "--remove-prefix", "a/", "--force")
 	r.run("subscription", "change", "b", "--remove-prefix", "b/", "--add-prefix", "a/", "--force")
 	r.run("subscription", "change", "a", "--add-prefix", "b/")
+	swapped := r.now()
 	r.run("subscription", "resume", "a")
 	r.run("subscription", "resume", "b")
 	// Only one can have the later epoch at first. The other's keys come again once both have cleared.
@@ -38,4 +39,11 @@ func TestPausedSinksSwapKeysAtOneReceiver(t *testing.T) {
 	r.put("a/1", "later")
 	r.put("b/1", "later")
 	awaitCopy(table{"a/1": "later", "b/1": "later"})
+
+	got, taken := hook.deliveries("shared"), map[string]string{"a": "b/1", "b": "a/1"}
+	for i, d := range got {
+		if key := taken[d.Subscription]; d.Watermark > swapped && follow(got[:i+1])[key] == "" {
+			t.Fatalf("%s has sent watermark %d while the copy lacks %s", d.Subscription, d.Watermark, key)
+		}
+	}
 }

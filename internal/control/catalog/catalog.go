@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -73,6 +74,8 @@ type Catalog struct {
 	opened    *catalogv1.Testimony
 	meta      *catalogv1.Meta
 	witnesses []Witness
+	// noneVoidedAt is a revision at which no sink was Voided.
+	noneVoidedAt atomic.Int64
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
 

@@ -141,6 +141,33 @@ func (c *Catalog) refillAmong(ctx context.Context, sinks []entry, count CountSha
 	return changed, waiting, failed
 }
 
+// Voided reports whether another sink's clear may void what a sink delivers under an epoch. It must then send no watermark,
+// since its rescan may have to wait. It asks only the cache.
+func (c *Catalog) Voided(name string, epoch uint64) bool {
+	complete, sub := c.Revision(), c.Cached(name)
+	if sub == nil || sub.Epoch != epoch {
+		return true
+	}
+	if c.LatestHead() <= c.noneVoidedAt.Load() {
+		return false
+	}
+	none := true
+	for _, sinks := range c.sinksByPlace(func(string) bool { return true }) {
+		givers := giversAmong(sinks)
+		for _, heir := range sinks {
+			_, voided := heir.sub.losesTo(givers)
+			if heir.sub.Name == name && (voided || heir.sub.Epoch != epoch) {
+				return true
+			}
+			none = none && !voided
+		}
+	}
+	if none {
+		c.noneVoidedAt.Store(complete)
+	}
+	return false
+}
+
 // RefillHeirs gives sub's heirs their rescans now.
 func (c *Catalog) RefillHeirs(ctx context.Context, sub *Subscription, count CountShards) error {
 	if sub.place() == "" || !sub.mayBeGiver() {

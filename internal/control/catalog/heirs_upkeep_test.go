@@ -89,8 +89,15 @@ func TestTwoSinksThatSwapKeysGetThemWithFewRescans(t *testing.T) {
 	}
 	w.settle("first")
 	w.settle("second")
+	voidedEpoch := w.Cached("first").Epoch
+	if !w.Voided("first", voidedEpoch) || w.Voided("second", w.Cached("second").Epoch) {
+		t.Error("only the one with the later epoch may send watermarks")
+	}
 	w.leadInformed(k, time.Second)
 	w.wantInherited("first", "second", "p")
+	if w.Voided("first", w.Cached("first").Epoch) || !w.Voided("first", voidedEpoch) {
+		t.Error("only the stream with the rescan may send watermarks")
+	}
 	epoch := w.settle("second").Epoch
 	if w.leadInformed(k, time.Second); w.Cached("second").Epoch != epoch {
 		t.Error("they go on outbidding one another")
