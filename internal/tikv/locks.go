@@ -51,6 +51,15 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 	return Bypass{TS: ts, later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
 }
 
+// PushLocks has the transactions of locks commit above ts, if at all, as a read at ts does. It reports whether all of them will.
+func (s *Store) PushLocks(ctx context.Context, locks []*Lock, ts uint64) (pushed bool, _ error) {
+	bypass, _, err := s.ResolveForRead(ctx, ts, locks, Bypass{})
+	return !slices.ContainsFunc(locks, func(l *Lock) bool {
+		_, later := slices.BinarySearch(bypass.later, l.LockVersion)
+		return !later
+	}), err
+}
+
 // ScanLocks returns the first locks at or below ts that hold the shard's resolved timestamp, and the
 // keys that it did not get to. From then on the shard lets no new write commit at or below ts.
 func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []*Lock, rest keys.Range, _ error) {
@@ -89,9 +98,10 @@ func (e *writeInFlightError) Error() string {
 //
 // The placement server must have issued ts. A later two-phase commit then gets a higher timestamp,
 // ScanLocks sees to one-phase and async commits, and an open transaction commits above its start.
-func (s *Store) Resolve(ctx context.Context, route Route, floor, ts uint64) (uint64, error) {
+// It calls heard after each page of locks.
+func (s *Store) Resolve(ctx context.Context, route Route, floor, ts uint64, heard func()) (uint64, error) {
 	for ts > floor {
-		resolved, err := s.lowerToLocks(ctx, route, ts, ts)
+		resolved, err := s.lowerToLocks(ctx, route, ts, ts, heard)
 		write, inFlight := errors.AsType[*writeInFlightError](err)
 		if !inFlight {
 			return max(resolved, floor), err
@@ -105,8 +115,8 @@ func (s *Store) Resolve(ctx context.Context, route Route, floor, ts uint64) (uin
 //
 // The node then lets no new write commit at or below ts, so the scan need not tell it of ts, and asks for every lock
 // instead. That spares the node: it checks a fresh timestamp with the placement server, and logs a warning about it.
-func (s *Store) ResolveSettled(ctx context.Context, route Route, floor, ts uint64) (uint64, error) {
-	ts, err := s.lowerToLocks(ctx, route, ts, math.MaxUint64)
+func (s *Store) ResolveSettled(ctx context.Context, route Route, floor, ts uint64, heard func()) (uint64, error) {
+	ts, err := s.lowerToLocks(ctx, route, ts, math.MaxUint64, heard)
 	if _, inFlight := errors.AsType[*writeInFlightError](err); inFlight {
 		return floor, nil
 	}
@@ -114,12 +124,13 @@ func (s *Store) ResolveSettled(ctx context.Context, route Route, floor, ts uint6
 }
 
 // lowerToLocks returns the lower of ts and the start of the oldest lock at or below scanTS, or 0 with an error.
-func (s *Store) lowerToLocks(ctx context.Context, route Route, ts, scanTS uint64) (uint64, error) {
+func (s *Store) lowerToLocks(ctx context.Context, route Route, ts, scanTS uint64, heard func()) (uint64, error) {
 	for !route.Range.Empty() {
 		locks, rest, err := s.ScanLocks(ctx, route, scanTS)
 		if err != nil {
 			return 0, err
 		}
+		heard()
 		for _, l := range locks {
 			ts, scanTS = min(ts, l.LockVersion), min(scanTS, l.LockVersion)
 		}

@@ -63,7 +63,7 @@ func TestShardIsResolvedShortOfWhatMayStillCommit(t *testing.T) {
 		"a write in flight":      {&fakeStore{writingTS: 170}, 169},
 		"a lock behind that":     {&fakeStore{writingTS: 170, locks: lock(kvrpcpb.Op_Put, 150)}, 150},
 	} {
-		if got, err := connect(t, test.fake).Resolve(t.Context(), wholeRoute, 100, 200); got != test.want || err != nil {
+		if got, err := connect(t, test.fake).Resolve(t.Context(), wholeRoute, 100, 200, func() {}); got != test.want || err != nil {
 			t.Errorf("%s: resolved to %d, with error %v; want %d", name, got, err, test.want)
 		}
 	}
@@ -143,8 +143,21 @@ func TestASettledTimestampIsLoweredToLocksButNeverPastAWriteInFlight(t *testing.
 		"a lock below all":  {&fakeStore{locks: []*Lock{{LockVersion: 50}}}, 100},
 		"a write in flight": {&fakeStore{writingTS: 300, locks: []*Lock{{LockVersion: 150}}}, 100},
 	} {
-		if got, err := connect(t, test.store).ResolveSettled(t.Context(), wholeRoute, 100, 200); got != test.want || err != nil {
+		if got, err := connect(t, test.store).ResolveSettled(t.Context(), wholeRoute, 100, 200, func() {}); got != test.want || err != nil {
 			t.Errorf("%s: resolved to %d with error %v, want %d", name, got, err, test.want)
+		}
+	}
+}
+
+func TestLocksArePushedOnlyIfNoneCanStillCommitBelow(t *testing.T) {
+	const unyieldingTS, deadTS = 10, 20
+	lock := func(startTS uint64) *Lock {
+		return &Lock{Key: []byte("b"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: startTS, LockTtl: 3000}
+	}
+	store := connect(t, &fakeStore{aliveTS: unyieldingTS})
+	for want, locks := range map[bool][]*Lock{true: {lock(deadTS)}, false: {lock(deadTS), lock(unyieldingTS)}} {
+		if pushed, err := store.PushLocks(t.Context(), locks, 30); pushed != want || err != nil {
+			t.Errorf("%d transactions: pushed %t, with error %v", len(locks), pushed, err)
 		}
 	}
 }

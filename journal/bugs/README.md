@@ -94,6 +94,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A snapshot could fail for a row that was not too large](too-large-names-innocent-key.md)
 - [An unsafe recovery went unnoticed if no puller was following its shards](unsafe-recovery-unnoticed.md)
 - [Dead locks were never cleared in a shard whose peer had left its node and returned](returned-peer-keeps-dead-locks.md)
+- [An open transaction still stopped its polled shard, if its locks were slow to scan](slow-lock-scan-stops-polled-shard.md)
+- [A lost poll was awaited for a minute on a node that had only polled shards](lost-poll-waits-a-minute.md)
+- [After a restart, an open transaction stopped all other changes of its own shard](restart-stops-held-shards-changes.md)
 
 ### Lag and the scan cap
 
@@ -247,6 +250,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`Subscribe` never returned if the list of keys took over 3 s to arrive](subscribe-never-opens-on-slow-link.md)
 - [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
+- [`consume --ack` displaced a healthy consumer whose puller was cut off](unless-connected-displaces-at-cut-off-puller.md)
 
 ### Destinations that are behind, or another's
 

@@ -254,13 +254,13 @@ func (s *store) Lookup(_ context.Context, set keys.Set, _ int) (routes []tikv.Ro
 	return routes, nil, nil
 }
 
-func (s *store) Resolve(_ context.Context, route tikv.Route, floor, ts uint64) (uint64, error) {
+func (s *store) Resolve(_ context.Context, route tikv.Route, floor, ts uint64, _ func()) (uint64, error) {
 	err := s.travel(route, func() { ts = s.shortOfLocks(route.Range, ts) })
 	return max(floor, ts), err
 }
 
-func (s *store) ResolveSettled(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error) {
-	return s.Resolve(ctx, route, floor, ts)
+func (s *store) ResolveSettled(ctx context.Context, route tikv.Route, floor, ts uint64, heard func()) (uint64, error) {
+	return s.Resolve(ctx, route, floor, ts, heard)
 }
 
 func (*store) Unchanged(context.Context, tikv.Route, uint64, uint64) bool { return false }
@@ -286,6 +286,9 @@ func (s *store) ScanLocks(_ context.Context, route tikv.Route, ts uint64) (locks
 	})
 	return locks, keys.Range{}, err
 }
+
+// PushLocks pushes none: these locks have no least timestamp for their commit.
+func (*store) PushLocks(context.Context, []*tikv.Lock, uint64) (bool, error) { return false, nil }
 
 // ClearLocks clears none: every transaction ends by itself.
 func (*store) ClearLocks(context.Context, []*tikv.Lock, uint64) (time.Duration, error) { return 0, nil }

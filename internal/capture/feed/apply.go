@@ -108,7 +108,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 func (n *node) endCatchUpLocked(s *shard) {
 	a := s.attempt
 	a.slot.Served()
-	n.noteCatchUpLocked(time.Since(a.registeredAt))
+	n.longestRegistration.note(time.Since(a.registeredAt))
 	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)
 	n.awaitListingLocked(s)

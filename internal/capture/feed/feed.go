@@ -60,6 +60,7 @@ type Store interface {
 
 type lockResolver interface {
 	Report(route tikv.Route, startTS uint64)
+	Push(ctx context.Context, route tikv.Route, ts uint64) bool
 	Run(ctx context.Context)
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -68,8 +67,8 @@ type node struct {
 	// unverified lists the shards whose catch-ups await a check of the safepoint; some may have moved on.
 	unverified []*shard
 	unlisted   []unlistedShard
-	// longestCatchUp is the longest that ended recently, or 0 before the first.
-	longestCatchUp time.Duration
+	// Polls do not use the stream, and a node may have only those.
+	longestRegistration, longestPoll longestCatchUp
 	// commits counts the logged changes, so that one in changesPerSample is sampled for load.
 	commits uint64
 	// warmth keeps the reads of warmLocked from being optimized away.

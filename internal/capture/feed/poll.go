@@ -36,7 +36,7 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	s.attempt.stopPoll = stop
 	request := poll.Request{
 		Route: s.route, From: s.checkpoint(), Goal: f.Now(), Ahead: s.attempt.polledAhead, Idle: s.attempt.idlePolls > 0, Memory: f.pollMemory,
-		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.catchUpPatienceLocked(s.attempt.stalls),
+		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.longestPoll.patience(s.attempt.stalls, 0),
 	}
 	if request.Idle && tso.Sub(f.Now(), n.pulse.highTS) < 2*n.pollPeriodLocked() {
 		request.Goal, request.Settled = n.pulse.highTS, true
@@ -45,7 +45,7 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 		defer stop()
 		began := time.Now()
 		result, err := poll.Read(ctx, f.store, request)
-		outlasted := result.CaughtUp && time.Since(began) >= request.Patience
+		took := time.Since(began)
 		if refusal, ok := errors.AsType[*tikv.ShardError](err); ok && refusal.Reason == tikv.Busy {
 			ticket.Refused()
 		}
@@ -60,12 +60,15 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 		case ctx.Err() != nil: // s has been interrupted
 		case refused:
 			f.rejectedLocked(s, refusal)
-		case err != nil && outlasted:
+		case err != nil && result.CaughtUp && took >= request.Patience:
 			f.stalledLocked(s)
 		case err != nil:
 			f.metrics.retries.WithLabelValues("poll_failed").Inc()
 			f.failLocked(s, err.Error())
 		default:
+			if result.CaughtUp {
+				n.longestPoll.note(took)
+			}
 			n.logPollLocked(s, result, safepoint)
 			n.restLocked(s, request, result)
 		}

@@ -2,9 +2,13 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -44,19 +48,53 @@ func TestOnlyStallsLengthenAPollsPatience(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withPolls(t, plentyOfMemory, set("r", "s"), &polledStore{lockTS: never}, func(r *rig) {
 				test.store.Store, r.store = r.store, &test.store
-				node, began := r.nodes[1], r.Now()
-				node.noteCatchUpLocked(10 * time.Millisecond)
+				began := r.Now()
 				for waited := time.Duration(0); r.Resolved(set("r", "s")) <= began; waited += time.Second {
 					if waited > test.within {
 						t.Fatalf("after %s the shard waits for %s", waited, r.Slowest(set("r", "s"), 1)[0].WaitingFor)
 					}
 					r.pass(time.Second)
-					node.mu.Lock()
-					node.pulse.highTS = r.Now()
-					node.mu.Unlock()
 					r.routerTurn(tikv.MaxLookup)
 				}
 			})
 		})
 	}
+}
+
+// slowLocks takes most of a first try's time for each page of locks.
+type slowLocks struct{ Store }
+
+func (s slowLocks) page(ctx context.Context) error {
+	wait.Sleep(ctx, locks.Timeout.First*3/4)
+	return ctx.Err()
+}
+
+func (s slowLocks) Resolve(ctx context.Context, route tikv.Route, floor, ts uint64, heard func()) (uint64, error) {
+	for range 2 {
+		if err := s.page(ctx); err != nil {
+			return 0, err
+		}
+		heard()
+	}
+	return s.Store.Resolve(ctx, route, floor, ts, heard)
+}
+
+func (s slowLocks) ScanLocks(ctx context.Context, route tikv.Route, ts uint64) ([]*tikv.Lock, keys.Range, error) {
+	if err := s.page(ctx); err != nil {
+		return nil, keys.Range{}, err
+	}
+	return s.Store.ScanLocks(ctx, route, ts)
+}
+
+func TestUnfedKeysGoOnArrivingBesideLocksThatAreSlowToScan(t *testing.T) {
+	store := &polledStore{lockTS: 100}
+	withPolls(t, plentyOfMemory, set("r", "s"), store, func(r *rig) {
+		r.settle()
+		r.store, store.rows = slowLocks{r.store}, []tikv.Row{committed("r1", "1", r.Now()+1)}
+		for range 60 {
+			r.reroute()
+		}
+		r.pass(time.Minute)
+		r.wantLogged(fmt.Sprint("PUT r1=1@", store.rows[0].CommitTS))
+	})
 }

@@ -29,12 +29,12 @@ type polledStore struct {
 	freshScans int
 }
 
-func (s *polledStore) Resolve(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error) {
+func (s *polledStore) Resolve(ctx context.Context, route tikv.Route, floor, ts uint64, heard func()) (uint64, error) {
 	s.freshScans++
-	return s.ResolveSettled(ctx, route, floor, ts)
+	return s.ResolveSettled(ctx, route, floor, ts, heard)
 }
 
-func (s *polledStore) ResolveSettled(_ context.Context, _ tikv.Route, floor, ts uint64) (uint64, error) {
+func (s *polledStore) ResolveSettled(_ context.Context, _ tikv.Route, floor, ts uint64, _ func()) (uint64, error) {
 	return max(floor, min(ts, s.lockTS)), nil
 }
 

@@ -129,7 +129,7 @@ type idleStore struct {
 	polls atomic.Int64
 }
 
-func (s *idleStore) Resolve(_ context.Context, _ tikv.Route, _, ts uint64) (uint64, error) {
+func (s *idleStore) Resolve(_ context.Context, _ tikv.Route, _, ts uint64, _ func()) (uint64, error) {
 	time.Sleep(s.takes)
 	s.polls.Add(1)
 	return ts, nil

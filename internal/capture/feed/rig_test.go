@@ -47,6 +47,11 @@ type reports map[uint64]map[uint64]bool
 
 func (reports) Run(context.Context) {}
 
+// Push succeeds, but for the shard on the right.
+func (reports) Push(_ context.Context, route tikv.Route, _ uint64) bool {
+	return route.Shard != right.Shard
+}
+
 func (r reports) Report(route tikv.Route, startTS uint64) {
 	if r[startTS] == nil {
 		r[startTS] = make(map[uint64]bool)

@@ -25,21 +25,27 @@ const (
 	samplePeriod = 5 * time.Second
 )
 
-// noteCatchUpLocked keeps the longest of the node's recent catch-ups.
-func (n *node) noteCatchUpLocked(took time.Duration) {
-	n.longestCatchUp = max(took, n.longestCatchUp-n.longestCatchUp/8, 1)
-}
+// longestCatchUp is the longest that ended recently, or 0 before the first.
+type longestCatchUp time.Duration
 
-// catchUpPatienceLocked returns how long a shard's catch-up may bring nothing, given how many of its earlier ones stalled.
+func (l *longestCatchUp) note(took time.Duration) { *l = max(longestCatchUp(took), *l-*l/8, 1) }
+
+// patience returns how long a shard's catch-up may bring nothing, given how many of its earlier ones stalled and how far its stream is behind.
 //
 // A catch-up that takes many times as long as the node's others, while the stream flows, has probably been lost.
 // But the shard may just be slow, so only its first stall is judged that way.
-func (n *node) catchUpPatienceLocked(stalls int) time.Duration {
-	if stalls > 0 || n.longestCatchUp == 0 || n.pulse.highTS == 0 {
+func (l longestCatchUp) patience(stalls int, behind time.Duration) time.Duration {
+	if stalls > 0 || l == 0 {
 		return quietCatchUp << min(stalls, 3)
 	}
-	behind := max(tso.Sub(n.feed.Now(), n.pulse.highTS), 0)
-	return min(silentRounds*max(n.longestCatchUp, time.Second)+behind, quietCatchUp)
+	return min(silentRounds*max(time.Duration(l), time.Second)+max(behind, 0), quietCatchUp)
+}
+
+func (n *node) catchUpPatienceLocked(stalls int) time.Duration {
+	if n.pulse.highTS == 0 {
+		return n.longestRegistration.patience(stalls, quietCatchUp)
+	}
+	return n.longestRegistration.patience(stalls, tso.Sub(n.feed.Now(), n.pulse.highTS))
 }
 
 // stalledLocked begins the catch-up of s again, with more patience.

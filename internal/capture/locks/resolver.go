@@ -35,6 +35,7 @@ type Store interface {
 	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error)
 	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
 	ClearLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (alive time.Duration, _ error)
+	PushLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (pushed bool, _ error)
 }
 
 // Config connects a Resolver to its surroundings.
@@ -152,18 +153,41 @@ func (r *Resolver) clearShard(ctx context.Context, route tikv.Route, startTS uin
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for err == nil && alive == 0 && !route.Range.Empty() {
-		var (
-			locks []*tikv.Lock
-			rest  keys.Range
-		)
-		if locks, rest, err = r.scan(ctx, route, startTS); r.renewPeer(ctx, &route, err) {
-			locks, rest, err = r.scan(ctx, route, startTS)
-		}
-		if route.Range = rest; len(locks) > 0 {
+		var locks []*tikv.Lock
+		locks, err = r.nextLocks(ctx, &route, startTS)
+		if len(locks) > 0 {
 			alive, err = r.config.Store.ClearLocks(ctx, locks, startTS)
 		}
 	}
 	return alive, err
+}
+
+// Push has the transactions that are open in a shard commit above ts, which the placement server must have passed.
+// It reports whether the shard's history is now final up to there.
+func (r *Resolver) Push(ctx context.Context, route tikv.Route, ts uint64) bool {
+	for !route.Range.Empty() {
+		limited, cancel := context.WithTimeout(ctx, Lifetime)
+		locks, err := r.nextLocks(limited, &route, ts)
+		pushed := len(locks) == 0
+		if !pushed {
+			pushed, err = r.config.Store.PushLocks(limited, locks, ts)
+		}
+		cancel()
+		if err != nil || !pushed {
+			return false
+		}
+	}
+	return true
+}
+
+// nextLocks returns the first of route's locks at or below ts, and takes their keys off its range.
+func (r *Resolver) nextLocks(ctx context.Context, route *tikv.Route, ts uint64) ([]*tikv.Lock, error) {
+	locks, rest, err := r.scan(ctx, *route, ts)
+	if r.renewPeer(ctx, route, err) {
+		locks, rest, err = r.scan(ctx, *route, ts)
+	}
+	route.Range = rest
+	return locks, err
 }
 
 // renewPeer reports whether err came of a peer that has left its node and returned under another id, and mends route if so.

@@ -70,16 +70,25 @@ func (s *lockedStore) ClearLocks(_ context.Context, locks []*tikv.Lock, _ uint64
 	return s.alive, nil
 }
 
+func (s *lockedStore) PushLocks(context.Context, []*tikv.Lock, uint64) (bool, error) {
+	return s.alive > 0, nil
+}
+
+func (s *lockedStore) startResolver(t *testing.T) *Resolver {
+	quiet := slog.New(slog.DiscardHandler)
+	broker := slots.New(slots.Config{Self: "self", Cap: slotsPerNode, Logger: quiet})
+	broker.SetMembers([]string{"self"})
+	resolver := NewResolver(Config{Store: s, Slots: broker, Logger: quiet})
+	go func() { _ = broker.Run(t.Context()) }()
+	go resolver.Run(t.Context())
+	return resolver
+}
+
 // report does as a feed would, twice a second for a minute, for the shards that are still locked.
 func (s *lockedStore) report(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s.cleared = make(map[uint64]bool)
-		quiet := slog.New(slog.DiscardHandler)
-		broker := slots.New(slots.Config{Self: "self", Cap: slotsPerNode, Logger: quiet})
-		broker.SetMembers([]string{"self"})
-		resolver := NewResolver(Config{Store: s, Slots: broker, Logger: quiet})
-		go func() { _ = broker.Run(t.Context()) }()
-		go resolver.Run(t.Context())
+		resolver := s.startResolver(t)
 		for range 120 {
 			s.mu.Lock()
 			for shard := range uint64(shards) {
@@ -124,5 +133,15 @@ func TestLocksAreClearedThoughTheFeedsRouteNamesAFormerPeer(t *testing.T) {
 	store.report(t)
 	if len(store.cleared) != shards {
 		t.Errorf("%d shards were cleared in %d scans", len(store.cleared), store.scans)
+	}
+}
+
+func TestAShardIsPushedOnlyIfItsLocksAreFoundAndYield(t *testing.T) {
+	for store, want := range map[*lockedStore]bool{{alive: time.Minute}: true, {}: false, {alive: time.Minute, refusals: 1}: false} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := store.startResolver(t).Push(t.Context(), routeOf(1), 100); got != want {
+				t.Errorf("alive for %v, with %d refusals: pushed %t", store.alive, store.refusals, got)
+			}
+		})
 	}
 }

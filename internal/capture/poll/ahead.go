@@ -10,13 +10,14 @@ import (
 // Locks counts a shard's locks by their transactions' start timestamps.
 type Locks map[uint64]int
 
-func countLocks(ctx context.Context, store Store, route tikv.Route, ts uint64) (Locks, error) {
+func countLocks(ctx context.Context, store Store, route tikv.Route, ts uint64, heard func()) (Locks, error) {
 	counts := make(Locks)
 	for !route.Range.Empty() {
 		some, rest, err := store.ScanLocks(ctx, route, ts)
 		if err != nil {
 			return nil, err
 		}
+		heard()
 		for _, l := range some {
 			counts[l.LockVersion]++
 		}

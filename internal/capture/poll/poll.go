@@ -21,8 +21,8 @@ const heldAfter = 500 * time.Millisecond
 
 // Store is the part of tikv.Store that a poll uses.
 type Store interface {
-	Resolve(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error)
-	ResolveSettled(ctx context.Context, route tikv.Route, floor, ts uint64) (uint64, error)
+	Resolve(ctx context.Context, route tikv.Route, floor, ts uint64, heard func()) (uint64, error)
+	ResolveSettled(ctx context.Context, route tikv.Route, floor, ts uint64, heard func()) (uint64, error)
 	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
 	Unchanged(ctx context.Context, route tikv.Route, from, to uint64) bool
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
@@ -38,7 +38,7 @@ type Request struct {
 	Settled bool
 	// Idle says that the shard has probably not been written, so that it is worth trying to do without a catch-up.
 	Idle bool
-	// The node has ResolveTimeout to resolve, and may then be quiet for Patience at a time.
+	// The node has ResolveTimeout for each page of locks, and may then be quiet for Patience at a time.
 	ResolveTimeout, Patience time.Duration
 	Memory                   *budget.Bytes
 }
@@ -72,18 +72,21 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 	defer cancel()
 	silence := time.AfterFunc(r.ResolveTimeout, cancel)
 	defer silence.Stop()
+	scanned := func() { silence.Reset(r.ResolveTimeout) }
 	resolve := store.Resolve
 	if r.Settled {
 		resolve = store.ResolveSettled
 	}
-	if result.To, err = resolve(ctx, r.Route, 0, r.Goal); err != nil {
+	if result.To, err = resolve(ctx, r.Route, 0, r.Goal, scanned); err != nil {
 		return result, err
 	}
 	readTo := result.To
 	if tso.Sub(r.Goal, result.To) >= heldAfter {
 		// After this scan only its locks can still commit at or below the goal, and each as its key's latest change.
-		if locks, err := countLocks(ctx, store, r.Route, r.Goal); err == nil {
+		if locks, err := countLocks(ctx, store, r.Route, r.Goal, scanned); err == nil {
 			result.Locks, readTo = locks, r.Goal
+		} else if ctx.Err() != nil { // so that the next poll gets longer
+			return result, err
 		}
 	}
 	owed := result.Ahead.owed(r.From, result.Locks)

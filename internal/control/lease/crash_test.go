@@ -7,7 +7,9 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // holdFor takes a lease of so many milliseconds.
@@ -79,5 +81,31 @@ func TestASilentPullerKeepsAPartFromSeemingVacantForOneTerm(t *testing.T) {
 	w.separate(w.a)
 	if w.a.Connected(t.Context(), w.a.catalog.Cached("orders"), 0) {
 		t.Error("it has a consumer")
+	}
+}
+
+func TestAConsumerAtAPullerThatHasLostEtcdCountsAsConnected(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	w.hold(w.b, w.takeOver(0))
+	w.a.members = nil
+	if !w.a.Connected(t.Context(), w.a.catalog.Cached("orders"), 0) {
+		t.Error("its part was called vacant")
+	}
+}
+
+func TestAConsumerThatAcknowledgesThroughASilentPullerCountsAsConnected(t *testing.T) {
+	w := newWorld(t, 10*time.Second, forever)
+	reader := w.takeOver(0)
+	sub := w.a.catalog.Cached("orders")
+	w.hold(w.b, reader)
+	w.separate(w.a)
+	catalogtest.Background(t, func(ctx context.Context) error {
+		for ts := sub.StartTS + 1; wait.Sleep(ctx, partingTime); ts++ {
+			_ = w.a.catalog.Ack(ctx, sub.Name, catalogtest.Must(position.Encode(reader, position.Position{TS: ts})))
+		}
+		return nil
+	})
+	if !w.a.Connected(t.Context(), sub, 0) {
+		t.Error("its part was called vacant")
 	}
 }

@@ -110,17 +110,27 @@ func witnessed(g grantor, answers map[string]*pullerv1.VacateResponse) bool {
 	return false
 }
 
-// Connected reports whether any member has a consumer of that part. It waits for one that has
-// only just taken over, and for one to bring its lease from a member that does not answer.
+// Connected reports whether any puller has a consumer of that part. It waits for one that has only just taken
+// over, and for one at a member that does not answer to bring its lease from there, or to acknowledge.
 func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
 	session, arrives := sub.Parts[part].Session, sub.TakeoverOf(part).Learned.Add(arrivalTime)
+	ackedTS := s.config.Catalog.Progress(sub)[part].TS
 	for moves := time.Now().Add(s.config.term); ; {
-		answers := s.vacateAll(ctx, append(s.config.Peers(), s.config.Self), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
+		// A puller that has lost etcd leaves the members long before it stops granting.
+		members := append(s.config.Peers(), s.config.Self)
+		grantors, _ := s.grantorsSince(time.Time{})
+		pullers := slices.AppendSeq(slices.Clone(members), maps.Keys(grantors))
+		slices.Sort(pullers)
+		answers := s.vacateAll(ctx, slices.Compact(pullers), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
 		if slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetOccupied) {
 			return true
 		}
+		silent := slices.ContainsFunc(members, func(member string) bool { return answers[member] == nil })
+		if silent && s.config.Catalog.Progress(sub)[part].TS > ackedTS {
+			return true
+		}
 		arriving := latestDeparture(answers).session < session && time.Now().Before(arrives)
-		moving := slices.Contains(slices.Collect(maps.Values(answers)), nil) && time.Now().Before(moves)
+		moving := silent && time.Now().Before(moves)
 		if !sub.HasHadConsumer() || !arriving && !moving || !wait.Sleep(ctx, partingTime/5) {
 			return false
 		}

@@ -57,6 +57,9 @@ type model struct {
 	held     keys.Step
 	frontier *feed.Frontier
 	fetches  map[string]int
+	// If that transaction yields, it has been pushed to commit above pushedTS.
+	yields   bool
+	pushedTS uint64
 }
 
 func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, gapEvery int) (*model, *Service) {
@@ -218,6 +221,15 @@ func (f feedOf) Unresolved(set keys.Set, ts uint64) (unresolved keys.Set) {
 	return unresolved
 }
 
+func (f feedOf) Settle(_ context.Context, set keys.Set, ts uint64) (settled bool) {
+	f.m.locked(func() {
+		if settled = f.m.yields && len(set.Subtract(keys.Set{f.m.held.Range})) == 0; settled {
+			f.m.pushedTS = max(f.m.pushedTS, ts)
+		}
+	})
+	return settled
+}
+
 func (f feedOf) Missing(set keys.Set, _ bool, progress keys.Progress) (missing keys.Set, upTo uint64) {
 	f.m.locked(func() {
 		for _, step := range f.m.since {
@@ -253,7 +265,7 @@ func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit f
 	span, from, to := request.Span, request.From, request.To
 	s.m.locked(func() {
 		s.m.fetches[span.Start]++
-		if to > s.m.resolvedLocked().Min(keys.Set{span}) {
+		if to > max(s.m.resolvedLocked().Min(keys.Set{span}), s.m.pushedTS) {
 			panic(fmt.Sprintf("history up to %d is not final yet", to))
 		}
 	})

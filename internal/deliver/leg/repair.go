@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -52,6 +53,8 @@ type repair struct {
 	done chan struct{}
 	// highestResolved is the most that the feed has reported. Its figure falls for a moment while merged shards register.
 	highestResolved uint64
+	// settled is how far the keys' history is final, though open transactions keep the store from resolving it.
+	settled atomic.Uint64
 	// held is the keys that the store has left behind. None of them has come free since heldSince.
 	held      keys.Set
 	heldSince time.Time
@@ -78,12 +81,8 @@ func (r *repair) run(ctx context.Context) (err error) {
 		}
 	}()
 	defer r.status.repairing()()
-	looks := rate.Sometimes{Interval: heldPoll}
-	for !r.due() {
-		looks.Do(r.leaveHeldKeys)
-		if _, _, err := await(ctx, r.leg, time.After(resolvePoll)); err != nil || r.outdated.Load() {
-			return err
-		}
+	if due, err := r.awaitDue(ctx); !due {
+		return err
 	}
 	began, debt := time.Now(), r.resolvedDebt()
 	inTimeOrder := r.stream == streamCameBack || r.stream == streamNew && debt > maxStride
@@ -100,6 +99,35 @@ func (r *repair) run(ctx context.Context) (err error) {
 		return r.sendRefill(ctx)
 	}
 	return r.sendInKeyOrder(ctx)
+}
+
+// awaitDue also returns once the repair is outdated. An open transaction could keep it waiting
+// for as long as it lasts, and its shard's other changes with it, so it is pushed past the start of the log.
+func (r *repair) awaitDue(ctx context.Context) (due bool, _ error) {
+	var settler errgroup.Group
+	settler.SetLimit(1)
+	defer func() { _ = settler.Wait() }()
+	settling, stop := context.WithCancel(ctx)
+	defer stop()
+	looks := rate.Sometimes{Interval: heldPoll}
+	for !r.due() {
+		looks.Do(func() {
+			if r.leaveHeldKeys(); len(r.held) > 0 && len(r.ranges.Subtract(r.held)) == 0 {
+				ranges := r.ranges
+				settler.TryGo(func() error { r.settle(settling, ranges); return nil })
+			}
+		})
+		if _, _, err := await(ctx, r.leg, time.After(resolvePoll)); err != nil || r.outdated.Load() {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (r *repair) settle(ctx context.Context, ranges keys.Set) {
+	if ts := r.upTo + 1; r.service.config.Feed.Settle(ctx, ranges, ts) {
+		r.settled.Store(ts)
+	}
 }
 
 // due reports whether the store has resolved enough. For a gap in a running leg, part is enough:
@@ -127,7 +155,7 @@ func (r *repair) from() uint64 { return r.progress().Min(r.ranges) }
 
 // resolved returns how far the store has resolved the repair's keys.
 func (r *repair) resolved() uint64 {
-	r.highestResolved = max(r.highestResolved, r.service.config.Feed.Resolved(r.ranges))
+	r.highestResolved = max(r.highestResolved, r.service.config.Feed.Resolved(r.ranges), r.settled.Load())
 	return r.highestResolved
 }
 

@@ -196,3 +196,20 @@ func TestAnOpenTransactionKeepsNoOtherShardFromItsRepair(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOpenTransactionKeepsNoLaterChangeOfItsOwnShardFromALogThatBeganAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, time.Second, 0)
+		r := &reader{model: m, service: service, established: true, ts: now()}
+		m.locked(func() { m.yields = true })
+		m.hold(shard('f'))
+		time.Sleep(time.Minute)
+		m.gapIn('f')
+		r.readDuring(t, func() { time.Sleep(time.Minute) })
+		if lag := tso.Sub(now(), r.latest["f"]); lag > 10*time.Second {
+			t.Errorf("its last change is %v old", lag)
+		}
+		m.hold(keys.Range{})
+		r.readUntil(t, now())
+	})
+}
