@@ -135,3 +135,6 @@ An independent model read every change to an existing test, helper or scenario f
 
 Four reproductions were judged afresh, and each was wrong as its page says: [the late marker](bugs/late-marker.md), [aborted records](bugs/clear-stuck-behind-aborted-records.md), [retention](bugs/retention-hides-cleared-keys.md) and [a rolling deploy](bugs/batches-applied-twice-after-takeover.md).
 Those pages have the corrections. In one run each, they showed the bug on `9d9df55`, held there without their triggers, and held on `ddc2ffd`.
+
+The changes from there to `6f7701a` were read too, and none is softer than its promise. The test of a poll's patience is stricter, since it no longer sets that up by hand. The leg's model allows history up to a pushed timestamp only in the one new test that pushes.
+Three follow behaviour that changed: a change with nothing to do stores its time, a damaged marker is retried, and a change is refused if it would clear the keys of a sink with no snapshot.
