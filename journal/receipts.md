@@ -7,7 +7,7 @@ That used to be guessed: from "has this part acknowledged", which the same opera
 ## The rule
 
 1. The sink stamps a *receipt* on each position (`sink/stamp.go`). Its *base* names the last checkpoint that brought an epoch, a `clear` or snapshot rows. Its timestamp is that of the last one that brought changes.
-2. The destination stores the stamped position, and the catalog stores the receipt with the acknowledgement. Seeks, changes, exports and imports carry the receipts on, by part number (`catalog/receipt.go`). Only a snapshot of everything, or a move, drops them.
+2. The destination stores the stamped position, and the catalog stores the receipt with the acknowledgement. Seeks, changes, exports and imports carry the receipts on, by part number (`catalog/receipt.go`). Only a snapshot of everything, or a move, drops them. A file sink's also has [its highest marker number](bugs/restore-reuses-marker-numbers.md), which only a move drops.
 3. When a part first opens in an epoch, every part number must either hold its receipt or be able to resume by itself (`sink/resume.go`). Otherwise every part stops, and asks for a seek with a snapshot.
 
 A seek back lowers the timestamps that are due, so a replay from before the backup does mend a restore. It cannot lower a base.

@@ -105,18 +105,12 @@ func (t Turn) holdsOwn(ledger destination.Ledger) bool {
 	return holds(ledger.Last().Position, t.Dues[t.Part], ledger.IdleInterval())
 }
 
-// isBehind also counts the checkpoints that brought no changes, once a ledger would have stored one.
-func (t Turn) isBehind(stored []byte, idleInterval time.Duration) bool {
-	_, at, _ := position.Decode(stored)
-	return !holds(stored, t.Dues[t.Part], idleInterval) || t.resumes(t.Part, stored) && tso.Sub(t.AckedTS, at.TS) >= idleInterval
-}
-
 // holds reports whether a part that has stored a position has had all that is due.
 func holds(stored []byte, due position.Due, idleInterval time.Duration) bool {
 	reader, at, err := position.Decode(stored)
 	switch {
 	case err != nil:
-		return due == position.Due{}
+		return due.Generation == 0 && !(position.Receipt{}).Before(due.Receipt)
 	case due.Generation == 0:
 		receipt, _ := position.ReceiptOf(stored)
 		return !position.Receipt{Base: receipt.Base, TS: at.TS}.Before(due.Receipt)

@@ -190,16 +190,3 @@ func TestARestoredLedgerStoresNothingUntilItsOwnPositionIsAcknowledged(t *testin
 		t.Error("it has stored a position")
 	}
 }
-
-func TestALedgerIsBehindOnceItLacksAMarker(t *testing.T) {
-	due := point{epoch: 1, serial: 1, at: 100}
-	for _, c := range []struct {
-		stored, acked int
-		want          bool
-	}{{100, 100, false}, {100, 159, false}, {100, 160, true}, {99, 100, true}} {
-		turn := Turn{AckedTS: second(c.acked), Dues: []position.Due{due.due()}, Resumes: func([]byte) bool { return true }}
-		if got := turn.isBehind(point{epoch: 1, serial: 1, at: c.stored}.token(), time.Minute); got != c.want {
-			t.Errorf("%+v: got %t", c, got)
-		}
-	}
-}

@@ -59,11 +59,23 @@ func (s *stamper) Flush(checkpoint destination.Checkpoint) error {
 	case s.changed:
 		s.receipt.TS = at.TS
 	}
-	if s.stamped, err = position.Stamp(checkpoint.Position, s.receipt); err != nil {
+	if checkpoint.Position, err = position.Stamp(checkpoint.Position, s.receipt); err != nil {
 		return err
 	}
-	checkpoint.Position, s.changed, s.rebased = s.stamped, false, false
-	return s.Ledger.Flush(checkpoint)
+	s.changed, s.rebased = false, false
+	if err := s.Ledger.Flush(checkpoint); err != nil {
+		return err
+	}
+	s.stamped, err = s.stampForAck(checkpoint.Position)
+	return err
+}
+
+func (s *stamper) stampForAck(token []byte) ([]byte, error) {
+	receipt := s.receipt
+	if chain, numbered := s.Ledger.(destination.Chain); numbered {
+		receipt.Sequence = chain.Sequence()
+	}
+	return position.Stamp(token, receipt)
 }
 
 // retreatToStored takes the acknowledgement back to where a restored ledger is, before that stores anything.
@@ -83,7 +95,7 @@ func (s *stamper) retreatToStored(streams []byte) error {
 	reader.Edition = former.Edition
 	token, err := position.Encode(reader, stored)
 	if err == nil {
-		token, err = position.Stamp(token, s.receipt)
+		token, err = s.stampForAck(token)
 	}
 	if err == nil {
 		err = s.retreat(token)

@@ -154,6 +154,41 @@ var restoreCases = map[string]func(s *restoring, backedUpAt string){
 	},
 }
 
+func TestARestoredFolderListsNothingUnderNumbersThatAReaderHasPassed(t *testing.T) {
+	t.Parallel()
+	r := startQuietRig(t)
+	files := directory{r.fileDir}
+	for name, sequel := range map[string][]string{"resumed": nil, "refilled": {"--to", "now", "--snapshot=rolling", "--force"}} {
+		s, chain := &restoring{rig: r, to: files, name: name}, filepath.Join(r.fileDir, "files", name, "part-0")
+		s.create(name, files.uri(name, quickFiles))
+		s.awaitDelivery(name)
+		s.pause()
+		restore, backedUp := files.backUp(t, name), len(readMarkers(chain))
+		s.do("resume")
+		for i := range 3 {
+			s.put(name+"/kept", fmt.Sprint(i))
+			s.awaitDelivery(name)
+		}
+		s.pause()
+		passed := len(readMarkers(chain))
+		if restore(); sequel != nil {
+			s.do("seek", sequel...)
+		}
+		s.put(name+"/kept", "new")
+		s.do("resume")
+		s.awaitDelivery(name)
+		s.pause()
+		for _, m := range readMarkers(chain)[backedUp:passed] {
+			if len(m.Files)+len(m.Clear) > 0 {
+				t.Errorf("%s: a reader who has passed marker %d misses what marker %d lists", name, passed, m.Sequence)
+			}
+		}
+		if got, want := follow(files.deliveries(name)[passed:]), (table{name + "/kept": "new"}); !maps.Equal(got, want) {
+			t.Errorf("%s: the later markers give %v, want %v", name, got, want)
+		}
+	}
+}
+
 func restoreParams(to restorable) string {
 	if _, isFolder := to.(directory); isFolder {
 		return quickFiles + "&value-format=text&format=parquet"

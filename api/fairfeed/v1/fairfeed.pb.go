@@ -2520,7 +2520,9 @@ type SinkReceipt struct {
 	// The timestamp of the last checkpoint that brought changes.
 	Ts uint64 `protobuf:"varint,4,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Set if a release that wrote no receipts acknowledged it. Then epoch and ts are the position's edition and timestamp.
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest number that a file sink has given a marker.
+	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2586,6 +2588,13 @@ func (x *SinkReceipt) GetTs() uint64 {
 func (x *SinkReceipt) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -4727,7 +4736,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSinkReceipts\x12.\n" +
 	"\x05parts\x18\x01 \x03(\v2\x18.fairfeed.v1.SinkReceiptR\x05parts\x12\x19\n" +
 	"\bmoved_at\x18\x02 \x01(\x04R\amovedAt\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x85\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa1\x01\n" +
 	"\vSinkReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -4735,7 +4744,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x02ts\x18\x04 \x01(\x04R\x02ts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xb7\x01\n" +
+	"generation\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xb7\x01\n" +
 	"\fSinkIdentity\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\tR\x05shape\x12\x1e\n" +

@@ -109,13 +109,13 @@ func (e entry) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
 	}
 	for _, due := range e.dues() {
 		receipts.Parts = append(receipts.Parts, &fairfeedv1.SinkReceipt{
-			Epoch: due.Base.Epoch, Session: due.Base.Session, Serial: due.Base.Serial, Ts: due.TS, Generation: due.Generation,
+			Epoch: due.Base.Epoch, Session: due.Base.Session, Serial: due.Base.Serial, Ts: due.TS, Generation: due.Generation, Sequence: due.Sequence,
 		})
 	}
 	return receipts
 }
 
-// noReceipts is receipts for an acceptance that fills the destination afresh.
+// noReceipts is receipts before any part is added.
 func (s *Subscription) noReceipts(epoch uint64) *fairfeedv1.SinkReceipts {
 	if !s.needsReceipts() && s.MovedAt() == 0 {
 		return nil
@@ -125,14 +125,25 @@ func (s *Subscription) noReceipts(epoch uint64) *fairfeedv1.SinkReceipts {
 
 // receiptsAfterSeek is receipts for a generation that begins at startTS, and so sends the later changes again.
 func (e entry) receiptsAfterSeek(epoch, startTS uint64, snapshot bool) *fairfeedv1.SinkReceipts {
-	if snapshot {
-		return e.sub.noReceipts(epoch)
-	}
 	receipts := e.receipts(epoch)
+	if snapshot && receipts != nil {
+		receipts.Parts = onlySequences(receipts.Parts)
+	}
 	for _, receipt := range receipts.GetParts() {
 		receipt.Ts = min(receipt.Ts, startTS)
 	}
 	return receipts
+}
+
+// onlySequences returns receipts that ask for no rows. A place that is filled afresh still has readers who have passed those numbers.
+func onlySequences(parts []*fairfeedv1.SinkReceipt) (kept []*fairfeedv1.SinkReceipt) {
+	if !slices.ContainsFunc(parts, func(r *fairfeedv1.SinkReceipt) bool { return r.GetSequence() != 0 }) {
+		return nil
+	}
+	for _, receipt := range parts {
+		kept = append(kept, &fairfeedv1.SinkReceipt{Sequence: receipt.GetSequence()})
+	}
+	return kept
 }
 
 // receiptsAfterMove asks nothing of a sink's new destination.
@@ -150,11 +161,12 @@ func (e entry) exportedReceipts() *fairfeedv1.SinkReceipts {
 
 // importedReceipts returns an export's receipts for the import at epoch.
 func importedReceipts(exported *fairfeedv1.SinkReceipts, epoch uint64, refills bool) *fairfeedv1.SinkReceipts {
-	switch {
-	case exported == nil:
+	if exported == nil {
 		return nil
-	case refills:
-		return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt}
 	}
-	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt, Parts: exported.Parts[:min(len(exported.Parts), MaxParts)]}
+	parts := exported.Parts[:min(len(exported.Parts), MaxParts)]
+	if refills {
+		parts = onlySequences(parts)
+	}
+	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt, Parts: parts}
 }

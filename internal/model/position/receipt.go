@@ -13,6 +13,8 @@ type Receipt struct {
 	Base Base
 	// TS is that of the last checkpoint that brought changes. Those that bring none need not be stored.
 	TS uint64
+	// Sequence is the highest number that a file sink has given a marker. Only acknowledgements have it, and it is no measure of rows.
+	Sequence uint64
 }
 
 // Base names the last checkpoint that brought what no replay of changes would bring again: an epoch, a clear or rows
@@ -34,12 +36,12 @@ func (r Receipt) Proto() *fairfeedv1.SinkReceipt {
 	if r == (Receipt{}) {
 		return nil
 	}
-	return &fairfeedv1.SinkReceipt{Epoch: r.Base.Epoch, Session: r.Base.Session, Serial: r.Base.Serial, Ts: r.TS}
+	return &fairfeedv1.SinkReceipt{Epoch: r.Base.Epoch, Session: r.Base.Session, Serial: r.Base.Serial, Ts: r.TS, Sequence: r.Sequence}
 }
 
 // ReceiptFromProto undoes Proto.
 func ReceiptFromProto(wire *fairfeedv1.SinkReceipt) Receipt {
-	return Receipt{Base: Base{Epoch: wire.GetEpoch(), Session: wire.GetSession(), Serial: wire.GetSerial()}, TS: wire.GetTs()}
+	return Receipt{Base: Base{Epoch: wire.GetEpoch(), Session: wire.GetSession(), Serial: wire.GetSerial()}, TS: wire.GetTs(), Sequence: wire.GetSequence()}
 }
 
 // Stamp returns token with r on it.

@@ -60,6 +60,13 @@ type Ledger interface {
 	IdleInterval() time.Duration
 }
 
+// Chain is a Ledger that numbers what it stores. Its readers go by those numbers, so it must use none twice.
+type Chain interface {
+	Ledger
+	// Sequence returns the highest number that the part has used, even if the destination has lost it.
+	Sequence() uint64
+}
+
 // Holdings is how far a Ledger's parts have come.
 type Holdings struct {
 	// Positions has the last of each part number that has left a trace, also if a change has ended that part.
@@ -121,10 +128,8 @@ type Part struct {
 	// Vouch must be asked before a Ledger replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
-	// AckedTS is how far the part had come when it was taken over.
-	AckedTS uint64
-	// IsBehind reports whether the part has acknowledged more than a Ledger has whose last position is stored, as after a restore.
-	IsBehind func(stored []byte, idleInterval time.Duration) bool
+	// AckedSequence is a Chain's Sequence as of the part's last acknowledgement, or 0.
+	AckedSequence uint64
 	// Report is told each error that the writer retries by itself.
 	Report func(error)
 	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row

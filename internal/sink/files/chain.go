@@ -57,8 +57,8 @@ type listed struct {
 type chain struct {
 	place place
 	part  int
-	// restored is read only by the chain's own writer.
-	restored restoreNote
+	// restoredBefore is the last session to have found the chain behind, or 0. Only the chain's own writer reads it.
+	restoredBefore uint64
 }
 
 // stray is a marker that does not continue its chain. Unless it is void, it has landed after a restore.

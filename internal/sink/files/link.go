@@ -63,14 +63,14 @@ func (w *writer) checkEnd() error {
 // findEnd finds the marker to go on from. It removes what dead writers have left at it, or above.
 func (w *writer) findEnd() (err error) {
 	var notes []string
-	if notes, w.chain.restored, err = w.chain.readNotes(w.ctx); err != nil {
+	if notes, w.chain.restoredBefore, err = w.chain.readNotes(w.ctx); err != nil {
 		return err
 	}
 	var strays []stray
 	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err == nil && len(strays) > 0 {
 		err = w.removeStrays(strays)
 	}
-	if err == nil && w.part.IsBehind(w.found.Position, w.idleInterval) {
+	if err == nil && w.foundBehind() {
 		err = w.noteRestore(notes)
 	}
 	if err != nil || w.found.Sequence == 0 {

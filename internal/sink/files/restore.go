@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // A restore brings its files one by one, and nothing says when it is over. So a writer that finds its chain behind leaves
@@ -14,55 +18,71 @@ import (
 
 var errStillRestoring = errors.New("a restore was still under way, and has replaced markers that the sink had added; it starts again from the backup's")
 
-// restoreNote is an empty file, whose name has its fields. It is zero if the chain has never been found behind.
-type restoreNote struct {
-	// session is the last to have found it so. No marker above ackedTS had been acknowledged by then.
-	session, ackedTS uint64
-}
-
 func (c chain) notePrefix() string { return fmt.Sprintf("_fairfeed-restored-%d-", c.part) }
 
-// readNotes returns the paths of the chain's notes, and one that stands for them all.
-func (c chain) readNotes(ctx context.Context) (paths []string, all restoreNote, err error) {
-	paths, err = c.place.List(ctx, "", c.notePrefix())
-	for _, path := range paths {
-		var note restoreNote
-		if _, err := fmt.Sscanf(strings.TrimPrefix(path, c.notePrefix()), "%d-%d", &note.session, &note.ackedTS); err == nil {
-			all = restoreNote{max(all.session, note.session), max(all.ackedTS, note.ackedTS)}
+// readNotes returns the paths of the chain's notes, and the latest session that they name.
+func (c chain) readNotes(ctx context.Context) (notes []string, latest uint64, err error) {
+	notes, err = c.place.List(ctx, "", c.notePrefix())
+	for _, note := range notes {
+		if session, err := strconv.ParseUint(strings.TrimPrefix(note, c.notePrefix()), 10, 64); err == nil {
+			latest = max(latest, session)
 		}
 	}
-	return paths, all, err
+	return notes, latest, err
 }
 
 // noteRestore replaces the earlier notes with the writer's own. A successor's stays.
 func (w *writer) noteRestore(earlier []string) error {
-	note := &w.chain.restored
-	if w.part.Session <= note.session {
+	if w.part.Session <= w.chain.restoredBefore {
 		return nil
 	}
-	*note = restoreNote{w.part.Session, max(w.part.AckedTS, note.ackedTS)}
-	if err := createEmpty(w.ctx, w.chain.place, fmt.Sprintf("%s%d-%d", w.chain.notePrefix(), note.session, note.ackedTS)); err != nil {
+	w.chain.restoredBefore = w.part.Session
+	if err := createEmpty(w.ctx, w.chain.place, fmt.Sprint(w.chain.notePrefix(), w.part.Session)); err != nil {
 		return err
 	}
 	return w.chain.remove(w.ctx, earlier)
+}
+
+func (w *writer) foundBehind() bool { return w.found.Sequence < w.part.AckedSequence }
+
+// fillLostNumbers adds a marker that says nothing new for each that the place has lost. A reader may have passed those numbers,
+// and would never see rows under them. It must come before anything is put in the next marker.
+func (w *writer) fillLostNumbers() error {
+	if !w.foundBehind() {
+		return nil
+	}
+	// Acknowledgements are sent once a second, so a few more may have followed.
+	lost := w.part.AckedSequence + 1 + uint64(time.Second/w.flushInterval)
+	for w.next.Sequence <= lost {
+		if w.next.Sequence%markersPerFolder == 0 {
+			w.part.Report(fmt.Errorf("adding empty markers up to number %d for those that the place has lost, and now at %d; `update` the sink to an empty place to do without", lost, w.next.Sequence))
+		}
+		if w.next.Epoch = w.epoch; w.last.Sequence > 0 {
+			w.next.Generation, w.next.Parts, w.next.Epoch = w.last.Generation, w.last.Parts, w.last.Epoch
+		}
+		if err := w.addNext(destination.Checkpoint{Position: w.last.Position, ResumeTS: w.last.ResumeTS}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayBeRestored reports whether a file that was written for a marker is of a session from before the last restore.
 func (c chain) mayBeRestored(name string, sequence uint64) bool {
 	var session uint64
 	_, err := fmt.Sscanf(strings.TrimPrefix(name, c.stem(sequence)), "-%d-", &session)
-	return err == nil && session < c.restored.session
+	return err == nil && session < c.restoredBefore
 }
 
 // isDisplaced reports whether the marker that is stored at a takeover's number is the backup's, and has replaced the writer's.
 func (c chain) isDisplaced(t takeover, stored marker) bool {
-	return stored.Session < c.restored.session && c.restored.session <= t.Session
+	return stored.Session < c.restoredBefore && c.restoredBefore <= t.Session
 }
 
 // isVoid reports whether m follows a marker that a restore has displaced.
 func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
 	for _, t := range m.Takeovers {
-		if c.restored.session == 0 || t.Session < c.restored.session {
+		if c.restoredBefore == 0 || t.Session < c.restoredBefore {
 			continue
 		}
 		stored, err := c.read(ctx, c.name(t.Sequence))
@@ -73,17 +93,9 @@ func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
 	return false, nil
 }
 
-// wasPassed reports whether the part had gone beyond m before the restore. It had not if m was still on its way then.
-func (w *writer) wasPassed(m marker) bool {
-	if note := w.chain.restored; m.Session < note.session {
-		return m.ResumeTS <= note.ackedTS // The acknowledgement has since followed the restored chain.
-	}
-	return w.part.IsBehind(m.Position, w.idleInterval)
-}
-
-// removeStrays removes the markers above the chain's end, unless one may be the backup's, with its other files still to come.
+// removeStrays removes the markers above the chain's end, unless one was acknowledged, and so may be the backup's, with its other files still to come.
 func (w *writer) removeStrays(strays []stray) error {
-	if at := slices.IndexFunc(strays, func(s stray) bool { return !s.void && w.wasPassed(s.marker) }); at >= 0 {
+	if at := slices.IndexFunc(strays, func(s stray) bool { return !s.void && s.Sequence <= w.part.AckedSequence }); at >= 0 {
 		return fmt.Errorf("%s lacks its files or its predecessor, as while a backup is being restored; if the restore is over, delete that marker", w.chain.name(strays[at].Sequence))
 	}
 	// A successor may have added a marker of its own under such a name.

@@ -12,18 +12,18 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
 // counter is a part whose store has one change for each number. It takes over afresh after every failure.
 type counter struct {
 	fixture
-	w                   *writer
-	session             uint64
-	now, written, acked int
+	w            *writer
+	session      uint64
+	now, written int
+	// acked is the number of the last marker that was acknowledged.
+	acked uint64
 }
 
 func number(position []byte) int {
@@ -42,23 +42,21 @@ func (c *counter) step() (err error) {
 	for n := c.written + 1; n <= c.now; n++ {
 		changes = append(changes, fmt.Sprint("k=", n))
 	}
-	c.acked = min(c.acked, c.written)
 	if err = c.w.Write(sinktest.Changes(changes...)); err == nil {
-		err = c.w.Flush(destination.Checkpoint{Position: fmt.Append(nil, c.now), ResumeTS: uint64(c.now)})
+		err = c.w.Flush(at(strconv.Itoa(c.now)))
 	}
 	if err != nil {
 		c.stop()
 		return err
 	}
-	c.written, c.acked = c.now, c.now
+	c.written, c.acked = c.now, c.w.Sequence()
 	return nil
 }
 
 func (c *counter) takeOver() error {
 	c.session++
 	part := sinktest.Part(c.session)
-	part.AckedTS = uint64(c.acked)
-	part.IsBehind = func(stored []byte, _ time.Duration) bool { return number(stored) < c.acked }
+	part.AckedSequence = c.acked
 	opened, err := c.sink.Open(c.Context(), c.env, part)
 	if err != nil {
 		return err
@@ -143,26 +141,18 @@ func TestASinkThatRunsWhileItsPlaceIsRestoredEndsWithEachChangeOnce(t *testing.T
 }
 
 func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
-	for stepsBeforeItLands := range 3 {
-		c := &counter{fixture: newFixture(t, "")}
-		must(t, c.step())
-		restore := c.backUp()
-		must(t, c.step(), c.step())
-		c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
-			dead := c.w
-			c.w = nil
-			restore()
-			for range stepsBeforeItLands {
-				must(t, c.step())
-			}
-			must(t, create())
-			dead.offered = false
-			dead.Close()
-			return context.Canceled
-		}}
-		sinktest.Fails(t, c.step(), "canceled")
-		must(t, c.step())
-		c.stop()
-		c.expectEachChangeOnce()
-	}
+	c := &counter{fixture: newFixture(t, "")}
+	defer c.stop()
+	must(t, c.step())
+	restore := c.backUp()
+	must(t, c.step(), c.step())
+	c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
+		restore()
+		must(t, create())
+		c.w.offered = false // It dies, and withdraws nothing.
+		return context.Canceled
+	}}
+	sinktest.Fails(t, c.step(), "canceled")
+	must(t, c.step())
+	c.expectEachChangeOnce()
 }

@@ -28,7 +28,7 @@ const (
 	mostFailuresWhileUp = 4
 )
 
-// writer is a destination.Ledger.
+// writer is a destination.Chain.
 type writer struct {
 	*files
 	identity destination.Identity
@@ -89,6 +89,8 @@ func (w *writer) Last() destination.Checkpoint {
 	return destination.Checkpoint{Position: w.found.Position, ResumeTS: w.found.ResumeTS, Watermark: w.found.Watermark}
 }
 
+func (w *writer) Sequence() uint64 { return max(w.last.Sequence, w.part.AckedSequence) }
+
 func (w *writer) Held() (destination.Holdings, error) {
 	return holdings(w.ctx, w.chain.place, w.part.Source)
 }
@@ -101,6 +103,9 @@ func (w *writer) beginMarker(sequence uint64) {
 func (w *writer) Begin(epoch uint64) { w.epoch = epoch }
 
 func (w *writer) Write(changes iter.Seq[change.Change]) error {
+	if err := w.fillLostNumbers(); err != nil {
+		return err
+	}
 	w.rows.setTime(time.Now())
 	for c := range changes {
 		if err := w.write(&c); err != nil {
@@ -187,6 +192,9 @@ func (w *writer) finish(file upload, size int64, estimate int) error {
 
 // Clear goes in the next marker, where it precedes every file.
 func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
+	if err := w.fillLostNumbers(); err != nil {
+		return err
+	}
 	w.next.Clear = append(w.next.Clear, encoding.Ranges(cleared, beforeTS)...)
 	return nil
 }
@@ -200,6 +208,9 @@ func (w *writer) isIdle(checkpoint destination.Checkpoint) bool {
 }
 
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
+	if err := w.fillLostNumbers(); err != nil {
+		return err
+	}
 	if w.isIdle(checkpoint) {
 		return nil
 	}
@@ -209,6 +220,12 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.finishing.Wait(); err != nil {
 		return err
 	}
+	w.next.Epoch = w.epoch
+	return w.addNext(checkpoint)
+}
+
+// addNext adds the next marker, whose files are durable.
+func (w *writer) addNext(checkpoint destination.Checkpoint) error {
 	sequence := w.next.Sequence
 	// The check comes second, so that an intent which was left after a restore gets no marker.
 	outdated, err := w.chain.intend(w.ctx, w.next)
@@ -224,7 +241,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	w.next.Position, w.next.ResumeTS, w.next.Watermark = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark
-	w.next.Epoch, w.next.Time, w.offered = w.epoch, time.Now().UTC(), true
+	w.next.Time, w.offered = time.Now().UTC(), true
 	w.next.Takeovers = w.takeovers(w.next.Time)
 	switch err := w.chain.add(w.ctx, w.next); {
 	case errors.Is(err, fs.ErrExist):

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -30,7 +29,6 @@ func Part(session uint64) destination.Part {
 		Source: Source, Generation: 1, Count: 1, Session: session,
 		Confirm: func(context.Context) error { return nil }, Report: func(error) {},
 		Pace:     new(destination.Pace),
-		IsBehind: func([]byte, time.Duration) bool { return false },
 		Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
 		Scope: func() (destination.Scope, error) {
 			return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
