@@ -271,7 +271,7 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		if !silence.Stop() || answer.ValidMs == 0 {
 			return errNoLease
 		}
-		h.grant(due, sent+time.Duration(answer.ValidMs)*time.Millisecond, answer.Displaced)
+		h.grant(due, sent+time.Duration(answer.ValidMs)*time.Millisecond, answer)
 		select {
 		case <-time.After(renewAt - time.Since(origin)):
 			renew = true
@@ -324,13 +324,13 @@ func (h *leaseHolder) nextRequest(renew bool) (_ *pullerv1.HoldRequest, due map[
 	}
 }
 
-func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, displaced []uint64) {
+func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, answer *pullerv1.HoldResponse) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, id := range displaced {
+	for _, id := range answer.Displaced {
 		if l := due[id]; l != nil {
 			l.lapses.Store(0)
-			l.end(position.Displaced(l.reader))
+			l.end(position.Ended(l.reader, answer.Endings[id]))
 			delete(due, id)
 		}
 	}

@@ -251,6 +251,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
 - [`consume --ack` displaced a healthy consumer whose puller was cut off](unless-connected-displaces-at-cut-off-puller.md)
+- [`ABORTED` said the same after a takeover as after a change of parts](aborted-names-no-cause.md)
 
 ### Destinations that are behind, or another's
 

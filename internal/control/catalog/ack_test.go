@@ -69,6 +69,7 @@ func TestStalePullerCannotAckPastAChange(t *testing.T) {
 	}{
 		"takeover": {func(s *Subscription) { must(w.TakeOver(w.ctx, s.Name, 0, nil)) }, codes.Aborted, "taken over"},
 		"seek":     {func(s *Subscription) { must(w.Seek(w.ctx, s, 0, false, s.Census)) }, codes.Aborted, "seek"},
+		"parts":    {func(s *Subscription) { w.change(Change{Name: s.Name, Parts: 2}) }, codes.Aborted, "given other parts"},
 		"delete":   {func(s *Subscription) { check(t, w.Delete(w.ctx, s.Name)) }, codes.NotFound, "no subscription"},
 		"recreate": {func(s *Subscription) { check(t, w.Delete(w.ctx, s.Name)); w.consume(s.Name) }, codes.NotFound, "deleted"},
 	} {

@@ -63,7 +63,11 @@ func (c *cache) LatestHead() int64 {
 
 // Fence returns s's current sessions.
 func (s *Subscription) Fence() *pullerv1.Fence {
-	return &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.Division, Epoch: s.Epoch}
+	fence := &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.Division, Epoch: s.Epoch, Generation: s.Generation}
+	if s.head.ImportTs != 0 {
+		fence.ImportedSession = nextSession(0, s.head.ImportTs)
+	}
+	return fence
 }
 
 // FencesAfter returns the sessions of the subscriptions that were written after revision.

@@ -50,13 +50,13 @@ func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 			"but if your copy was restored from a backup, first seek with a snapshot",
 			s.Name, reader.Generation, s.Generation)
 	case reader.Division != s.Division: // A later one is from after the export that s was imported from.
-		return position.Displaced(reader)
+		return position.Ended(reader, position.EndingOf(reader, s.Fence()))
 	}
 	if err := s.checkPart(reader.Part); err != nil {
 		return err
 	}
 	if reader.Session != 0 && reader.Session != s.Parts[reader.Part].Session {
-		return position.Displaced(reader)
+		return position.Ended(reader, position.EndingOf(reader, s.Fence()))
 	}
 	return nil
 }

@@ -109,3 +109,13 @@ func TestAConsumerThatAcknowledgesThroughASilentPullerCountsAsConnected(t *testi
 		t.Error("its part was called vacant")
 	}
 }
+
+func TestALeaseSaysWhyItHasEnded(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	old, _ := w.hold(w.a, w.takeOver(0))
+	sub := w.a.catalog.Cached("orders")
+	catalogtest.Must(w.a.catalog.Seek(t.Context(), sub, 0, false, sub.Census))
+	if answer := old.renew(); len(answer.Displaced) != 1 || answer.Endings[1] != pullerv1.Ending_ENDING_MOVED {
+		t.Errorf("after a seek the answer is {%v}", answer)
+	}
+}

@@ -26,6 +26,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const (
@@ -196,10 +197,10 @@ func (s *Service) renew(due map[uint64]*lease, waiting map[uint64]bool) *pullerv
 		return &pullerv1.HoldResponse{}
 	}
 	lapses := s.lapsesLocked()
-	response := &pullerv1.HoldResponse{ValidMs: uint32(time.Until(lapses).Milliseconds())}
+	response := &pullerv1.HoldResponse{ValidMs: uint32(time.Until(lapses).Milliseconds()), Endings: map[uint64]pullerv1.Ending{}}
 	for id, l := range due {
-		if s.displacedLocked(l.reader) {
-			response.Displaced = append(response.Displaced, id)
+		if fence := s.displacerLocked(l.reader); fence != nil {
+			response.Displaced, response.Endings[id] = append(response.Displaced, id), position.EndingOf(l.reader, fence)
 		} else if !waiting[id] {
 			l.lapses = lapses
 		}
@@ -215,9 +216,17 @@ func (s *Service) lapsesLocked() time.Time {
 // inTouchLocked reports whether a lease granted now would last long enough for its client to renew it elsewhere.
 func (s *Service) inTouchLocked() bool { return time.Until(s.lapsesLocked()) >= s.config.term/2 }
 
-func (s *Service) displacedLocked(reader *pullerv1.Reader) bool {
-	sub := s.config.Catalog.Cached(reader.GetName())
-	return sub != nil && displaces(sub.Fence(), reader) || displaces(s.mu.heard[reader.GetName()].fence, reader)
+// displacerLocked returns a fence that displaces reader, or nil.
+func (s *Service) displacerLocked(reader *pullerv1.Reader) *pullerv1.Fence {
+	if sub := s.config.Catalog.Cached(reader.GetName()); sub != nil {
+		if fence := sub.Fence(); displaces(fence, reader) {
+			return fence
+		}
+	}
+	if fence := s.mu.heard[reader.GetName()].fence; displaces(fence, reader) {
+		return fence
+	}
+	return nil
 }
 
 // displaces reports whether fence has a later consumer for reader's part, or is that of a later subscription

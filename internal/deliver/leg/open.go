@@ -38,6 +38,11 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		}
 	}
 	resuming := reader.Session != 0 && sub.IsCurrent(reader.Part, reader.Session)
+	mayHaveMoved := sub.Generation > 1 || sub.Division != 0
+	if from == nil && reader.Session != 0 && !resuming && mayHaveMoved { // Only a position says which generation and parts it knew.
+		return nil, status.Errorf(codes.Aborted, "that session of subscription %q is over; without a position, "+
+			"it cannot be told whether another consumer has taken over, or a seek, an import or a change of parts has ended it", sub.Name)
+	}
 	divided := (takeOver || resuming) && reader.Generation == sub.Generation && reader.Division < sub.Division
 	if divided {
 		reader.Division = sub.Division
@@ -229,7 +234,7 @@ func (s *Service) admit(ctx context.Context, reader *pullerv1.Reader) (*catalog.
 		return nil, position.Changed()
 	}
 	if err == nil && sub.ImportedAfter(reader.Epoch) { // A peek has no session by which to tell.
-		return nil, position.Displaced(reader)
+		return nil, position.Ended(reader, pullerv1.Ending_ENDING_MOVED)
 	}
 	return sub, err
 }

@@ -13,11 +13,28 @@ import (
 // WaitingForTurn is what a heartbeat says after a takeover.
 const WaitingForTurn = "the previous consumer to stop"
 
-// Displaced is the error for a reader whose session is over.
-func Displaced(reader *pullerv1.Reader) error {
-	return status.Errorf(codes.Aborted,
-		"another consumer has taken over part %d of subscription %q, or a seek, an import or a change of its parts has ended this session",
-		reader.Part, reader.Name)
+// EndingOf returns why reader's session is over, given that it is.
+func EndingOf(reader *pullerv1.Reader, fence *pullerv1.Fence) pullerv1.Ending {
+	switch {
+	case reader.SubscriptionId != fence.SubscriptionId:
+	case reader.Generation < fence.Generation || reader.Session < fence.ImportedSession || reader.Division > fence.Divided:
+		return pullerv1.Ending_ENDING_MOVED
+	case reader.Division < fence.Divided:
+		return pullerv1.Ending_ENDING_DIVIDED
+	}
+	return pullerv1.Ending_ENDING_TAKEN_OVER
+}
+
+// Ended is the error for a reader whose session is over. Its consumer must stop after a takeover, and only then.
+func Ended(reader *pullerv1.Reader, ending pullerv1.Ending) error {
+	switch ending {
+	case pullerv1.Ending_ENDING_MOVED:
+		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q; subscribe again", reader.Name)
+	case pullerv1.Ending_ENDING_DIVIDED:
+		return status.Errorf(codes.Aborted, "subscription %q has been given other parts; subscribe again, to each of them", reader.Name)
+	default:
+		return status.Errorf(codes.Aborted, "another consumer has taken over part %d of subscription %q", reader.Part, reader.Name)
+	}
 }
 
 // changed is the error for a reader that does not know its subscription's last change in place.

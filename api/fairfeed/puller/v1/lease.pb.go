@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Why a session is over.
+type Ending int32
+
+const (
+	Ending_ENDING_TAKEN_OVER Ending = 0
+	// By a seek or an import.
+	Ending_ENDING_MOVED   Ending = 1
+	Ending_ENDING_DIVIDED Ending = 2
+)
+
+// Enum value maps for Ending.
+var (
+	Ending_name = map[int32]string{
+		0: "ENDING_TAKEN_OVER",
+		1: "ENDING_MOVED",
+		2: "ENDING_DIVIDED",
+	}
+	Ending_value = map[string]int32{
+		"ENDING_TAKEN_OVER": 0,
+		"ENDING_MOVED":      1,
+		"ENDING_DIVIDED":    2,
+	}
+)
+
+func (x Ending) Enum() *Ending {
+	p := new(Ending)
+	*p = x
+	return p
+}
+
+func (x Ending) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Ending) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_puller_v1_lease_proto_enumTypes[0].Descriptor()
+}
+
+func (Ending) Type() protoreflect.EnumType {
+	return &file_fairfeed_puller_v1_lease_proto_enumTypes[0]
+}
+
+func (x Ending) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Ending.Descriptor instead.
+func (Ending) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{0}
+}
+
 // The client numbers its leases.
 type HoldRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -169,7 +220,8 @@ type HoldResponse struct {
 	// 0 if this puller may have missed a takeover: the client then turns to another.
 	ValidMs uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
 	// But for these, which are displaced. Each keeps its successor waiting until it is released or lapses.
-	Displaced     []uint64 `protobuf:"varint,2,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced     []uint64          `protobuf:"varint,2,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
+	Endings       map[uint64]Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=fairfeed.puller.v1.Ending"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +266,13 @@ func (x *HoldResponse) GetValidMs() uint32 {
 func (x *HoldResponse) GetDisplaced() []uint64 {
 	if x != nil {
 		return x.Displaced
+	}
+	return nil
+}
+
+func (x *HoldResponse) GetEndings() map[uint64]Ending {
+	if x != nil {
+		return x.Endings
 	}
 	return nil
 }
@@ -272,9 +331,12 @@ type Fence struct {
 	// The edition that last divided the keys anew. A consumer from before it may have had any key.
 	Divided uint64 `protobuf:"varint,4,opt,name=divided,proto3" json:"divided,omitempty"`
 	// Tells which is the later of two subscriptions that had this name.
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// An earlier generation, or a session below imported_session, was ended by a seek or an import.
+	Generation      uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	ImportedSession uint64 `protobuf:"varint,7,opt,name=imported_session,json=importedSession,proto3" json:"imported_session,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -338,6 +400,20 @@ func (x *Fence) GetDivided() uint64 {
 func (x *Fence) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Fence) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Fence) GetImportedSession() uint64 {
+	if x != nil {
+		return x.ImportedSession
 	}
 	return 0
 }
@@ -679,18 +755,26 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x05value:\x028\x01\"=\n" +
 	"\x06Handed\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
-	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\"G\n" +
+	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\"\xe8\x01\n" +
 	"\fHoldResponse\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x1c\n" +
-	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\"G\n" +
+	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\x12G\n" +
+	"\aendings\x18\x03 \x03(\v2-.fairfeed.puller.v1.HoldResponse.EndingsEntryR\aendings\x1aV\n" +
+	"\fEndingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x1a.fairfeed.puller.v1.EndingR\x05value:\x028\x01\"G\n" +
 	"\x11AwaitTurnResponse\x122\n" +
-	"\x06handed\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\"\x90\x01\n" +
+	"\x06handed\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\"\xdb\x01\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x04R\bsessions\x12\x18\n" +
 	"\adivided\x18\x04 \x01(\x04R\adivided\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x87\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\x12)\n" +
+	"\x10imported_session\x18\a \x01(\x04R\x0fimportedSession\"\x87\x01\n" +
 	"\rVacateRequest\x12/\n" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
@@ -709,7 +793,11 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x10confirmed_ago_ms\x18\x02 \x01(\x04R\x0econfirmedAgoMs\")\n" +
 	"\vHearRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"\x0e\n" +
-	"\fHearResponse2\x97\x03\n" +
+	"\fHearResponse*E\n" +
+	"\x06Ending\x12\x15\n" +
+	"\x11ENDING_TAKEN_OVER\x10\x00\x12\x10\n" +
+	"\fENDING_MOVED\x10\x01\x12\x12\n" +
+	"\x0eENDING_DIVIDED\x10\x022\x97\x03\n" +
 	"\x06Leases\x12M\n" +
 	"\x04Hold\x12\x1f.fairfeed.puller.v1.HoldRequest\x1a .fairfeed.puller.v1.HoldResponse(\x010\x01\x12N\n" +
 	"\tAwaitTurn\x12\x1a.fairfeed.puller.v1.Reader\x1a%.fairfeed.puller.v1.AwaitTurnResponse\x12O\n" +
@@ -729,47 +817,52 @@ func file_fairfeed_puller_v1_lease_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_lease_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fairfeed_puller_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
-	(*HoldRequest)(nil),       // 0: fairfeed.puller.v1.HoldRequest
-	(*Handed)(nil),            // 1: fairfeed.puller.v1.Handed
-	(*HoldResponse)(nil),      // 2: fairfeed.puller.v1.HoldResponse
-	(*AwaitTurnResponse)(nil), // 3: fairfeed.puller.v1.AwaitTurnResponse
-	(*Fence)(nil),             // 4: fairfeed.puller.v1.Fence
-	(*VacateRequest)(nil),     // 5: fairfeed.puller.v1.VacateRequest
-	(*VacateResponse)(nil),    // 6: fairfeed.puller.v1.VacateResponse
-	(*WitnessRequest)(nil),    // 7: fairfeed.puller.v1.WitnessRequest
-	(*WitnessResponse)(nil),   // 8: fairfeed.puller.v1.WitnessResponse
-	(*HearRequest)(nil),       // 9: fairfeed.puller.v1.HearRequest
-	(*HearResponse)(nil),      // 10: fairfeed.puller.v1.HearResponse
-	nil,                       // 11: fairfeed.puller.v1.HoldRequest.TakeEntry
-	nil,                       // 12: fairfeed.puller.v1.HoldRequest.HandedEntry
-	(*Reader)(nil),            // 13: fairfeed.puller.v1.Reader
+	(Ending)(0),               // 0: fairfeed.puller.v1.Ending
+	(*HoldRequest)(nil),       // 1: fairfeed.puller.v1.HoldRequest
+	(*Handed)(nil),            // 2: fairfeed.puller.v1.Handed
+	(*HoldResponse)(nil),      // 3: fairfeed.puller.v1.HoldResponse
+	(*AwaitTurnResponse)(nil), // 4: fairfeed.puller.v1.AwaitTurnResponse
+	(*Fence)(nil),             // 5: fairfeed.puller.v1.Fence
+	(*VacateRequest)(nil),     // 6: fairfeed.puller.v1.VacateRequest
+	(*VacateResponse)(nil),    // 7: fairfeed.puller.v1.VacateResponse
+	(*WitnessRequest)(nil),    // 8: fairfeed.puller.v1.WitnessRequest
+	(*WitnessResponse)(nil),   // 9: fairfeed.puller.v1.WitnessResponse
+	(*HearRequest)(nil),       // 10: fairfeed.puller.v1.HearRequest
+	(*HearResponse)(nil),      // 11: fairfeed.puller.v1.HearResponse
+	nil,                       // 12: fairfeed.puller.v1.HoldRequest.TakeEntry
+	nil,                       // 13: fairfeed.puller.v1.HoldRequest.HandedEntry
+	nil,                       // 14: fairfeed.puller.v1.HoldResponse.EndingsEntry
+	(*Reader)(nil),            // 15: fairfeed.puller.v1.Reader
 }
 var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
-	11, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
-	12, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
-	1,  // 2: fairfeed.puller.v1.AwaitTurnResponse.handed:type_name -> fairfeed.puller.v1.Handed
-	4,  // 3: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
-	1,  // 4: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
-	4,  // 5: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
-	13, // 6: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
-	1,  // 7: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
-	0,  // 8: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
-	13, // 9: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
-	5,  // 10: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
-	7,  // 11: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
-	9,  // 12: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
-	2,  // 13: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
-	3,  // 14: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
-	6,  // 15: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
-	8,  // 16: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
-	10, // 17: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
+	13, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
+	14, // 2: fairfeed.puller.v1.HoldResponse.endings:type_name -> fairfeed.puller.v1.HoldResponse.EndingsEntry
+	2,  // 3: fairfeed.puller.v1.AwaitTurnResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	5,  // 4: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
+	2,  // 5: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	5,  // 6: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
+	15, // 7: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
+	2,  // 8: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
+	0,  // 9: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
+	1,  // 10: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
+	15, // 11: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
+	6,  // 12: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
+	8,  // 13: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
+	10, // 14: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
+	3,  // 15: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
+	4,  // 16: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
+	7,  // 17: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
+	9,  // 18: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
+	11, // 19: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_lease_proto_init() }
@@ -783,13 +876,14 @@ func file_fairfeed_puller_v1_lease_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_lease_proto_rawDesc), len(file_fairfeed_puller_v1_lease_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   13,
+			NumEnums:      1,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_fairfeed_puller_v1_lease_proto_goTypes,
 		DependencyIndexes: file_fairfeed_puller_v1_lease_proto_depIdxs,
+		EnumInfos:         file_fairfeed_puller_v1_lease_proto_enumTypes,
 		MessageInfos:      file_fairfeed_puller_v1_lease_proto_msgTypes,
 	}.Build()
 	File_fairfeed_puller_v1_lease_proto = out.File
