@@ -60,6 +60,10 @@ func (s served) add(id, epoch uint64) (news bool) {
 // readServed returns what those witnesses have heard of this catalog, or else of all others.
 func (c *Catalog) readServed(ctx context.Context, own bool, witnesses ...Witness) (served, error) {
 	notes, err := c.readNotes(ctx, witnesses...)
+	return c.servedIn(notes, own), err
+}
+
+func (c *Catalog) servedIn(notes []*catalogv1.Testimony, own bool) served {
 	all := served{}
 	for _, seen := range notes {
 		if note := seen.Served; note.GetClusterId() == c.store.ClusterID() && own == (note.CatalogId == c.meta.CatalogId) {
@@ -68,7 +72,7 @@ func (c *Catalog) readServed(ctx context.Context, own bool, witnesses ...Witness
 			}
 		}
 	}
-	return all, err
+	return all
 }
 
 func (c *Catalog) readServedElsewhere(ctx context.Context) (served, error) {
@@ -106,8 +110,10 @@ func (c *Catalog) mendBeforeResume(ctx context.Context, name string) error {
 
 // servedBook is all that a catalog has served, and which of its notes a witness has yet to be given.
 type servedBook struct {
-	notes  [servedNotes]served
-	untold map[uint64]bool
+	notes [servedNotes]served
+	// running lists, in order, the copies of each note to which a sink delivers.
+	running [servedNotes][]uint64
+	untold  map[uint64]bool
 }
 
 // readBook takes every witness's word, so that one with an empty disk gives no consumer's coming a later time.
@@ -116,8 +122,13 @@ func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, e
 	if err != nil {
 		return nil, err
 	}
-	told, err := c.readServed(ctx, true, witness)
-	book := &servedBook{untold: map[uint64]bool{}}
+	notes, err := c.readNotes(ctx, witness)
+	told, book := c.servedIn(notes, true), &servedBook{untold: map[uint64]bool{}}
+	for _, seen := range notes {
+		if running := seen.Served.GetRunning(); len(running) > 0 && seen.Served.CatalogId == c.meta.CatalogId {
+			book.running[running[0]%servedNotes] = running
+		}
+	}
 	for i := range book.notes {
 		book.notes[i] = served{}
 	}
@@ -132,6 +143,7 @@ func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, e
 // enterInBook adds the subscriptions that were written after a revision.
 func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64) error {
 	subs, now := c.All(), sync.OnceValues(func() (uint64, error) { return c.Now(ctx) })
+	book.listRunning(subs)
 	for _, sub := range subs {
 		if sub.revision <= after {
 			continue
@@ -151,19 +163,39 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 	return nil
 }
 
+func (b *servedBook) listRunning(subs []*Subscription) {
+	var running [servedNotes][]uint64
+	for _, sub := range subs {
+		if sub.runsSink() {
+			id := copyOf(sub.Name, sub.head)
+			running[id%servedNotes] = append(running[id%servedNotes], id)
+		}
+	}
+	for i, ids := range running {
+		if slices.Sort(ids); !slices.Equal(ids, b.running[i]) {
+			b.running[i], b.untold[uint64(i)] = ids, true
+		}
+	}
+}
+
 // keepTellingOfCopies runs until ctx ends. The witnesses' own notes keep the copies of deleted subscriptions.
 func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 	book, err := c.readBook(ctx, witness)
 	for err != nil && wait.Sleep(ctx, probeInterval) {
 		book, err = c.readBook(ctx, witness)
 	}
-	for looked := int64(0); ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
-		if complete := c.Revision(); c.LatestHead() > looked && c.enterInBook(ctx, book, looked) == nil {
-			looked = complete
+	var (
+		looked int64
+		seen   <-chan struct{} // A delete writes no head, but replaces this.
+	)
+	for ; ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
+		complete, changed := c.Revision(), c.Changed()
+		if (c.LatestHead() > looked || changed != seen) && c.enterInBook(ctx, book, looked) == nil {
+			looked, seen = complete, changed
 		}
 		for i := range book.untold {
 			book.notes[i].forgetOldest()
-			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i]}
+			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i], Running: book.running[i]}
 			if putNote(ctx, witness, fmt.Sprintf("%d-%02x", c.meta.CatalogId, i), &catalogv1.Testimony{Served: note}) != nil {
 				wait.Sleep(ctx, probeInterval)
 				break

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
@@ -130,12 +132,50 @@ func TestATombstoneDoesNotVouchForACopyThatWasServedElsewhere(t *testing.T) {
 }
 
 func TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt(t *testing.T) {
+	for name, stop := range map[string]func(*world){
+		"deleted": func(w *world) { check(w.t, w.Delete(w.ctx, "orders")); w.awaitStopped() },
+		"paused":  func(w *world) { w.setPaused(true); w.awaitStopped() },
+		"silent":  func(w *world) { w.fake.Advance(3 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newWorld(t)
+			old.createAt("orders", span("a", "z"))
+			w, k, epoch := old.withNewEtcd(), newUpkeep(old.Catalog), old.awaitServed("orders").Epoch
+			w.importOrders(old)
+			for range 4 {
+				w.settle("orders")
+				w.awaitServed("orders")
+				if old.leadInformed(k, time.Minute); old.Cached("orders").Epoch != epoch {
+					t.Fatal("it outbids a sink that is running")
+				}
+			}
+			elsewhere := w.Cached("orders")
+			stop(w)
+			old.leadInformed(k, time.Minute)
+			if sub := old.Cached("orders"); sub.Epoch < elsewhere.Epoch || !sub.OwesRefill(old.Progress(sub)[0]) {
+				t.Errorf("it delivers under epoch %d, after %d", sub.Epoch, elsewhere.Epoch)
+			}
+		})
+	}
+}
+
+// awaitStopped waits until the witness has been told that no sink runs here.
+func (w *world) awaitStopped() {
+	eventually(func() bool {
+		return !slices.ContainsFunc(must(w.readNotes(w.ctx, w.fake)), func(seen *catalogv1.Testimony) bool {
+			return seen.Served.GetCatalogId() == w.meta.CatalogId && len(seen.Served.Running) > 0
+		})
+	})
+}
+
+func TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName(t *testing.T) {
 	old := newWorld(t)
 	old.createAt("orders", span("a", "z"))
 	w := old.withNewEtcd()
-	w.importOrders(old)
-	elsewhere := w.awaitServed("orders")
-	check(t, w.Delete(w.ctx, "orders"))
+	w.createAt("renamed", span("a", "z"))
+	elsewhere := w.awaitServed("renamed")
+	check(t, w.Delete(w.ctx, "renamed"))
+	w.awaitStopped()
 	old.leadInformed(newUpkeep(old.Catalog), time.Minute)
 	var err error
 	if sub := old.settle("orders"); sub.Epoch < elsewhere.Epoch {

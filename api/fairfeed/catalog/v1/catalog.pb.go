@@ -260,7 +260,9 @@ type Served struct {
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	CatalogId uint64                 `protobuf:"varint,2,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
 	// By a hash of the subscription's name and place, a time at which the copy was in use, and no earlier than its epoch.
-	Epochs        map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Epochs map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Those of them to which a sink of the catalog is still delivering.
+	Running       []uint64 `protobuf:"fixed64,4,rep,packed,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *Served) GetCatalogId() uint64 {
 func (x *Served) GetEpochs() map[uint64]uint64 {
 	if x != nil {
 		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Served) GetRunning() []uint64 {
+	if x != nil {
+		return x.Running
 	}
 	return nil
 }
@@ -1437,13 +1446,14 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
 	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12#\n" +
 	"\rhold_revision\x18\x04 \x01(\x03R\fholdRevision\x123\n" +
-	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\"\xc2\x01\n" +
+	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\"\xdc\x01\n" +
 	"\x06Served\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x02 \x01(\x04R\tcatalogId\x12?\n" +
-	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x1a9\n" +
+	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x12\x18\n" +
+	"\arunning\x18\x04 \x03(\x06R\arunning\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
