@@ -74,6 +74,9 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 		if cmd.Name() == "consume" {
 			return fmt.Sprintf("`fairfeed subscription seek %s --to now --snapshot` to start again from the present rows", name)
 		}
+		if cmd.Name() == "import" {
+			return "a later export, or remove that entry from the file and create the subscription afresh"
+		}
 		return "a later time; `fairfeed cluster status` shows the GC safepoint, below which history is gone"
 	case codes.Aborted:
 		return "the same command with --take-over, if no other consumer should be reading"

@@ -37,7 +37,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md)
+- [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
@@ -174,6 +174,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
+- [The manual's remedy for an export that is too old was refused for folders and tables](create-afresh-refused.md)
 - [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
 - [After two restores of etcd, or one from before the upgrade, a GC hold stayed](second-restore-leaves-hold.md)
 - [A restore of etcd's volume went unnoticed if only positions had been stored since](quiet-volume-restore-unnoticed.md)

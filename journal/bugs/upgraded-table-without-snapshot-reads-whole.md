@@ -6,9 +6,12 @@
 
 **Cause.** That release did not record skipped rows, so they were inferred from the lack of any snapshot. But the scan of added keys counts as a snapshot.
 
-**Fix.** A subscription that began with no rows, and has never been sought or imported, has skipped rows whatever it has scanned. Exports carry that.
+**Fix.** A subscription that began with no rows, and has never been sought or imported, has skipped rows whatever it has scanned. Exports carry that, and an import infers it from an earlier release's.
 
-**Open** if the earlier release also sought it, or took the export that it was imported from. Its record is then the same as that of a table which a seek has filled, since that release kept only that there had been some snapshot. The table has no trace of a snapshot's extent either.
-So no rule can be right for both. Distrusting all of them would take the watermark from sound tables, whose readers work today. The changelog lists this one among the copies to rebuild.
+**Open** if the earlier release sought or imported it, and scanned some keys afterwards. No rule can be right then. Two tables were made with `9d9df55` and `--snapshot=no`, sought, and given a second prefix. Only one's seek had a snapshot.
+One table had both rows and the other had one, and their exports differed only in names, timestamps and sessions. The table has no trace of a snapshot's extent either.
+Distrusting both would take the watermark from sound tables, whose readers work today. The changelog lists this one among the copies to rebuild.
 
-**Test.** `catalog.TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped`. `TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped` is expected to fail.
+This page first had the steps in the other order, and its test built a record that the release never writes: a seek with no snapshot made it forget every earlier scan.
+
+**Test.** `catalog.TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped` and `TestAnEarlierReleasesExportLeavesRowsSkipped`. `TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped` is expected to fail.

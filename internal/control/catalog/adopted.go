@@ -19,7 +19,7 @@ func (c *Catalog) noteEldest(ctx context.Context, meta *catalogv1.Meta) error {
 	if err != nil || len(first.Kvs) == 0 {
 		return err
 	}
-	name, _, _ := strings.Cut(strings.TrimPrefix(string(first.Kvs[0].Key), subscriptionsPrefix), "/")
+	name := nameIn(first.Kvs[0].Key)
 	head, err := c.peekAtHead(ctx, name)
 	if head.GetId() != 0 {
 		meta.EldestName, meta.EldestId, meta.EldestSinceTs = name, head.Id, max(head.Id, head.ImportTs)
@@ -29,8 +29,15 @@ func (c *Catalog) noteEldest(ctx context.Context, meta *catalogv1.Meta) error {
 
 // withoutStrangers leaves out the testimonies of upgraded catalogs of which found cannot be a backup.
 func (c *Catalog) withoutStrangers(ctx context.Context, found sighting, heard testimonies) (rest testimonies, _ error) {
+	if found.Meta.GetCatalogId() != 0 {
+		return heard, nil
+	}
+	writtenTS, err := c.lastWriteTS(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, seen := range heard {
-		if meta := seen.Meta; found.Meta.GetCatalogId() == 0 && meta.EldestId != 0 && found.heldTS > meta.EldestSinceTs {
+		if meta := seen.Meta; meta.EldestId != 0 && max(found.heldTS, writtenTS) > meta.EldestSinceTs {
 			head, err := c.peekAtHead(ctx, meta.EldestName)
 			if err != nil {
 				return nil, err
@@ -42,6 +49,31 @@ func (c *Catalog) withoutStrangers(ctx context.Context, found sighting, heard te
 		rest = append(rest, seen)
 	}
 	return rest, nil
+}
+
+// lastWriteTS returns the latest time among the subscription that was last written and its positions, or 0.
+func (c *Catalog) lastWriteTS(ctx context.Context) (ts uint64, _ error) {
+	last, err := c.get(ctx, subscriptionsPrefix, append(clientv3.WithLastRev(), clientv3.WithKeysOnly())...)
+	if err != nil || len(last.Kvs) == 0 {
+		return 0, err
+	}
+	name := nameIn(last.Kvs[0].Key)
+	parts, err := c.get(ctx, partsPrefix(name), clientv3.WithPrefix())
+	if err != nil {
+		return 0, err
+	}
+	for _, kv := range parts.Kvs {
+		if progress := new(catalogv1.Progress); proto.Unmarshal(kv.Value, progress) == nil {
+			ts = max(ts, progress.AdvanceTs)
+		}
+	}
+	head, err := c.peekAtHead(ctx, name)
+	return max(ts, head.GetAcceptTs()), err
+}
+
+func nameIn(key []byte) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(string(key), subscriptionsPrefix), "/")
+	return name
 }
 
 // peekAtHead works before the catalog is open. It returns nil for a head that is missing or damaged.

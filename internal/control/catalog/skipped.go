@@ -12,3 +12,9 @@ func (s *Subscription) SkippedRows() bool {
 func (s seek) leavesSkipped(e entry) bool {
 	return !s.snapshot && (e.sub.SkippedRows() || s.move != nil || s.ts > e.progress.Slowest().TS)
 }
+
+// wasNeverFilled is for an earlier release's export. That release's own import would have left a rescan among the edits.
+func (in *imported) wasNeverFilled() bool {
+	editions := in.shape.editions
+	return in.epoch == 0 && !startsWithRows(in.head.Spec) && in.head.Generation == 1 && editions.base == 0 && len(editions.rescannedAfter(0)) == 0
+}

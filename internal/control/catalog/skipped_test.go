@@ -67,13 +67,27 @@ func TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped(t *testing.T) {
+func TestAnEarlierReleasesExportLeavesRowsSkipped(t *testing.T) {
 	w := newWorld(t)
 	request := spec("s", 1, span("a", "b"))
 	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
 	must(w.Create(w.ctx, request, admission.Census{}))
-	added := w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}})
-	head := proto.CloneOf(must(w.Seek(w.ctx, added, 0, false, admission.Census{})).head)
+	w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}})
+	export := must(w.Export(w.ctx))
+	export.FormatVersion, export.Subscriptions[0].Epoch, export.Subscriptions[0].SkippedRows = 2, 0, false
+	for _, export.Current = range []bool{true, false} {
+		if skipped := must(w.withNewEtcd().Import(w.ctx, export, noCensus))[0].SkippedRows(); skipped != export.Current {
+			t.Errorf("rows are skipped: %t, and sent again: %t", skipped, !export.Current)
+		}
+	}
+}
+
+func TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped(t *testing.T) {
+	w := newWorld(t)
+	request := spec("s", 1, span("a", "b"))
+	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
+	must(w.Seek(w.ctx, must(w.Create(w.ctx, request, admission.Census{})), 0, false, admission.Census{}))
+	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}}).head)
 	head.SkippedRows = false // which that release did not record
 	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
 

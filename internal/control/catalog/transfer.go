@@ -307,6 +307,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, err
 	}
 	in.shape.summarizeIn(in.head)
+	in.head.SkippedRows = in.head.SkippedRows || in.wasNeverFilled()
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
 	for i, part := range exported.Parts {

@@ -206,3 +206,25 @@ func TestAnExportIsNotCurrentOnceAnImportOfItHasBegunARefill(t *testing.T) {
 		w.awaitTestimony()
 	}
 }
+
+func TestAnotherClusterIsToldFromABackupByItsLatestPosition(t *testing.T) {
+	first := newStillWorld(t)
+	second := first.withNewEtcd()
+	second.create("idle", 1, span("a", "z"))
+	second.create("busy", 1, span("a", "z"))
+	first.create("orders", 1, span("a", "z"))
+	second.settle("busy")
+	etcd := second.backUpEtcd()
+	for _, earlier := range []*clientv3.Client{first.etcd, etcd} {
+		first.editMeta(earlier, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
+	}
+	first.Catalog = first.openOn(first.etcd)
+	catalogtest.Background(t, first.Run)
+	for first.revision() <= second.revision() {
+		first.seekWitnessed()
+	}
+	first.seekWitnessed()
+	if first.openOn(etcd).meta.RestoredTs != 0 {
+		t.Error("it was taken for a backup")
+	}
+}
