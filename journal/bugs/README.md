@@ -174,6 +174,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
+- [After a restore of etcd with 12,000 subscriptions, no puller started for many minutes](restore-of-thousands-takes-minutes.md)
 - [The manual's remedy for an export that is too old was refused for folders and tables](create-afresh-refused.md)
 - [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
 - [After two restores of etcd, or one from before the upgrade, a GC hold stayed](second-restore-leaves-hold.md)

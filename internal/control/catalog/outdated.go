@@ -55,12 +55,14 @@ func (in *imported) doubtIfServedSince(readElsewhere func() (served, error)) err
 	if last.Id == 0 {
 		return nil
 	}
-	elsewhere, err := readElsewhere()
-	if in.mendsBefore != 0 || elsewhere[copyOf(in.name, in.head)] > max(last.Epoch, last.Id) {
-		last.EverFollowed = nil
-		doubt(last)
+	if in.mendsBefore == 0 {
+		if elsewhere, err := readElsewhere(); err != nil || elsewhere[copyOf(in.name, in.head)] <= max(last.Epoch, last.Id) {
+			return err
+		}
 	}
-	return err
+	last.EverFollowed = nil
+	doubt(last)
+	return nil
 }
 
 // needsRefill reports whether every key is to be scanned again.

@@ -132,30 +132,52 @@ func (c *Catalog) mendRestored(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, c.snapshot(), func(ctx context.Context, e entry) error {
+	var mends []mend
+	for _, e := range c.snapshot() {
 		if e.sub.Epoch < c.meta.RestoredTs {
-			return c.mendOlder(ctx, e, c.meta.RestoredTs, "etcd was restored from a backup")
+			mends = append(mends, mend{e, c.meta.RestoredTs, "etcd was restored from a backup"})
+		} else if !e.sub.Paused { // A paused one may still be running elsewhere, and the resume asks again.
+			mends = append(mends, c.overtaken(elsewhere, e)...)
 		}
-		if e.sub.Paused {
-			return nil // It may still be running elsewhere, and the resume asks again.
-		}
-		return c.mendOvertaken(ctx, e, elsewhere)
-	})
+	}
+	return c.mendAll(ctx, mends)
 }
 
-// mendOlder gives a subscription a new epoch, and its copy its rows again, unless it has had one since ts.
-func (c *Catalog) mendOlder(ctx context.Context, e entry, ts uint64, cause string) error {
+// mend gives a subscription a new epoch, and its copy its rows again, unless it has had one since ts.
+type mend struct {
+	entry
+	ts    uint64
+	cause string
+}
+
+func (c *Catalog) mendAll(ctx context.Context, mends []mend) error {
+	var positions []uint64
+	for _, m := range mends {
+		if !m.sub.Lost {
+			positions = append(positions, m.progress.Slowest().TS)
+		}
+	}
+	hold, err := c.shareHold(ctx, positions)
+	if err != nil {
+		return err
+	}
+	defer c.endSharedHold(ctx, hold, true)
+	return forEach(ctx, mends, func(ctx context.Context, m mend) error { return c.mendOlder(ctx, m, hold) })
+}
+
+func (c *Catalog) mendOlder(ctx context.Context, m mend, hold *sharedHold) error {
+	e, ts := m.entry, m.ts
 	if e.sub.Lost && (ts == c.meta.RestoredTs || ts <= e.sub.head.OvertakenTs) {
 		return nil
 	}
 	var err error
 	if !e.sub.Lost {
-		if err = c.importOverItself(ctx, e, ts); err == nil || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted || ctx.Err() != nil {
+		if err = c.importOverItself(ctx, e, ts, hold); err == nil || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted || ctx.Err() != nil {
 			return err
 		}
 	}
 	// Most often the backup is older than the store's history.
-	reason := cause + ", and " + status.Convert(err).Message() + "; import a later export, or seek with a snapshot"
+	reason := m.cause + ", and " + status.Convert(err).Message() + "; import a later export, or seek with a snapshot"
 	_, err = c.modify(ctx, e.sub.Name, func(sub *Subscription, head *catalogv1.Head) error {
 		if sub.Epoch >= ts {
 			return nil
@@ -174,12 +196,12 @@ func (c *Catalog) mendOlder(ctx context.Context, e entry, ts uint64, cause strin
 	return err
 }
 
-func (c *Catalog) importOverItself(ctx context.Context, e entry, before uint64) error {
+func (c *Catalog) importOverItself(ctx context.Context, e entry, before uint64, hold *sharedHold) error {
 	in, err := parseExported(e.export())
 	if err != nil {
 		return err
 	}
-	in.head.RestoredEpoch, in.mendsBefore = e.sub.epochOr(e.sub.head.RestoredEpoch), before
+	in.head.RestoredEpoch, in.mendsBefore, in.sharedHold = e.sub.epochOr(e.sub.head.RestoredEpoch), before, hold
 	if present, err := c.findImported(ctx, in); present != nil || in.replaces == nil {
 		return err // Another puller was first, or it has been deleted.
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -311,5 +312,30 @@ func TestARescanAfterARestoreDoesNotHideALaterExport(t *testing.T) {
 	}
 	if sub := must(restored.Import(w.ctx, later, noCensus))[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
 		t.Errorf("it follows %v", sub.Ranges)
+	}
+}
+
+func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
+	w := newAgedWorld(t)
+	w.consume("too-old")
+	w.fake.Advance(time.Minute)
+	collected := w.fake.Advance(time.Minute)
+	for i := range 20 {
+		w.consume(fmt.Sprint("later-", i))
+	}
+	etcd := w.backUpEtcd()
+	for _, sub := range w.All() {
+		check(t, w.Delete(w.ctx, sub.Name))
+	}
+	w.fake.Collect(collected)
+
+	restored := w.openOn(etcd)
+	if held := w.fake.Held(); !slices.Equal(held, []uint64{collected, collected}) {
+		t.Errorf("the store holds %v, want the restore's hold and one more at %d", held, collected)
+	}
+	for _, sub := range restored.All() {
+		if tooOld := sub.Name == "too-old"; sub.Lost != tooOld || restored.isUnmended(sub) != tooOld {
+			t.Errorf("%s has epoch %d, and the failure %q", sub.Name, sub.Epoch, sub.Failure)
+		}
 	}
 }

@@ -56,5 +56,5 @@ func (u *upkeep) mendAfterRivals(ctx context.Context, now uint64) error {
 			}
 		}
 	}
-	return forEach(ctx, sinks, func(ctx context.Context, e entry) error { return u.mendOvertaken(ctx, e, ended) })
+	return u.mendAll(ctx, u.overtaken(ended, sinks...))
 }

@@ -79,20 +79,24 @@ func (c *Catalog) readServedElsewhere(ctx context.Context) (served, error) {
 	return c.readServed(ctx, false, c.witnesses...)
 }
 
-func (c *Catalog) mendOvertaken(ctx context.Context, e entry, elsewhere served) error {
+// overtaken returns the mends of those that have gone on in another catalog.
+func (c *Catalog) overtaken(elsewhere served, entries ...entry) (mends []mend) {
 	if len(elsewhere) == 0 {
 		return nil
 	}
-	// A change or a seek raises the epoch too, but does not undo what the other cluster has done to the copy.
-	sub, used := e.sub, elsewhere[copyOf(e.sub.Name, e.sub.head)]
-	if used <= max(sub.ID, sub.head.ImportTs, sub.head.OvertakenTs) {
-		return nil
+	for _, e := range entries {
+		// A change or a seek raises the epoch too, but does not undo what the other cluster has done to the copy.
+		sub, used := e.sub, elsewhere[copyOf(e.sub.Name, e.sub.head)]
+		if used <= max(sub.ID, sub.head.ImportTs, sub.head.OvertakenTs) {
+			continue
+		}
+		if sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.advanceTS > max(used, sub.Epoch) }) {
+			continue // Its consumers were here after those elsewhere had come, so those are others.
+		}
+		c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", sub.Name)
+		mends = append(mends, mend{e, max(used, sub.Epoch+1), "it has gone on in another cluster"})
 	}
-	if sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.advanceTS > max(used, sub.Epoch) }) {
-		return nil // Its consumers were here after those elsewhere had come, so those are others.
-	}
-	c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", sub.Name)
-	return c.mendOlder(ctx, e, max(used, sub.Epoch+1), "it has gone on in another cluster")
+	return mends
 }
 
 // mendBeforeResume is for a subscription that has run elsewhere while it was paused here.
@@ -105,7 +109,7 @@ func (c *Catalog) mendBeforeResume(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return c.mendOvertaken(ctx, e, elsewhere)
+	return c.mendAll(ctx, c.overtaken(elsewhere, e))
 }
 
 // servedBook is all that a catalog has served, and which of its notes a witness has yet to be given.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,7 +14,7 @@ import (
 // maxExportedHolds is far more than a cluster has at once.
 const maxExportedHolds = 100
 
-// sharedHold is one provisional hold for all the subscriptions of an import. The placement server
+// sharedHold is one provisional hold for all the subscriptions of an import or a mend. The placement server
 // reads every hold whenever one is written, so a hold for each would take time by the square of their number.
 type sharedHold struct {
 	// The acceptance is never published. It gives the hold its name, and the marker by which it is swept.
@@ -24,24 +23,25 @@ type sharedHold struct {
 	oldest uint64
 }
 
-// shareHold places one hold for all. It returns nil if they are too few to share one.
-func (c *Catalog) shareHold(ctx context.Context, all []*imported) (*sharedHold, error) {
-	if len(all) < 2 {
+// shareHold places one hold for all those positions that are still usable. It returns nil if they are too few to share one.
+func (c *Catalog) shareHold(ctx context.Context, positions []uint64) (*sharedHold, error) {
+	if len(positions) < 2 {
 		return nil, nil
 	}
 	now, err := c.Now(ctx)
 	if err != nil {
 		return nil, err
 	}
-	hold, lowest := &sharedHold{acceptance: acceptance{head: &catalogv1.Head{AcceptTs: now}}}, uint64(math.MaxUint64)
-	for _, in := range all {
-		in.sharedHold, lowest = hold, min(lowest, in.positions.Slowest().TS)
+	hold := &sharedHold{acceptance: acceptance{head: &catalogv1.Head{AcceptTs: now}}}
+	for ts := slices.Min(positions); ; ts = hold.oldest {
+		if hold.oldest, err = c.markAndHold(ctx, &hold.acceptance, ts); err != nil {
+			c.abandon(ctx, &hold.acceptance)
+			return nil, err
+		}
+		if hold.oldest <= ts {
+			return hold, nil
+		}
 	}
-	if hold.oldest, err = c.markAndHold(ctx, &hold.acceptance, lowest); err != nil {
-		c.abandon(ctx, &hold.acceptance)
-		return nil, err
-	}
-	return hold, nil
 }
 
 // endSharedHold releases hold at once if nothing can have been published under it. Otherwise the keeper does so.

@@ -140,8 +140,12 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 // restore publishes nothing until the history of all is held.
 func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
 	added, size := len(missing), 0
-	var loaded, replaced shapes
+	var (
+		loaded, replaced shapes
+		positions        []uint64
+	)
 	for _, in := range missing {
+		positions = append(positions, in.positions.Slowest().TS)
 		size, loaded = size+in.shape.keyBytes, append(loaded, in.shape)
 		if in.replaces != nil {
 			added, size = added-1, size-in.replaces.KeyBytes()
@@ -154,7 +158,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	if err := c.checkWeight(loaded, replaced); err != nil {
 		return err
 	}
-	hold, err := c.shareHold(ctx, missing)
+	hold, err := c.shareHold(ctx, positions)
 	if err != nil {
 		return err
 	}
@@ -162,6 +166,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	publishing := false
 	defer func() { c.endSharedHold(ctx, hold, publishing) }()
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
+		in.sharedHold = cmp.Or(in.sharedHold, hold)
 		if in.replaces == nil {
 			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
 				return err
