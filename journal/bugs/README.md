@@ -125,6 +125,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A higher scan rate did not reach the legs that were waiting](scan-rate-lifted-late.md)
 - [One consumer that stopped reading kept the log's disk to itself](stalled-reader-keeps-disk-turn.md)
 - [Consumers that stopped reading at one puller froze subscriptions at another](stalled-readers-block-other-pullers-sends.md)
+- [A consumer whose runs were over 30 s apart never gained on a debt that outgrew the disk](restarts-far-apart-never-gain.md)
 - [A plain consumer that owed large rows never got past them](pieces-in-step-hold-memory.md)
 - [A consumer that stopped reading kept the memory of all reads](stopped-reader-holds-read-memory.md)
 

@@ -35,7 +35,7 @@ type debt struct {
 
 func (l *leg) reader() refill.Reader {
 	reader := l.request.Leg.Reader
-	return refill.Reader{Subscription: l.sub.Load().ID, Part: reader.Part, Start: l.ranges[0].Start, Consumer: reader.Session != 0}
+	return refill.Reader{Subscription: l.sub.Load().ID, Generation: reader.Generation, Part: reader.Part, Start: l.ranges[0].Start, Consumer: reader.Session != 0}
 }
 
 // recallDebt finds the stream's state, by what the consumer's last leg on these keys still owed.

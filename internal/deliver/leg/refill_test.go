@@ -67,6 +67,16 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 	}
 }
 
+// liveOnce reads a new stream until the consumer crashes.
+func (r *reader) liveOnce(ctx context.Context, t *testing.T, session uint64) {
+	r.got, r.ahead = make(map[string][]uint64), nil
+	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Session: session}, ProgressTs: r.ts}}
+	l := newLeg(r.service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, r.receive)
+	if err := l.serve(ctx, r.service.config.Feed.(feedOf)); ctx.Err() == nil && !errors.Is(err, errCrashed) && !errors.Is(err, errRefillLost) {
+		t.Fatal(err)
+	}
+}
+
 // lagOfRestarter returns how far behind a consumer is after three minutes, in which it crashes whenever it has read so
 // many changes. It began two minutes behind. The disk holds about a second, and a read of the debt takes 1.4 s.
 func lagOfRestarter(t *testing.T, life int) time.Duration {
@@ -77,12 +87,7 @@ func lagOfRestarter(t *testing.T, life int) time.Duration {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	for ctx.Err() == nil {
-		r.got, r.ahead = make(map[string][]uint64), nil
-		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: r.ts}}
-		l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, r.receive)
-		if err := l.serve(ctx, service.config.Feed.(feedOf)); ctx.Err() == nil && !errors.Is(err, errCrashed) && !errors.Is(err, errRefillLost) {
-			t.Fatal(err)
-		}
+		r.liveOnce(ctx, t, 0)
 	}
 	defer time.Sleep(time.Minute) // for its refill to end
 	return tso.Sub(now(), r.ts)
@@ -94,6 +99,27 @@ func TestAConsumerThatKeepsCrashingCatchesUpWithHardlyAnyDisk(t *testing.T) {
 		if behind := lagOfRestarter(t, 300); behind > 5*time.Second {
 			t.Errorf("it is %v behind", behind)
 		}
+	})
+}
+
+// It owes two minutes, takes a third of that in a run, and runs every 35 s. With no disk, only a stride can gain anything.
+func TestAConsumerWhoseRunsAreFarApartCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+		giveDisk(t, m, service, 0)
+		r := &reader{model: m, service: service, life: 2000, ts: now(), latest: make(map[string]uint64)}
+		time.Sleep(2 * time.Minute)
+		owed := now()
+		for range 20 {
+			if r.liveOnce(t.Context(), t, 1); r.ts >= owed {
+				break
+			}
+			time.Sleep(35 * time.Second)
+		}
+		if r.ts < owed {
+			t.Errorf("it still owes %v of its first debt", tso.Sub(owed, r.ts))
+		}
+		time.Sleep(time.Minute) // for its refill to end
 	})
 }
 

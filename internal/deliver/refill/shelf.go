@@ -8,7 +8,9 @@ package refill
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +26,10 @@ import (
 )
 
 const (
-	// linger is how long a reader that has gone is remembered, and its refill kept.
+	// linger is how long the refill of a reader that has gone is kept.
 	linger = 30 * time.Second
+	// The last maxDebtors consumers to leave a debt are remembered for longer, since their runs may be any time apart.
+	maxDebtors = 10_000
 	// maxRefills bounds the open files. Peeks leave half of them to consumers.
 	maxRefills = 256
 )
@@ -40,9 +44,9 @@ type Config struct {
 
 // Reader names a consumer's keys within one slice, across its streams.
 type Reader struct {
-	Subscription uint64
-	Part         uint32
-	Start        string
+	Subscription, Generation uint64
+	Part                     uint32
+	Start                    string
 	// Consumer is false for peeks, which must not end its refill or inherit its debt.
 	Consumer bool
 }
@@ -64,7 +68,7 @@ type Shelf struct {
 	closed  bool
 }
 
-// claim is what the shelf knows of a reader. It lasts while a leg uses it, and for linger after that.
+// claim is what the shelf knows of a reader. It lasts while a leg uses it and for linger after that, or longer if it is a debtor's.
 type claim struct {
 	refill *Refill
 	// owedTo is the timestamp that NoteDebt was given.
@@ -73,6 +77,8 @@ type claim struct {
 	legs   int
 	used   time.Time
 }
+
+func (c *claim) recent() bool { return c.legs > 0 || time.Since(c.used) <= linger }
 
 // Stride is a stretch of a reader's debt that is read in key order, and ends with a watermark.
 type Stride struct {
@@ -99,15 +105,32 @@ func (s *Shelf) Run(ctx context.Context) {
 		open = wait.Sleep(ctx, time.Second)
 		s.mu.Lock()
 		s.closed = !open
-		for reader, c := range s.claims {
-			if s.closed || c.legs == 0 && time.Since(c.used) > linger {
-				s.assignLocked(c, nil)
-				delete(s.claims, reader)
-			}
-		}
+		s.forgetLocked()
 		s.mu.Unlock()
 	}
 	s.running.Wait()
+}
+
+func (s *Shelf) forgetLocked() {
+	debtors := 0
+	for reader, c := range s.claims {
+		if !s.closed && c.recent() {
+			continue
+		}
+		s.assignLocked(c, nil)
+		if !s.closed && reader.Consumer && c.owedTo != 0 {
+			debtors++
+		} else {
+			delete(s.claims, reader)
+		}
+	}
+	if debtors > maxDebtors {
+		gone := slices.DeleteFunc(slices.Collect(maps.Keys(s.claims)), func(r Reader) bool { return s.claims[r].recent() })
+		slices.SortFunc(gone, func(a, b Reader) int { return s.claims[a].used.Compare(s.claims[b].used) })
+		for _, reader := range gone[:debtors-maxDebtors] {
+			delete(s.claims, reader)
+		}
+	}
 }
 
 // Claim returns a refill that covers the start of order, and starts one if there is none. It returns nil if there are too many.
@@ -157,14 +180,14 @@ func (s *Shelf) Unclaim(reader Reader, claimed *Refill, keep bool) {
 	}
 }
 
-// NoteDebt remembers for a while that reader was being sent the changes up to ts with no watermark among them.
+// NoteDebt remembers that reader was being sent the changes up to ts with no watermark among them.
 func (s *Shelf) NoteDebt(reader Reader, ts uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.useLocked(reader).owedTo = ts
 }
 
-// Debt returns what NoteDebt was lately told of reader, or 0.
+// Debt returns what NoteDebt was last told of reader, or 0.
 func (s *Shelf) Debt(reader Reader) (ts uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -186,7 +209,7 @@ func (s *Shelf) SwapStride(reader Reader, stride Stride) (last Stride) {
 func (s *Shelf) useLocked(reader Reader) *claim {
 	c := s.claims[reader]
 	if c == nil {
-		c = new(claim)
+		c, reader.Start = new(claim), strings.Clone(reader.Start) // or it could keep all of a deleted subscription's keys
 		s.claims[reader] = c
 	}
 	c.used = time.Now()

@@ -2,6 +2,7 @@ package refill
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -43,6 +44,23 @@ func TestAPeekTakesNoDiskFromAConsumer(t *testing.T) {
 		<-f.Claim(Reader{}, order("b", "c", from)).Ready()
 		if err := f.check(consumers); err != nil || consumers.To() != before {
 			t.Errorf("the consumer's refill keeps up to %d after %d: %v", consumers.To(), before, err)
+		}
+	})
+}
+
+func TestOnlyTheLatestDebtorsOutlastTheirRefills(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shelf := NewShelf(Config{})
+		go shelf.Run(t.Context())
+		debtor := func(n uint64) Reader { return Reader{Subscription: n, Consumer: true} }
+		for n := range uint64(maxDebtors + 1) {
+			shelf.NoteDebt(debtor(n), 7)
+			time.Sleep(time.Microsecond)
+		}
+		shelf.NoteDebt(Reader{}, 7)
+		time.Sleep(2 * linger)
+		if first, second, peek := shelf.Debt(debtor(0)), shelf.Debt(debtor(1)), shelf.Debt(Reader{}); first != 0 || second != 7 || peek != 0 {
+			t.Errorf("the first owes up to %d, the second to %d and a peek to %d", first, second, peek)
 		}
 	})
 }
