@@ -64,6 +64,8 @@ type Batches struct {
 type Batch struct {
 	// Position is nil only with BatchOptions.Split.
 	Position []byte
+	// SplitCause is then what the Disk said.
+	SplitCause error
 	// After is the position that it follows. Commit only if that is still the stored one: a
 	// consumer that froze in mid-transaction may wake after its successor has begun.
 	After []byte
@@ -142,6 +144,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			err := b.held.add(event)
 			if b.maySplit && err != nil {
 				b.split.overflow(b.held.newest())
+				b.preface.SplitCause = err
 				return b.hand(ctx, Event{TS: b.split.endTS, Epoch: event.Epoch})
 			}
 			b.err = err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -181,6 +182,8 @@ func TestADiskThatFailsSplitsABatchAsAFullOneDoes(t *testing.T) {
 	defer batches.Close()
 	if batch, got := nextBatch(t, batches); batch.Position != nil || !slices.Equal(got, []string{"a@001"}) {
 		t.Errorf("got %v, with the position %q", got, batch.Position)
+	} else if !errors.Is(batch.SplitCause, syscall.ENOTDIR) {
+		t.Errorf("its cause is %v", batch.SplitCause)
 	}
 }
 

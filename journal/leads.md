@@ -46,7 +46,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - `Options.Gateway` gives no heartbeats while no puller answers.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
-- `errDiskFull` blames `--disk-limit` also when the disk itself has failed.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -39,11 +41,17 @@ type pump struct {
 // step waits for the stream's next piece and writes it. It returns errNothingCame if ctx ends first.
 type step func(ctx context.Context) error
 
-var (
-	errNothingCame = errors.New("nothing came in time")
-	errDiskFull    = errors.New("the changes that wait for their watermark have filled --disk-limit, so they go ahead " +
-		"to the destination, where they count once the watermark has passed them; if this goes on, raise --disk-limit")
-)
+var errNothingCame = errors.New("nothing came in time")
+
+// explainSplit says why a batch came before its watermark, and what to do about it.
+func explainSplit(cause error) error {
+	trouble, remedy := "have filled --disk-limit", "raise --disk-limit"
+	if !errors.Is(cause, scratch.ErrFull) {
+		trouble, remedy = fmt.Sprintf("cannot be kept in --data-dir (%v)", cause), "mend that disk"
+	}
+	return fmt.Errorf("the changes that wait for their watermark %s, so they go ahead "+
+		"to the destination, where they count once the watermark has passed them; if this goes on, %s", trouble, remedy)
+}
 
 // newPump hurries a part that is overdue, whose owners might otherwise each end before their first flush.
 func newPump(interval time.Duration, acked time.Time, report func(error)) *pump {
@@ -184,7 +192,7 @@ func (p *pump) batches(batches *client.Batches) step {
 			if err := p.flush(); err != nil {
 				return err
 			}
-			p.report(errDiskFull)
+			p.report(explainSplit(batch.SplitCause))
 		}
 		if err := p.enter(batch.Epoch); err != nil {
 			return err

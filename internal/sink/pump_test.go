@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -102,4 +104,13 @@ func TestAPartWhoseOwnersEachEndWithinAnIntervalStillMakesProgress(t *testing.T)
 			}
 		}
 	})
+}
+
+func TestOnlyAFullDiskIsBlamedOnItsLimit(t *testing.T) {
+	for cause, atLimit := range map[error]bool{scratch.ErrFull: true, scratch.ErrHung: false} {
+		said := explainSplit(fmt.Errorf("hold: %w", cause)).Error()
+		if strings.Contains(said, "--disk-limit") != atLimit || !atLimit && !strings.Contains(said, cause.Error()) {
+			t.Errorf("of %q it says %q", cause, said)
+		}
+	}
 }

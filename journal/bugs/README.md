@@ -366,6 +366,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [While etcd was down, every status blamed the consumer](etcd-outage-blames-consumer.md)
 - [An outage of etcd stopped every stream, and no critical alert fired](etcd-outage-pages-nobody.md)
 - [A snapshot that a seek had passed was not announced as queued](seek-passes-snapshots-unannounced.md)
+- [A sink blamed `--disk-limit` for a disk that had failed](failed-disk-blamed-on-its-limit.md)
 - [A healthy sink with a long flush interval paged as stalled](healthy-sink-pages-as-stalled.md)
 
 ### Security
