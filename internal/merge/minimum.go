@@ -12,7 +12,7 @@ const (
 	// stepPatience is how long pieces keep in step with a stream that stands still.
 	stepPatience = 3 * time.Second
 	// memoryPoll is well short of the time for which a call may sit on memory that is wanted.
-	memoryPoll = 100 * time.Millisecond
+	memoryPoll = 200 * time.Millisecond
 )
 
 // minimum tells the pieces how far the slowest of them has come.
@@ -50,16 +50,16 @@ func (m *minimum) below(ts uint64) (passed <-chan struct{}, since time.Time) {
 }
 
 // await returns when the minimum reaches ts, when it has stood still for stepPatience, or when ctx ends.
-// It also returns while ctx's call waits for memory, since the slowest piece may need what the caller's message holds.
+// It also returns soon if ctx's call waits for memory, since the slowest piece may need what the caller's message holds.
 func (m *minimum) await(ctx context.Context, ts uint64) {
 	for passed, since := m.below(ts); passed != nil; passed, since = m.below(ts) {
 		left := stepPatience - time.Since(since)
-		if left <= 0 || budget.WaitsOf(ctx).Any() {
-			return
-		}
 		select {
 		case <-passed:
 		case <-time.After(min(left, memoryPoll)):
+			if left <= memoryPoll || budget.WaitsOf(ctx).Any() {
+				return
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -109,6 +109,11 @@ func TestAPieceThatIsAheadGivesUpItsMemoryToOneThatWaitsForIt(t *testing.T) {
 		if held := time.Since(began); held < askedAfter || held >= time.Second {
 			t.Errorf("its message waited for %v", held)
 		}
+		// Or every piece would run ahead whenever memory is busy.
+		began = time.Now()
+		if slowest.await(budget.WithWaits(t.Context(), waits), 2); time.Since(began) == 0 {
+			t.Error("its next message went at once")
+		}
 	})
 }
 
