@@ -36,7 +36,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - Seen, and not traced: five heavy runs under random faults took pullers of 128 MiB to as much as 190, before the log's index was counted and large messages took turns.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
-- The program's code is about 40 MiB resident, and `programBytes` allows 32.
 - Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.
 
 ## Consumers and gateways

@@ -10,7 +10,14 @@
 
 **Cause.** A puller infers what is short from delays. [The reasons' words suggest](../true-statuses.md#reasons-that-were-only-the-last-in-a-list) that slow echoes on a busy machine look like a full link, that a late node looks like a short path, and that a path is named for up to 20 s after it has cleared. The silent stall was never traced.
 
-**Open.** It has not been worked on, nor measured again since `9d9df55`. Left to try: blame no link while the process itself waits for a processor, and say "recovering" once a path has cleared.
+**Open.** A path that has cleared is no longer said to be needed. The rest has not been measured again since `9d9df55`.
+
+One fix was built and dropped. It ignored an echo's delay if a late wake-up of the puller in the last second could explain it, unless changes piled up too.
+
+- A link is called over capacity only when changes pile up, so the false claim of seed 82001 would have stayed.
+- It changed the rates as well as the words. On a machine where one wake-up a second is 15 ms late, a full link's queue of 30 ms would have gone unseen, and bulk work would have grown until live changes were 300 ms late.
+
+Both follow from reading it; it was not played on limited links. Left to try: leave the rates alone, and name the link only if the kernel's own round trips show the queue too, since those do not wait for the puller's processor.
 
 **Test.** No test asserts a speed. These depend on a want of CPU: the first showed it on 14 cores of a full machine.
 

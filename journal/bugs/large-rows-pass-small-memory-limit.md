@@ -10,6 +10,11 @@
 A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
 No such turn would fit the row of 43 MiB. gRPC holds a message twice while it receives it, and 86 MiB with the code and the runtime are over 128 already. Refusing it would stop its shard for every subscription. TiKV's default limit for a row is 8 MiB.
 
+Another cause grew with the number of nodes, and is fixed: [the feed kept each node's last message](each-node-keeps-a-large-message.md).
+
+The code takes 37 to 46 MiB, where the shares allow for 32. That alone passes no limit, since the heap gets only 13/16 of the rest. Giving its pages back after the start saved 10 MiB, or nothing if the kernel had cached the file in large pages. A container can reclaim them anyway, so that was dropped.
+Refusing limits under 256 MiB would stop the pullers of 128 that the last release's changelog advises, and that hold with ordinary rows.
+
 ## Many consumers of a large row, on a puller that is short of CPU
 
 This part is fixed. `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` failed in two of four runs of the whole suite, with 263 and 283 MiB of 256.

@@ -25,6 +25,7 @@ The first in line got to about two thirds, was outlived, was sought again and wa
 The time that is left is still far too low, often 2 s for a wait of 30. The forecast spreads shards over the nodes that led them at acceptance, and gives pages every slot. The manual says so.
 
 **Open.** More slots are the remedy. One thing is left to try: a snapshot keeps its subscription's place in line when it is sought again, so one that can never fit in the store's history starves later ones that could.
+In a later run of seed 70024 on four cores the line did move: about one snapshot finished in every 25 s, and four were left when the check's patience ended, at under five minutes. So it showed no wait of ten.
 Ordering by the seek instead [outlived them all](../checks.md#snapshots-that-outlast-history).
 
 **Test.** None: what is left is a speed, which only those runs show.
