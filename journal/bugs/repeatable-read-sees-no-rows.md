@@ -17,7 +17,8 @@ The sink never rewrites or truncates the table, and takes no part in that read. 
 | An event trigger | Needs a superuser |
 | A row policy that compares the files | Binds no superuser, and makes `pg_dump` fail for the others |
 | A view that compares them, in the progress table's place | Breaks the manual's `pg_dump -t` and `DROP TABLE`, and the readers' grants |
+| Extended statistics on the table, whose expression calls a function that compares the files. It is falsely declared `IMMUTABLE`, so the planner runs it | Tried on PostgreSQL 14, 15 and 18. The reader's query then fails with a serialization error. But `COPY` is not planned, and still returns no rows. A table that the sink's user does not own cannot have it. Readers that were right fail after `VACUUM FULL`, `DROP TABLE` fails once a table was made `LIKE` it, and reads by key were 7 to 36% slower, in one short run each |
 
-A plain table's column runs no other code, so each way breaks a step that the released manual gives.
+No way is right for every reader, and each breaks a step that the released manual gives, or a program that works today.
 
 **Test** `TestTheManualsReadersAreRightWhileTheTableIsRewritten` runs the manual's own SQL. `TestAReaderInRepeatableReadWhoTakesNoLockIsRightAfterARewrite` is expected to fail.
