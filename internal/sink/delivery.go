@@ -175,6 +175,13 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 			d.record(fairfeedv1.SinkStatus_DELIVERING, nil)
 		}
 	}
+	if ordered, ok := p.writer.(destination.Ordered); ok && ordered.WritesWatermarks() {
+		acking, cancel := context.WithCancel(ctx)
+		announcer := &announcer{Ordered: ordered, ctx: acking, stream: stream}
+		defer announcer.running.Wait()
+		defer cancel()
+		p.writer = announcer
+	}
 	ledger, exact := p.writer.(destination.Ledger)
 	if !exact {
 		p.flushed = flushed

@@ -297,6 +297,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [At a broker with no topic ids, a topic that was made again got watermarks and no rows](topic-without-id-made-again.md)
 - [A webhook's batches grew past the receiver's own time limit, and were then repeated for ever](webhook-outgrows-receivers-own-timeout.md)
 - [A crash just after a snapshot's first watermark emptied the topic's copy again](whole-copy-emptied-after-crash.md)
+- [A Kafka reader's copy was whole by the notices, while it was behind their watermark](kafka-copy-whole-too-soon.md)
 
 ### PostgreSQL, files and their readers
 

@@ -91,6 +91,13 @@ type Shared interface {
 	ClearOwn(cleared keys.Share) error
 }
 
+// Ordered is a Shared whose readers may apply rows in the order of their arrival, with no versions.
+type Ordered interface {
+	Shared
+	// WritesWatermarks reports whether Flush tells them of its checkpoint's.
+	WritesWatermarks() bool
+}
+
 // Checkpoint is how far a stream has come. It is zero until the stream's first.
 type Checkpoint struct {
 	Position []byte

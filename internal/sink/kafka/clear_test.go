@@ -251,6 +251,26 @@ func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
 	}
 }
 
+func TestANoticeOfTheNewEpochComesBeforeEachPartitionsDeletes(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin("watermarks=true", 8), numbered("k%d=1", 30)...))
+	w := f.begin("watermarks=true", 9)
+	must(t, w.Clear(prefix("k"), 0))
+	f.expectRows()
+	told := map[int32]bool{}
+	for _, record := range f.records() {
+		switch readHeaders(record).op {
+		case clearOp:
+			notice, _ := w.records.encoder.ReadMessage(record.Value)
+			told[record.Partition] = notice.Epoch == 9
+		case deleteOp:
+			if !told[record.Partition] {
+				t.Fatalf("%s is deleted under the last epoch's notices", record.Key)
+			}
+		}
+	}
+}
+
 func TestAClearFindsKeysInJSONByTheirOwnBytes(t *testing.T) {
 	for want, age := range map[string]func(*destination.Part){`{"key":{"t":"kept"}}`: fromEarlierRelease, `{"key":{"t": "kept"}}`: withID(7)} {
 		t.Run(want, func(t *testing.T) {

@@ -141,6 +141,8 @@ func (w *writer) start(transactionalID string) error {
 
 func (w *writer) Identity() destination.Identity { return w.identity }
 
+func (w *writer) WritesWatermarks() bool { return w.watermarks }
+
 // OnBrokerConnect is a hook of the client's.
 func (w *writer) OnBrokerConnect(_ kgo.BrokerMetadata, _ time.Duration, _ net.Conn, err error) {
 	w.dialError.Store(&err)

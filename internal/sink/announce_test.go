@@ -1,0 +1,60 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+// announcements is a writer that notes each flush's watermark.
+type announcements struct {
+	destination.Ordered
+	watermarks []uint64
+}
+
+func (*announcements) Begin(uint64) {}
+
+func (a *announcements) Flush(checkpoint destination.Checkpoint) error {
+	a.watermarks = append(a.watermarks, checkpoint.Watermark)
+	return nil
+}
+
+// answers is a stream whose acknowledgements end as it is told.
+type answers chan error
+
+func (answers) Ack([]byte)                    {}
+func (a answers) Flush(context.Context) error { return <-a }
+
+func TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, stream := new(announcements), make(answers, 1)
+		a := &announcer{Ordered: writer, ctx: t.Context(), stream: stream}
+		flush := func(step string, watermark uint64, want ...uint64) {
+			t.Helper()
+			synctest.Wait()
+			writer.watermarks = nil
+			if sinktest.Must(t, a.Flush(destination.Checkpoint{Watermark: watermark})); !slices.Equal(writer.watermarks, want) {
+				t.Errorf("%s: the flushes have the watermarks %v, want %v", step, writer.watermarks, want)
+			}
+		}
+		stream <- nil
+		flush("a prompt acknowledgement", 1, 0, 1)
+		flush("a slow one", 2, 1)
+		flush("while it lasts", 3, 1)
+		stream <- nil
+		flush("once it is durable", 4, 2)
+		stream <- errors.New("refused")
+		flush("after one has failed", 5, 2)
+		flush("a watermark that is withheld", 0, 0)
+		a.Begin(2)
+		stream <- nil
+		flush("the last epoch's", 6, 0)
+		stream <- nil
+		a.running.Wait()
+	})
+}
