@@ -50,6 +50,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [With `schemas=true`, an heir with no snapshot leaves some predecessors' rows under their old keys](heir-without-scan-keeps-other-names-rows.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
 
 ### PostgreSQL, files and their readers

@@ -2,12 +2,14 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -51,6 +53,23 @@ func TestAClearDeletesTheRowsOfTwoPredecessorsWithSchemas(t *testing.T) {
 	f.expectRows(string(kept))
 	// Each has its envelope and its tombstone.
 	f.expectOps("put", "put", "put", deleteOp, deleteOp, deleteOp, deleteOp)
+}
+
+func TestAnHeirWithNoSnapshotDeletesTheRowsOfTwoPredecessorsWithSchemas(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"), deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2=1"))
+	must(t, deliver(f.begin(withSchemas, 90, named("successor-2", "k")), "k1", "k2"))
+	live := map[string]bool{}
+	for _, record := range f.records() {
+		live[string(record.Key)] = record.Value != nil
+	}
+	var wrong error
+	for key, isRow := range live {
+		if isRow {
+			wrong = fmt.Errorf("compaction keeps the deleted row %s", key)
+		}
+	}
+	testtool.KnownIssue(t, "heir-without-scan-keeps-other-names-rows", wrong)
 }
 
 func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
