@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -17,7 +18,8 @@ type announcements struct {
 	watermarks []uint64
 }
 
-func (*announcements) Begin(uint64) {}
+func (*announcements) Begin(uint64)                    {}
+func (*announcements) Clear(client.Keys, uint64) error { return nil }
 
 func (a *announcements) Flush(checkpoint destination.Checkpoint) error {
 	a.watermarks = append(a.watermarks, checkpoint.Watermark)
@@ -57,4 +59,18 @@ func TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat(t *testing.T
 		stream <- nil
 		a.running.Wait()
 	})
+}
+
+func TestNoWatermarkIsCarriedIntoALaterEpoch(t *testing.T) {
+	writer, events := new(announcements), make(eventQueue, 1)
+	p := &pump{writer: writer, flushed: func(destination.Checkpoint, int) {}, voided: func(uint64) bool { return false }}
+	for _, event := range []client.Event{
+		{Kind: client.Opened, Epoch: 1}, {Kind: client.Checkpoint, Watermark: 5}, {Kind: client.Opened, Epoch: 2}, {Kind: client.Clear, Keys: new(client.Keys)},
+	} {
+		events <- event
+		sinktest.Must(t, p.events(events)(t.Context()))
+	}
+	if sinktest.Must(t, p.flush()); !slices.Equal(writer.watermarks, []uint64{5, 0}) {
+		t.Errorf("the two epochs' flushes have the watermarks %v", writer.watermarks)
+	}
 }

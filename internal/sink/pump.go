@@ -109,6 +109,7 @@ func (p *pump) enter(epoch uint64) error {
 		return err
 	}
 	p.epoch.Store(epoch)
+	p.checkpoint.Watermark = 0 // Under this epoch it would say that the rows which are owed have come.
 	p.writer.Begin(epoch)
 	return p.clearStrays()
 }

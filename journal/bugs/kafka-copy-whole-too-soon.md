@@ -8,10 +8,11 @@
 
 **Fix.** The rows are committed, the position is acknowledged, and only then is the watermark written (`sink/announce.go`). Rows wait at most 100 ms for that, since an acknowledgement can take 40 s among many consumers. A slower one's watermark goes with a later flush.
 Before its first delete in a partition, a clear writes a notice of its epoch. That clears an empty range, which every reader that follows the manual already takes.
+Rerunning the reproduction then showed a third way. The pump kept its last checkpoint across an epoch, so a watermark that had not been written under the old one was written under the new, ahead of its clear. It now forgets it.
 
 Waiting for each acknowledgement was built first. It held the copy right, but would have tied rows to the budget for etcd's writes.
 Finding the last watermark in the topic, and skipping what it covers, was rejected: in a shared topic that search has no bound.
 
 **Costs,** only with `watermarks=true`. Each watermark takes a write to etcd, up to one for each `flush-interval` where there was one a second, and a transaction of its own. Watermarks lag by as long as acknowledgements do, and stop while etcd refuses writes.
 
-**Test.** `sink.TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat` and `kafka.TestANoticeOfTheNewEpochComesBeforeEachPartitionsDeletes`.
+**Test.** `sink.TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat`, `TestNoWatermarkIsCarriedIntoALaterEpoch` and `kafka.TestANoticeOfTheNewEpochComesBeforeEachPartitionsDeletes`.
