@@ -75,9 +75,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## PostgreSQL and files
 
-- Seen once: a `BEFORE` trigger that alters the value passes the guard.
 - Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
-- A PostgreSQL rule that redirects one sink's statement to another's table passes the guard.
+- A function that a column's default or a check calls could write to another sink's table, past its guard.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
 - What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
 - Readers of over 500 ms that keep overlapping could keep an upgraded PostgreSQL sink from ever adding its columns.

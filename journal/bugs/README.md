@@ -312,6 +312,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Behind PgBouncer, a slow step of the PostgreSQL sink was ended and repeated for ever](pgbouncer-ends-slow-clear.md)
 - [`rows.sql` gave no rows, or wrong keys, for some spellings of the folder](rows-sql-home-path.md)
 - [A sink whose folder hung went on saying `delivering`, and kept its process from exiting](hung-sink-dir-blocks-exit.md)
+- [In a database in EUC_JP, two keys shared a row](database-encoding-merges-keys.md)
+- [A row that a trigger had altered read as the store's](trigger-alters-row.md)
+- [A rule sent one sink's delete to another's table, and both stayed whole](rule-redirects-delete.md)
 - [One sink's deletes cascaded into another's table, which stayed whole](cascade-passes-guard.md)
 - [A moved table that another user owned got its guard back after any edit](copy-of-another-owner-forgives-lost-guard.md)
 - [A delete that PostgreSQL refused was dropped without a word](delete-dropped-in-silence.md)

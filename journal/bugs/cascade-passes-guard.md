@@ -6,6 +6,6 @@
 
 **Cause** The guard let through all that ran in any sink's session, and a cascade runs in the session that causes it. Statement triggers fire only for the table that a statement names.
 
-**Fix** The guard also demands a trigger depth of 0. Naming the table in the session's setting was rejected: it misses a cascade within one table, and would lock out older pullers during an upgrade. A writer replaces an older guard before it checks the table's shape, because the table that it then refuses is the one in danger. Tables with such a foreign key, a parent or a child are refused, and the last two lose their watermark. A rule that redirects one sink's statement to another sink's table runs at depth 0, and is not caught.
+**Fix** The guard also demands a trigger depth of 0. Naming the table in the session's setting was rejected: it misses a cascade within one table, and would lock out older pullers during an upgrade. A writer replaces an older guard before it checks the table's shape, because the table that it then refuses is the one in danger. Tables with such a foreign key, a parent or a child are refused, and the last two lose their watermark. A rule that redirects one sink's statement to another sink's table runs at depth 0, so [rules are refused](rule-redirects-delete.md).
 
 **Test** `TestOneSinkCannotChangeAnothersRows`, `TestATableWhoseRowsOthersWouldChangeIsRefused`, `TestATableThatBecomesAPartitionLosesItsWatermark`.

@@ -27,7 +27,6 @@ func TestADeleteIsNeverDropped(t *testing.T) {
 		"bad data in a trigger": trigger("AFTER DELETE ON orders FOR EACH ROW", "PERFORM old.value::int; RETURN NULL"),
 		"bad text in a trigger": trigger("AFTER DELETE ON orders FOR EACH ROW", `PERFORM convert_from('\xff', 'UTF8'); RETURN NULL`),
 		"a trigger that skips":  trigger("BEFORE DELETE ON orders FOR EACH ROW", "RETURN NULL"),
-		"a rule that skips":     "CREATE RULE keep AS ON DELETE TO orders DO INSTEAD NOTHING",
 		"a foreign key":         "CREATE TABLE notes (about text REFERENCES orders); INSERT INTO notes VALUES ('a')",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +60,43 @@ func TestAPutThatATriggerSkipsIsRefusedUnlessItChangesNothing(t *testing.T) {
 	db.expectRows("a=1", "d=1", "x=1")
 	if got := strings.Join(refused(), " "); got != "b c" {
 		t.Errorf("%q were refused", got)
+	}
+}
+
+func TestARowThatATriggerAltersIsRefused(t *testing.T) {
+	for _, c := range []struct{ alteration, refused, rows string }{
+		{"new.value := 'other'", "a b c", "d=2 e=2"},
+		{"new.value := NULL", "a b c", "d=2 e=2"},
+		{"new.key := upper(new.key)", "a b c", "d=2 e=2"},
+		{"new.commit_ts := 0", "a b c", "d=2 e=2"},
+		{"new.note := 'seen'", "", "a=1 b=1 c=1 d=2 e=2"},
+	} {
+		t.Run(c.alteration, func(t *testing.T) {
+			db := newDatabase(t)
+			part := sinktest.Part(1)
+			refused := sinktest.PassRefused(&part)
+			db.exec("CREATE TABLE orders (" + ordersColumns + ", note text)")
+			w := db.open(asText, part)
+			sinktest.Must(t, commit(w, 1, "a=old"))
+			db.exec(trigger("BEFORE INSERT OR UPDATE ON orders FOR EACH ROW", "IF new.value = '1' THEN "+c.alteration+"; END IF; RETURN new"))
+			sinktest.Must(t, commit(w, 2, "a=1", "b=1", "d=2"), w.Write(snapshot("c=1", "e=2")), w.Flush(at(3)))
+			db.expectRows(strings.Fields(c.rows)...)
+			if got := strings.Join(refused(), " "); got != c.refused {
+				t.Errorf("%q were refused, want %q", got, c.refused)
+			}
+		})
+	}
+}
+
+func TestATableWithATriggerTakesEveryFormat(t *testing.T) {
+	for _, format := range []string{"bytes", "text", "json"} {
+		t.Run(format, func(t *testing.T) {
+			db := newDatabase(t)
+			w := db.open("table=orders&create-table=true&key-format="+format+"&value-format="+format, sinktest.Part(1))
+			db.exec(trigger("BEFORE INSERT OR UPDATE ON orders FOR EACH ROW", "RETURN new"))
+			sinktest.Must(t, commit(w, 1, `{"b":1, "a":2}=[1.0]`, "1=null", "2"), w.Write(snapshot("1=2", `""=""`)), w.Flush(at(2)))
+			db.expect("SELECT count(*)::text FROM orders", "3")
+		})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,14 +56,14 @@ func newDatabase(t *testing.T) *database {
 	return newDatabaseOn(t, shared)
 }
 
-func newDatabaseOn(t testing.TB, server *pgserver.Server) *database {
+func newDatabaseOn(t testing.TB, server *pgserver.Server, options ...string) *database {
 	if server == nil {
 		t.Skip(pgserver.ErrNotInstalled)
 	}
 	db := &database{TB: t, server: server, name: fmt.Sprint("test", databases.Add(1)), env: sinktest.Environment(t, nil)}
 	admin, err := server.Connect(t.Context())
 	sinktest.Must(t, err)
-	_, err = admin.Exec(t.Context(), "CREATE DATABASE "+db.name)
+	_, err = admin.Exec(t.Context(), "CREATE DATABASE "+db.name+" "+strings.Join(options, " "))
 	sinktest.Must(t, err, admin.Close(t.Context()))
 	db.conn = db.connect()
 	return db

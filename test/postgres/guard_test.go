@@ -21,6 +21,8 @@ func TestATableWhoseRowsOthersWouldChangeIsRefused(t *testing.T) {
 		"a partition":            {"CREATE TABLE whole (LIKE orders) PARTITION BY RANGE (key); ALTER TABLE whole ATTACH PARTITION orders DEFAULT", "partition"},
 		"a child":                {"ALTER TABLE orders INHERIT customers", "parent"},
 		"a parent":               {"ALTER TABLE customers INHERIT orders", "child"},
+		"a rule that skips":      {"CREATE RULE own AS ON DELETE TO orders DO INSTEAD NOTHING", "rule own"},
+		"a rule that adds":       {"CREATE RULE own AS ON DELETE TO orders DO ALSO UPDATE orders SET value = ''", "rule own"},
 		"a plain foreign key":    {"ALTER TABLE orders ADD FOREIGN KEY (value) REFERENCES customers INITIALLY DEFERRED", ""},
 		"an own column set null": {"ALTER TABLE orders ADD seller text REFERENCES customers ON DELETE SET NULL", ""},
 	} {
@@ -66,6 +68,38 @@ func TestOneSinkCannotChangeAnothersRows(t *testing.T) {
 			sinktest.Fails(t, commit(customers, 2, "ann"), "only its fairfeed sink may change the rows of orders")
 			db.expectRows("a=ann")
 		})
+	}
+}
+
+func TestARuleCannotRedirectADeleteToAnotherSinksTable(t *testing.T) {
+	db := newDatabase(t)
+	other := sinktest.Part(1)
+	other.ID++
+	orders := db.open(asText, sinktest.Part(1))
+	sinktest.Must(t, commit(db.open(customersSink, other), 1, "ann=1"), commit(orders, 1, "a=ann"))
+	db.exec("CREATE RULE own AS ON DELETE TO orders DO INSTEAD DELETE FROM customers WHERE key = old.value")
+	sinktest.Stops(t, commit(orders, 2, "a"), "rule own")
+	db.expect("SELECT key FROM customers", "ann")
+	db.expectWatermarks("1")
+	orders.Close()
+	db.exec("DROP RULE own ON orders")
+	sinktest.Must(t, commit(db.open(asText, sinktest.Part(2)), 2, "a"))
+	db.expectRows()
+}
+
+func TestAnEncodingThatMergesCharactersTakesOnlyBytes(t *testing.T) {
+	t.Parallel()
+	inEncoding := func(name string) *database {
+		return newDatabaseOn(t, shared, "TEMPLATE template0 LOCALE 'C' ENCODING", name)
+	}
+	db := inEncoding("EUC_JP")
+	for _, format := range []string{"key-format=text", "key-format=json", "value-format=text", "value-format=json"} {
+		sinktest.Stops(t, sinktest.Check(t, db.sink("table=orders&create-table=true&"+format), db.env, sinktest.Source), "encoding EUC_JP")
+	}
+	sinktest.Must(t, commit(db.open("table=orders&create-table=true", sinktest.Part(1)), 1, "\uffe4=stays", "\u00a6"))
+	db.expect("SELECT encode(value, 'escape') FROM orders", "stays")
+	for _, name := range []string{"LATIN1", "SQL_ASCII"} {
+		sinktest.Must(t, commit(inEncoding(name).open(asText, sinktest.Part(1)), 1, "\u00a6=1"))
 	}
 }
 

@@ -69,7 +69,12 @@ func (w *writer) try(changes []*change.Change, forSnapshot statement) (refusal, 
 	if len(changes) == 0 {
 		return nil, nil
 	}
-	return w.attempt(func() error { return w.table.write(w.ctx, w.conn, changes, forSnapshot) })
+	return w.attempt(func() error {
+		if err := w.table.write(w.ctx, w.conn, changes, forSnapshot); err != nil || !w.shape.Intercepted {
+			return err
+		}
+		return w.table.expectStored(w.ctx, w.conn, changes)
+	})
 }
 
 // attempt runs work. If the server refuses a row, attempt undoes it all, and the transaction can go on.
@@ -78,7 +83,7 @@ func (w *writer) attempt(work func() error) (refusal, _ error) {
 		return nil, err
 	}
 	err := work()
-	if errors.Is(err, errSkipped) || mayLieInRow(err) {
+	if errors.Is(err, errIntercepted) || mayLieInRow(err) {
 		refusal = withholdValues(err)
 		_, err = w.conn.Exec(w.ctx, "ROLLBACK TO attempt")
 	}

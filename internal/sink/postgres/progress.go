@@ -262,22 +262,22 @@ func (t table) divide(ctx context.Context, conn *pgx.Conn, part destination.Part
 var errDisplaced = errors.New("the part has another owner, or the table was truncated, replaced or restored")
 
 // begin starts a writer's transaction. The lock on the part's row keeps a successor's claim from coming in the middle of it.
-func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part, last destination.Checkpoint) error {
+func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part, last destination.Checkpoint) (*shape, error) {
 	if _, err := conn.Exec(ctx, "BEGIN"); err != nil {
-		return err
+		return nil, err
 	}
 	found, err := t.lock(ctx, conn)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	owned, err := conn.Exec(ctx, "SELECT FROM "+t.progress()+`
 		WHERE part = $1 AND subscription_id = $2 AND session = $3 AND position IS NOT DISTINCT FROM $4 AND kept_table = to_regclass($5)
 		AND NOT `+t.lostRows("p.had_rows_at")+" FOR UPDATE",
 		part.Number, part.ID, part.Session, last.Position, t.rows())
 	if err == nil && (owned.RowsAffected() == 0 || !found.Guarded) {
-		return errDisplaced
+		return nil, errDisplaced
 	}
-	return err
+	return found, err
 }
 
 // commit ends a writer's transaction, whose rows are exactly those that checkpoint covers.

@@ -18,7 +18,7 @@ import (
 // windowKeys is how many neighbouring keys mayBePresent asks about at once.
 const windowKeys = 16
 
-var errSkipped = errors.New("a trigger or rule of the table skips the change")
+var errIntercepted = errors.New("a trigger of the table skips or alters the change")
 
 // statement writes some changes, all of one kind.
 type statement func(context.Context, *pgx.Conn, []*change.Change) error
@@ -61,17 +61,25 @@ func (t table) delete(ctx context.Context, conn *pgx.Conn, changes []*change.Cha
 	return expectCount(ctx, conn, 0, chosen, keys)
 }
 
-// expectCount checks on a statement that has affected fewer rows than it was given.
+// expectCount checks that a statement has done what it was asked.
 func expectCount(ctx context.Context, conn *pgx.Conn, want int, from string, args ...any) error {
 	var count int
 	if err := conn.QueryRow(ctx, "SELECT count(*) "+from, args...).Scan(&count); err != nil || count == want {
 		return err
 	}
-	return errSkipped
+	return errIntercepted
 }
 
 // upsert sends one array for each column. journal/postgres.md compares it with five other ways.
 func (t table) upsert(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+	rows, args := t.selectGiven(changes)
+	_, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET value = excluded.value, commit_ts = excluded.commit_ts",
+		t.rows(), strings.Join(t.columnNames(), ", "), rows, t.primaryKey().name), args...)
+	return err
+}
+
+// selectGiven returns a query that yields changes as rows of the sink's columns, and its arguments.
+func (t table) selectGiven(changes []*change.Change) (query string, args []any) {
 	keys, values, timestamps := keysOf(changes), make(pgtype.FlatArray[[]byte], len(changes)), make([]int64, len(changes))
 	for i, c := range changes {
 		values[i], timestamps[i] = c.Value, int64(c.CommitTS)
@@ -79,17 +87,23 @@ func (t table) upsert(ctx context.Context, conn *pgx.Conn, changes []*change.Cha
 	columns := t.columns()
 	arrays := make([]string, len(columns))
 	for i, c := range columns {
-		arrays[i] = fmt.Sprintf("unnest($%d::%s[])", i+1, c.sqlType)
+		arrays[i] = fmt.Sprintf("unnest($%d::%s[]) AS %s", i+1, c.sqlType, c.name)
 	}
-	done, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) SELECT %s ON CONFLICT (%s) DO UPDATE SET value = excluded.value, commit_ts = excluded.commit_ts",
-		t.rows(), strings.Join(t.columnNames(), ", "), strings.Join(arrays, ", "), t.primaryKey().name), []any{keys, values, timestamps, keys}[:len(columns)]...)
-	if err != nil || done.RowsAffected() == int64(len(changes)) {
-		return err
+	return "SELECT " + strings.Join(arrays, ", "), []any{keys, values, timestamps, keys}[:len(columns)]
+}
+
+// expectStored reads back the rows that changes have written. It does not go by a statement's
+// count, since a trigger may alter a row that is counted, or rightly skip an update that changes nothing.
+func (t table) expectStored(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+	written := slices.DeleteFunc(slices.Clone(changes), func(c *change.Change) bool { return c.Op == fairfeedv1.Change_DELETE })
+	rows, args := t.selectGiven(written)
+	var equal []string
+	for _, c := range t.columns() {
+		equal = append(equal, fmt.Sprintf("stored.%[1]s = given.%[1]s%[2]s", c.name, c.collation()))
 	}
-	// A trigger may rightly skip an update that changes nothing.
-	key := t.primaryKey()
-	return expectCount(ctx, conn, len(changes), fmt.Sprintf("FROM %s JOIN unnest($1::%s[], $2::bigint[]) AS given (%[3]s, commit_ts) USING (%[3]s, commit_ts)",
-		t.rows(), key.sqlType, key.name), keys, timestamps)
+	// USING compares by the key's own collation, without which its index is of no use.
+	return expectCount(ctx, conn, len(written), fmt.Sprintf("FROM %s AS stored JOIN (%s) AS given USING (%s) WHERE %s",
+		t.rows(), rows, t.primaryKey().name, strings.Join(equal, " AND ")), args...)
 }
 
 // load writes a snapshot's rows with COPY, which takes half the time of upsert but can only add rows.
@@ -105,14 +119,11 @@ func (t table) load(ctx context.Context, conn *pgx.Conn, changes []*change.Chang
 	names := t.columnNames()
 	var timestamp int64
 	cells := []any{nil, nil, &timestamp, nil}
-	copied, err := conn.CopyFrom(ctx, pgx.Identifier{t.schema, t.name}, names, pgx.CopyFromSlice(len(changes), func(i int) ([]any, error) {
+	_, err = conn.CopyFrom(ctx, pgx.Identifier{t.schema, t.name}, names, pgx.CopyFromSlice(len(changes), func(i int) ([]any, error) {
 		cells[0], cells[1], timestamp = changes[i].Key, changes[i].Value, int64(changes[i].CommitTS)
 		cells[3] = cells[0]
 		return cells[:len(names)], nil
 	}))
-	if err == nil && copied != int64(len(changes)) {
-		return errSkipped
-	}
 	return err
 }
 

@@ -103,7 +103,13 @@ type shape struct {
 	Related bool
 	// Cascade names a foreign key by which PostgreSQL itself would delete its rows, or change the sink's columns.
 	Cascade string
-	Guarded bool
+	// Rule names a rewrite rule. Its statements would pass for the sink's own, at this table or at another sink's.
+	Rule string
+	// LossyEncoding names the database's, if that is a multi-byte one other than UTF-8. Those convert some different characters to one.
+	LossyEncoding string
+	// Intercepted says that a trigger sees rows before they are stored, and so may skip or alter them.
+	Intercepted bool
+	Guarded     bool
 }
 
 const shapeQuery = `
@@ -118,6 +124,10 @@ const shapeQuery = `
 		(SELECT coalesce(min(conname::text), '') FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 			WHERE conrelid = class.oid AND contype = 'f'
 				AND (confdeltype = 'c' OR attname = ANY ($3::text[]) AND ARRAY[confdeltype, confupdtype]::text[] && '{c,n,d}')),
+		(SELECT coalesce(min(rulename::text), '') FROM pg_rewrite WHERE ev_class = class.oid AND ev_enabled <> 'D'),
+		(SELECT coalesce(min(name), '') FROM current_setting('server_encoding') AS name
+			WHERE name <> 'UTF8' AND pg_encoding_max_length(pg_char_to_encoding(name::name)) > 1),
+		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = class.oid AND tgtype & 3 = 3), -- BEFORE, FOR EACH ROW
 		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = class.oid AND tgname = $2 AND tgenabled IN ('O', 'A'))
 	FROM pg_class AS class WHERE oid = to_regclass($1)`
 
@@ -144,6 +154,12 @@ func (t table) checkShape(found *shape) error {
 	}
 	if found.Cascade != "" {
 		return destination.Permanentf("its foreign key %s would delete or change rows that the store still has; make that NO ACTION, or drop it", found.Cascade)
+	}
+	if found.Rule != "" {
+		return destination.Permanentf("its rule %s rewrites the sink's statements, and could change any sink's rows unnoticed; drop it, or use a trigger in its place", found.Rule)
+	}
+	if found.LossyEncoding != "" && (t.keyType != "bytea" || t.valueType != "bytea") {
+		return destination.Permanentf("its database has the encoding %s, which stores some different characters as one; use a database in UTF8, or the formats bytes", found.LossyEncoding)
 	}
 	for _, c := range t.columns() {
 		if sqlType, exists := found.Types[c.name]; !exists {

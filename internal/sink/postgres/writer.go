@@ -34,6 +34,8 @@ type writer struct {
 	inTransaction bool
 	committed     destination.Checkpoint
 	gaps          *gaps
+	// shape is the table's, which the transaction's lock keeps from changing.
+	shape *shape
 }
 
 // Open fences the part's former owners.
@@ -95,9 +97,9 @@ func (w *writer) start(work func() error) error {
 		return err
 	}
 	w.sending.Go(func() error {
-		return w.watch(func() error {
+		return w.watch(func() (err error) {
 			if !w.inTransaction {
-				if err := w.table.begin(w.ctx, w.conn, w.part, w.committed); err != nil {
+				if w.shape, err = w.table.begin(w.ctx, w.conn, w.part, w.committed); err != nil {
 					return err
 				}
 				w.inTransaction = true
