@@ -7,5 +7,6 @@
 **Cause.** An acknowledgement after the other cluster's epoch was taken to show that the consumers there were others. That epoch is the time of the import, and not of their coming.
 
 **Fix.** The witnesses hear when the first consumer of an epoch has come. Only an acknowledgement after that shows two sets of consumers.
+The script then still showed it now and then, since the witnesses hear up to 0.2 s late. So a pause waits for that, for a second at most.
 
-**Test.** `catalog.TestAnAcknowledgementBetweenTheImportAndTheMoveHidesNoReturn`.
+**Test.** `catalog.TestAnAcknowledgementBetweenTheImportAndTheMoveHidesNoReturn` and `TestAPauseReturnsOnceOtherClustersCanKnowOfItsConsumer`.

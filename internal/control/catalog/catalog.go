@@ -76,6 +76,10 @@ type Catalog struct {
 	witnesses []Witness
 	// noneVoidedAt is a revision at which no sink was Voided.
 	noneVoidedAt atomic.Int64
+	// toldThrough is the revision up to which the store has been told of the copies, or 0 until Run has begun that.
+	toldThrough atomic.Int64
+	// pausePatience bounds a pause's wait for that, since it must work without the store.
+	pausePatience time.Duration
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
 
@@ -100,6 +104,8 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		etcdTLS:   cfg.EtcdTLS,
 		smallest:  cfg.Smallest,
 		witnesses: cfg.Witnesses,
+
+		pausePatience: time.Second,
 	}
 	c.readable, c.unreadable = context.WithCancelCause(context.Background())
 	if cfg.CompactEtcd {

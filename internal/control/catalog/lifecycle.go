@@ -182,6 +182,9 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		noteUpdate(head) // One that changes nothing must still void those that it has overtaken.
 		return nil
 	})
+	if err == nil && paused != nil && *paused {
+		c.awaitTold(ctx, sub.revision)
+	}
 	if err == nil && resumed {
 		now, _ := c.Now(ctx) // Without the time, the hold is only not renewed.
 		for part := range sub.Parts {

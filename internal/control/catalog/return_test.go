@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -197,5 +198,18 @@ func TestAnImportEndsEveryHoldFromBeforeARestore(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAPauseReturnsOnceOtherClustersCanKnowOfItsConsumer(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	w.awaitServed("orders")
+	eventually(func() bool { return w.toldThrough.Load() != 0 })
+	w.pausePatience = time.Minute
+	sub := w.settle("orders")
+	w.setPaused(true)
+	if told := must(w.readServed(w.ctx, true, w.fake))[copyOf("orders", sub.head)]; told <= sub.Epoch {
+		t.Errorf("the witness knows only of %d", told)
 	}
 }

@@ -206,6 +206,18 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 			}
 			delete(book.untold, i)
 		}
+		if len(book.untold) == 0 && c.isStore(witness) {
+			c.toldThrough.Store(max(looked, 1))
+		}
+	}
+}
+
+// awaitTold lets a resume in another cluster follow a pause here at once.
+func (c *Catalog) awaitTold(ctx context.Context, revision int64) {
+	ctx, cancel := context.WithTimeout(ctx, c.pausePatience)
+	defer cancel()
+	for told := c.toldThrough.Load(); told != 0 && told < revision && wait.Sleep(ctx, watchPoll); {
+		told = c.toldThrough.Load()
 	}
 }
 

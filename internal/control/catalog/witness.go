@@ -46,7 +46,7 @@ func (c *Catalog) readNotes(ctx context.Context, witnesses ...Witness) (all []*c
 		notes, err := witness.Notes(limited)
 		cancel()
 		passing := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown}, status.Code(err))
-		if passing && any(witness) == any(c.store) {
+		if passing && c.isStore(witness) {
 			return nil, Unreachable(ctx, Placement, err)
 		}
 		if err != nil {
@@ -60,6 +60,8 @@ func (c *Catalog) readNotes(ctx context.Context, witnesses ...Witness) (all []*c
 	}
 	return all, nil
 }
+
+func (c *Catalog) isStore(witness Witness) bool { return any(witness) == any(c.store) }
 
 // mayBeOf reports whether seen tells of the catalog that has meta, of which an earlier release's backup has no id.
 func mayBeOf(seen *catalogv1.Testimony, meta *catalogv1.Meta) bool {
