@@ -25,7 +25,9 @@ const goldenFile = "testdata/format-1.json"
 // A catalog that format 1 stored must read as the same one written today.
 func TestStoredFormat(t *testing.T) {
 	named := newStillWorld(t).etcd // by another clock, since the golden records have this one's first timestamps
-	w := newWorldOn(t, named)
+	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore()}
+	w.Catalog = must(Open(w.ctx, Config{Etcd: named, Store: w.fake})) // with no witness, whose notes would take some of them
+	catalogtest.Background(t, w.Run)
 	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 1, 2: 1}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
 	request := spec("orders", 2, span("a", "c"), span("m", keys.Infinity))
 	request.Options.PreviousValues = true
