@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -98,5 +99,38 @@ func TestALargeDeleteInTheMiddleOfAHistoryReadIsNotHeld(t *testing.T) {
 	})
 	if err != nil || !slices.Equal(visited, []uint64{120, 130}) || streams.Load() != 2 {
 		t.Errorf("visited %v on %d streams, of which only the second can abridge; error %v", visited, streams.Load(), err)
+	}
+}
+
+func TestAHistoryReadRefusesAMessageOverItsLimit(t *testing.T) {
+	const valueBytes = 1 << 20
+	for name, test := range map[string]struct {
+		limit          int
+		stops, refused bool
+	}{
+		"too large":             {limit: valueBytes, refused: true},
+		"while it is withdrawn": {limit: valueBytes, stops: true, refused: true},
+		"within the limit":      {limit: 2 * valueBytes},
+	} {
+		store := connect(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+			request, err := stream.Recv()
+			for _, row := range []*cdcpb.Event_Row{
+				{Type: Committed, Key: []byte("order/1"), CommitTs: 120},
+				{Type: Committed, Key: []byte("order/2"), CommitTs: 130, Value: make([]byte, valueBytes)},
+				{Type: Initialized},
+			} {
+				message := rowsMessage(row)
+				message.Events[0].RequestId = request.GetRequestId()
+				_ = stream.Send(message)
+			}
+			<-stream.Context().Done()
+			return err
+		}})
+		request, visits := someHistory, 0
+		request.Messages = &MessageLimit{MaxBytes: test.limit}
+		err := store.History(t.Context(), request, func(*Row) bool { visits++; return !test.stops })
+		if errors.Is(err, ErrMessageTooLarge) != test.refused || (visits == 1) != test.refused || request.Messages.LargestBytes < valueBytes {
+			t.Errorf("%s: %d visits, a message of %d bytes, and error %v", name, visits, request.Messages.LargestBytes, err)
+		}
 	}
 }

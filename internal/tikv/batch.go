@@ -78,6 +78,8 @@ type Batch struct {
 
 	rows   []Row
 	buffer mem.Buffer
+	// bytes is the size of the message.
+	bytes int
 }
 
 // feedCodec sends generated requests and receives Batches.
@@ -92,24 +94,26 @@ func (feedCodec) Marshal(v any) (mem.BufferSlice, error) {
 
 func (feedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	b := v.(*Batch)
-	if b.buffer != nil {
-		b.buffer.Free()
-	}
-	b.buffer = data.MaterializeToBuffer(mem.DefaultBufferPool())
-	return b.decode(b.buffer.ReadOnlyData())
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	err := b.decode(buffer.ReadOnlyData())
+	b.buffer = buffer
+	return err
 }
 
 // empty lets go of the message, which rows point into. An event may point to rows that b.rows has outgrown.
 func (b *Batch) empty() {
 	clear(b.Events)
 	clear(b.rows)
-	b.Events, b.rows = b.Events[:0], b.rows[:0]
+	if b.buffer != nil {
+		b.buffer.Free()
+	}
+	b.Events, b.rows, b.buffer = b.Events[:0], b.rows[:0], nil
 }
 
 // decode reads a cdcpb.ChangeDataEvent.
 func (b *Batch) decode(data []byte) (err error) {
 	b.empty()
-	b.Resolved = Resolved{Shards: b.Resolved.Shards[:0]}
+	b.Resolved, b.bytes = Resolved{Shards: b.Resolved.Shards[:0]}, len(data)
 	for at := 0; at < len(data) && err == nil; {
 		var field []byte
 		field, at = takeBytes(data, at, 1, nil)

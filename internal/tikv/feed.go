@@ -64,9 +64,9 @@ func (s *Store) OpenStream(ctx context.Context, node uint64) (Stream, error) {
 	return s.dialStream(ctx, node)
 }
 
-func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn) (*feedStream, error) {
+func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn, maxBytes int) (*feedStream, error) {
 	ctx = metadata.NewOutgoingContext(ctx, metadata.New(feedFeatures))
-	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}), grpc.MaxCallRecvMsgSize(keptRowBytes))
+	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}), grpc.MaxCallRecvMsgSize(maxBytes))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,12 @@ import (
 // maxInterruptions is how many catch-ups of a fragile shard writes may end before its versions are read as they are stored.
 const maxInterruptions = 3
 
+// MaxHistoryMessageBytes is the most that a read of history holds of one message, but for its last row.
+const MaxHistoryMessageBytes = keptRowBytes
+
+// ErrMessageTooLarge ends a read of history without the node's word that it has stopped. It may also follow the last visit that was wanted.
+var ErrMessageTooLarge = errors.New("a message is larger than the memory set aside for it")
+
 // historyBatches keeps work space between reads, each of which is only a message or two.
 var historyBatches = sync.Pool{New: func() any { return new(Batch) }}
 
@@ -31,7 +38,18 @@ type HistoryRequest struct {
 	Long bool
 	// Heard is called for each message, as a sign of life.
 	Heard func()
+	// Messages, if set, bounds what a read that is not Long receives.
+	Messages *MessageLimit
 }
+
+// MessageLimit refuses a message of over MaxBytes before it is read, unless that is MaxHistoryMessageBytes.
+type MessageLimit struct {
+	MaxBytes int
+	// LargestBytes is raised by each message, also by one that is refused.
+	LargestBytes int
+}
+
+func (l *MessageLimit) note(bytes int) { l.LargestBytes = max(l.LargestBytes, bytes) }
 
 // historyRead is one call of History.
 type historyRead struct {
@@ -44,15 +62,27 @@ type historyRead struct {
 	visited int
 	lastKey []byte
 	lastTS  uint64
+	// unconfirmed is what kept the node from confirming the read's withdrawal.
+	unconfirmed error
 }
 
 // History calls visit with each change, until that returns false. Keys
 // ascend, and each key's changes come newest first.
 func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(*Row) bool) error {
+	limit := cmp.Or(request.Messages, &MessageLimit{MaxBytes: MaxHistoryMessageBytes})
+	request.Messages = limit
 	read := historyRead{HistoryRequest: request, visit: visit}
 	if !request.Long {
+		err := s.readHistory(ctx, &read, func(ctx context.Context, node uint64) (*feedStream, error) {
+			return s.openReadStream(ctx, node, limit.MaxBytes)
+		})
+		refused := overReceiveLimit(cmp.Or(err, read.unconfirmed), limit.MaxBytes)
+		limit.note(refused)
+		if refused > 0 && limit.MaxBytes < MaxHistoryMessageBytes {
+			return ErrMessageTooLarge
+		}
 		// A write during the read can bring a message of any size. The shared connection refuses it, and one of its own abridges it.
-		if err := s.readHistory(ctx, &read, s.openReadStream); status.Code(err) != codes.ResourceExhausted {
+		if status.Code(err) != codes.ResourceExhausted {
 			return err
 		}
 	}
@@ -70,7 +100,11 @@ func (s *Store) readHistory(ctx context.Context, read *historyRead, open func(co
 	}
 	spare := historyBatches.Get().(*Batch)
 	stream.batch = *spare
-	defer func() { *spare = stream.batch; historyBatches.Put(spare) }()
+	defer func() {
+		stream.batch.empty()
+		*spare = stream.batch
+		historyBatches.Put(spare)
+	}()
 
 	read.stream = stream
 	for range maxInterruptions {
@@ -92,7 +126,7 @@ func (r *historyRead) resume() error {
 		return fmt.Errorf("registering shard %d: %w", r.Route.Shard, err)
 	}
 	for {
-		batch, err := r.stream.Recv()
+		batch, err := r.receive()
 		if err != nil {
 			return err
 		}
@@ -108,12 +142,20 @@ func (r *historyRead) resume() error {
 				if row := &event.Rows[i]; row.Kind == Initialized {
 					return nil
 				} else if !r.take(row) {
-					r.stream.withdraw(request, batch)
+					r.unconfirmed = r.withdraw(request, batch)
 					return nil
 				}
 			}
 		}
 	}
+}
+
+func (r *historyRead) receive() (*Batch, error) {
+	batch, err := r.stream.Recv()
+	if err == nil {
+		r.Messages.note(batch.bytes)
+	}
+	return batch, err
 }
 
 // take reports whether to go on. Live rows are above To, which is resolved, so only the scan's pass.
@@ -128,22 +170,23 @@ func (r *historyRead) take(row *Row) bool {
 	return r.visit(row)
 }
 
-func (s *Store) openReadStream(ctx context.Context, node uint64) (*feedStream, error) {
+func (s *Store) openReadStream(ctx context.Context, node uint64, maxBytes int) (*feedStream, error) {
 	conn, err := s.readConn(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(ctx, conn)
+	return s.openStream(ctx, conn, maxBytes)
 }
 
 // withdraw ends a history read's registration and waits until the node has, which
 // frees its scan slot. After a mere cancellation the next task could overlap it.
 // The latest batch may say that it has ended already, and then the node will not answer.
-func (s *feedStream) withdraw(registration Request, batch *Batch) {
+func (r *historyRead) withdraw(registration Request, batch *Batch) error {
 	ended := func(e Event) bool { return e.Group == registration.Group && e.Err != nil }
 	registration.Deregister = true
-	err := s.Send(registration)
+	err := r.stream.Send(registration)
 	for err == nil && !slices.ContainsFunc(batch.Events, ended) {
-		batch, err = s.Recv()
+		batch, err = r.receive()
 	}
+	return err
 }

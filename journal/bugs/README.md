@@ -134,6 +134,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [One delete across many nodes took a puller to nearly three times its limit](each-node-takes-its-own-buffer.md)
 - [Every node's stream kept a large message, which no budget counted](each-node-keeps-a-large-message.md)
+- [Reads of history held messages that no budget counted](history-reads-hold-uncounted-messages.md)
 - [A large delete that landed during a poll still broke the memory limit](large-delete-in-a-catch-up.md)
 - [While a consumer was away, the log's index grew past the memory limit](log-index-outgrows-memory.md)
 - [A compressed message stopped counting before it was read](compressed-messages-not-counted.md)

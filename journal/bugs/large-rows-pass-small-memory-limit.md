@@ -10,7 +10,9 @@
 A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
 No such turn would fit the row of 43 MiB. gRPC holds a message twice while it receives it, and 86 MiB with the code and the runtime are over 128 already. Refusing it would stop its shard for every subscription. TiKV's default limit for a row is 8 MiB.
 
-Another cause grew with the number of nodes, and is fixed: [the feed kept each node's last message](each-node-keeps-a-large-message.md).
+Two other causes grew with the number of nodes, and are fixed: [the feed kept each node's last message](each-node-keeps-a-large-message.md), and [reads of history did not count theirs](history-reads-hold-uncounted-messages.md).
+They do not mend seed 4056, which has three nodes. With `--extras all` on four cores its processes peaked at up to 208 to 257 MiB in four runs, hosts of sinks included.
+Pullers' heap profiles then had 30 to 70 MB of encoded messages, whose budget is 16 MiB. That is not traced: they may be garbage that a slow collection counts as live, or queued on closed connections.
 
 The code takes 37 to 46 MiB, where the shares allow for 32. That alone passes no limit, since the heap gets only 13/16 of the rest. Giving its pages back after the start saved 10 MiB, or nothing if the kernel had cached the file in large pages. A container can reclaim them anyway, so that was dropped.
 Refusing limits under 256 MiB would stop the pullers of 128 that the last release's changelog advises, and that hold with ordinary rows.

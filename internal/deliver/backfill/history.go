@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,7 +22,16 @@ const (
 	historyGrace = 200 * time.Millisecond
 	// historyPatience is short of readPatience, since a node can lose a catch-up without a word, and the stream must be fresh within 30 s of that.
 	historyPatience = 15 * time.Second
+	// A node's message of up to smallMessageBytes needs no memory of the gate's. gRPC holds a larger one messageCopies times.
+	smallMessageBytes, messageCopies = 256 << 10, 2
+	// So many of a puller's reads take any message. Few nodes never have more under way, and are spared the refusals.
+	unboundedReads = 2
+	// A read asks for at most one part in messageParts of the gate's memory for its messages, or it might never have room.
+	messageParts = 4
 )
+
+// errOutgrown ends a read that has met a larger message than it had memory for. Its task asks for more.
+var errOutgrown = errors.New("it needs more memory")
 
 // History is the Source of the changes above From, or above Ahead where that is later. It serves one job.
 type History struct {
@@ -36,6 +46,8 @@ type History struct {
 
 	newest   uint64
 	extended time.Time
+	// messageBytes would hold the messages of its recent reads.
+	messageBytes atomic.Int64
 }
 
 // historyState is how far a task is to be read, and has been.
@@ -43,6 +55,8 @@ type historyState struct {
 	newest uint64
 	// partial is how far one of its keys is delivered, if that takes several pages.
 	partial keys.Step
+	// messageBytes would hold those of its last read.
+	messageBytes int
 }
 
 // longKey returns the progress of t's first key, if a read has ended in its midst.
@@ -66,6 +80,18 @@ func (h *History) adopt(t *task) {
 func (h *History) plan(r *read, mostBytes int) {
 	r.oldest = max(h.From, h.Ahead.Clip(r.task.span).Min(r.wanted))
 	r.maxBytes = min(max(4*int(r.job.meanBytes), minPageBytes), mostBytes, maxPageBytes)
+	r.messageBytes = max(r.task.history.messageBytes, int(h.messageBytes.Load()), smallMessageBytes)
+}
+
+// messageMemory returns what r asks of the gate beside its pages.
+func (r *read) messageMemory() int64 {
+	return min(messageCopies*int64(max(r.messageBytes-smallMessageBytes, 0)), r.job.pool.Gate.Memory()/messageParts)
+}
+
+// learn follows a read of t. A node puts together what has piled up, so its messages vary.
+func (h *History) learn(t *task, largestBytes int) {
+	t.history.messageBytes = min(largestBytes*3/2, tikv.MaxHistoryMessageBytes)
+	h.messageBytes.Store(max(int64(t.history.messageBytes), h.messageBytes.Load()*3/4))
 }
 
 // owes reports whether r's task has yet to deliver a key's change at ts.
@@ -136,31 +162,46 @@ func readTogether(ticket *slots.Ticket, readers []*historyReader) {
 	first := readers[0]
 	request, maxBytes := historyRequest(readers)
 	pages := newHistoryPages(first.job.pool, request, maxBytes)
+	pool, full := first.job.pool, false
+	bounded := pool.unbounded.Add(1) > unboundedReads
+	if bounded {
+		pool.unbounded.Add(-1)
+	} else {
+		defer pool.unbounded.Add(-1)
+		request.Messages.MaxBytes = tikv.MaxHistoryMessageBytes
+	}
 	err := first.inSlot(ticket, func(ctx context.Context, heard func()) error {
 		request.Heard = heard
-		return first.job.pool.Store.History(ctx, request, func(row *tikv.Row) bool {
+		return pool.Store.History(ctx, request, func(row *tikv.Row) bool {
 			first.linkBytes += int64(len(row.Key) + len(row.Value) + len(row.OldValue) + 2*changeOverheadBytes)
 			if !slices.ContainsFunc(readers, func(r *historyReader) bool { return r.source.owes(r.read, row.Key, row.CommitTS) }) {
 				return true
 			}
 			c := row.Change(first.source.PreviousValues)
-			return pages.add(&c)
+			full = !pages.add(&c)
+			return !full
 		})
 	})
 	result := pages.finish(readers)
 	for _, r := range readers {
 		r.result = result
-		if err != nil {
-			r.served <- r.task.setback(err)
-		} else {
+		if bounded || request.Messages.LargestBytes <= r.messageBytes {
+			r.source.learn(r.task, request.Messages.LargestBytes)
+		}
+		switch outgrown := errors.Is(err, tikv.ErrMessageTooLarge); {
+		case err == nil || outgrown && full:
 			r.served <- nil
+		case outgrown:
+			r.served <- errOutgrown
+		default:
+			r.served <- r.task.setback(err)
 		}
 	}
 }
 
 // historyRequest covers what the readers are owed in the first one's span. Their result may take the memory of them all.
 func historyRequest(readers []*historyReader) (request tikv.HistoryRequest, maxBytes int) {
-	request = tikv.HistoryRequest{Route: readers[0].task.route, From: math.MaxUint64}
+	request = tikv.HistoryRequest{Route: readers[0].task.route, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: readers[0].messageBytes}}
 	request.Span, request.Long = readers[0].span()
 	for _, r := range readers {
 		from := r.oldest

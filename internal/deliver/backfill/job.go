@@ -46,6 +46,8 @@ type Pool struct {
 
 	// slotWaits counts the reads that have their memory, and wait for a slot.
 	jobs, slotWaits atomic.Int64
+	// unbounded counts the reads of history that take any message.
+	unbounded atomic.Int64
 	// lastMeanBytes is the latest meanBytes of any job, from which the next one starts.
 	lastMeanBytes atomic.Int64
 	sharing       sharedReads
@@ -176,7 +178,7 @@ func (j *Job) dispatch(ctx context.Context) {
 			r.rank = j.request.Rank
 		}
 		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
-		r.cost = j.request.memory(int64(r.maxBytes))
+		r.cost = j.request.memory(int64(r.maxBytes) + r.messageMemory())
 		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))
 		j.reservedBytes += r.cost.Memory
 		select {
@@ -204,7 +206,7 @@ func (j *Job) collect(r *read) error {
 		return nil
 	}
 	r.discard()
-	if errors.Is(r.err, errRecalled) {
+	if errors.Is(r.err, errRecalled) || errors.Is(r.err, errOutgrown) {
 		j.routes.enqueue(r.task)
 		return nil
 	}

@@ -91,7 +91,8 @@ func (f *fixture) start(request order) (_ *Job, stop func()) {
 		request.Source = &Snapshot{TS: func() uint64 { return request.TS }}
 	}
 	if request.history != nil {
-		h := *request.history
+		given := request.history
+		h := History{From: given.From, Ahead: given.Ahead, PreviousValues: given.PreviousValues, Resolved: given.Resolved, Ceiling: given.Ceiling}
 		if h.Resolved == nil {
 			h.Resolved = func() uint64 { return request.TS }
 		}

@@ -64,6 +64,8 @@ type read struct {
 	// wanted is the job's keys in the task's span.
 	wanted   keys.Set
 	maxBytes int
+	// messageBytes, for history, is the largest message that it may take from the node. No request bounds that.
+	messageBytes int
 	// rank is its job's, or 0 if the task is hurried. It waits for its turn only while inLine lasts.
 	rank   uint64
 	inLine context.Context
@@ -155,7 +157,7 @@ func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard f
 	}
 	r.task.deserted = leader.stop() && err != nil
 	switch refusal, _ := errors.AsType[*tikv.ShardError](err); {
-	case r.job.lenient.Err() != nil || r.task.deserted:
+	case r.job.lenient.Err() != nil || r.task.deserted || errors.Is(err, tikv.ErrMessageTooLarge):
 		time.AfterFunc(r.job.request.Source.grace(), ticket.Release)
 	case refusal != nil && refusal.Reason == tikv.Busy:
 		ticket.Refused()

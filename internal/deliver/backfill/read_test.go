@@ -239,3 +239,42 @@ func TestAPageOnItsWayHoldsNoSlotButARefusalStillClosesOne(t *testing.T) {
 		}
 	})
 }
+
+// crowdedStore takes a second to send each shard's history, in messages of messageBytes.
+type crowdedStore struct {
+	*fakeStore
+	messageBytes int
+	// afterVisits puts the large message after the rows, where it meets a read that is being withdrawn.
+	afterVisits bool
+
+	refused, receiving, mostReceiving int
+}
+
+func (s *crowdedStore) History(ctx context.Context, r tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	r.Messages.LargestBytes = s.messageBytes
+	if s.messageBytes > r.Messages.MaxBytes {
+		s.locked(func() { s.refused++ })
+		rows := 0
+		_ = s.fakeStore.History(ctx, r, func(row *tikv.Row) bool { rows++; return (s.afterVisits || rows < 3) && visit(row) })
+		return tikv.ErrMessageTooLarge
+	}
+	s.locked(func() { s.receiving++; s.mostReceiving = max(s.mostReceiving, s.receiving) })
+	defer s.locked(func() { s.receiving-- })
+	time.Sleep(time.Second)
+	return s.fakeStore.History(ctx, r, visit)
+}
+
+func TestAReadOfHistoryTakesMemoryForItsMessagesFirst(t *testing.T) {
+	const shards, gateBytes, messageBytes = 100, 32 << 20, 5 << 20
+	for _, afterVisits := range []bool{false, true} {
+		store := &crowdedStore{fakeStore: newFakeStore(1, shards), messageBytes: messageBytes, afterVisits: afterVisits}
+		store.valueBytes = func(int) int { return 30_000 }
+		run(t, store.fakeStore, func(f *fixture) {
+			f.Store, f.Gate = store, newGate(gateBytes)
+			f.read(history(keyRange(0, keyCount)))
+		})
+		if held := (store.mostReceiving - unboundedReads) * messageCopies * messageBytes; held > gateBytes || store.refused > shards/2 {
+			t.Errorf("messages took %d MiB at once, and %d were refused", held>>20, store.refused)
+		}
+	}
+}
