@@ -66,12 +66,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - A leftover row stays if another sink follows its key and the store has deleted it.
 - A delete and a create in another shape, at the same topic, are not refused.
-- A size limit that the sink has learned outlives a rise in the topic's, so dead letters go on.
-- A sweep may never end if compaction has removed a partition's last offsets.
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
 - In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
 - Seen twice: a clear wrote no tombstone for one key. It was traced to kfake in one run, and only inferred in the other.
-- A webhook that always takes three quarters of its timeout may never grow its batches.
+- A webhook that was quick, and slows to three quarters of its timeout without ever missing it, keeps the size of batch that it had.
 
 ## PostgreSQL and files
 

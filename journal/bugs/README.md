@@ -277,6 +277,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka sink that was paused as it committed hid its topic's later records for a minute](pause-leaves-transaction-open.md)
+- [A clear never ended if compaction had removed a partition's last records](clear-waits-for-compacted-end.md)
+- [Large rows were still left out after the topic's limit was raised](limit-outlives-its-rise.md)
+- [Batches never grew again at a receiver whose every answer was slow](slow-round-trip-keeps-batches-small.md)
 - [A busy receiver got ever smaller batches](busy-webhook-gets-smaller-batches.md)
 - [Connect's schema did not declare `clear_own`](clear-own-missing-from-schema.md)
 - [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -16,10 +17,12 @@ type Pace struct {
 	size int
 	// ceiling is the most that size may grow to.
 	ceiling int
+	// quickest is the least share of its deadline that a piece has taken since the last timeout, or 0.
+	quickest float64
 }
 
 const (
-	// A piece grows until it would take this share of its deadline.
+	// A piece grows until it would take this share of its deadline, or else half of what the quickest left over.
 	deadlineShare = 0.75
 	mostGrowth    = 2
 )
@@ -42,9 +45,11 @@ func (p *Pace) Size() int {
 
 // Succeeded notes that a piece took elapsed, of the timeout that it had.
 func (p *Pace) Succeeded(size int, elapsed, timeout time.Duration) {
-	growth := min(deadlineShare*timeout.Seconds()/elapsed.Seconds(), mostGrowth)
+	share := elapsed.Seconds() / timeout.Seconds()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.quickest = min(cmp.Or(p.quickest, 1), share)
+	growth := min(max(deadlineShare, (1+p.quickest)/2)/share, mostGrowth)
 	p.size = min(max(p.size, int(growth*float64(size))), p.ceiling)
 }
 
@@ -52,7 +57,7 @@ func (p *Pace) Succeeded(size int, elapsed, timeout time.Duration) {
 func (p *Pace) TimedOut(size int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.size = max(min(p.size, size/4), 1)
+	p.size, p.quickest = max(min(p.size, size/4), 1), 0
 }
 
 // TooLarge notes that the destination refuses a piece for its size. No later one is as large.

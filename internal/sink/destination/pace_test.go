@@ -7,6 +7,22 @@ import (
 	"pgregory.net/rapid"
 )
 
+func TestPiecesGrowAgainWhenTheRoundTripIsMostOfTheTimeout(t *testing.T) {
+	const timeout, mostBytes = 10 * time.Second, 1 << 20
+	var pace Pace
+	pace.Start(mostBytes, mostBytes)
+	pace.Succeeded(mostBytes, time.Millisecond, timeout)
+	for pace.Size() > 100 {
+		pace.TimedOut(pace.Size())
+	}
+	for range 200 {
+		pace.Succeeded(pace.Size(), 8*time.Second, timeout)
+	}
+	if pace.Size() < mostBytes {
+		t.Errorf("pieces have %d bytes", pace.Size())
+	}
+}
+
 // Whatever a destination's speed, round trip and limit on size, pieces soon stop failing, and are near the largest that work.
 func TestPiecesFitAnyDestination(t *testing.T) {
 	const timeout, rowBytes, mostBytes = 10 * time.Second, 100, 16 << 20

@@ -1,11 +1,13 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,6 +91,62 @@ func TestALimitThatTheUserMayNotReadIsLearned(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoRowIsLeftOutForALimitThatHasRisen(t *testing.T) {
+	for name, mayRead := range map[string]bool{"read": true, "learned": false} {
+		t.Run(name, func(t *testing.T) {
+			f, part := newFixture(t), sinktest.Part(1)
+			must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "2000"}))
+			if !mayRead {
+				f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
+			}
+			passed, sink := sinktest.PassRefused(&part), f.sink("compression=none").(*kafka)
+			sink.learned.lifetime = 0
+			w := sinktest.Open(t, sink, noEnv, part)
+			// The second try is the one that a part makes after any failure.
+			send := func(key string, watermark uint64) {
+				try := func() error {
+					return cmp.Or(w.Write(changes(key+"="+strings.Repeat("x", 3000))), w.Flush(destination.Checkpoint{Watermark: watermark}))
+				}
+				if err := try(); err != nil && !destination.IsPermanent(err) {
+					w.Close()
+					w = sinktest.Open(t, sink, noEnv, part)
+					must(t, w.Flush(destination.Checkpoint{Watermark: watermark - 1}), try())
+				}
+			}
+			must(t, w.Flush(destination.Checkpoint{Watermark: 1}))
+			send("early", 2)
+			_, err := kadm.NewClient(f.client()).AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "max.message.bytes", Value: new("5000")}}, "orders")
+			must(t, err)
+			send("later", 3)
+			if got := passed(); !slices.Equal(got, []string{"early"}) {
+				t.Errorf("%q were left out", got)
+			}
+			f.expectRows("later")
+		})
+	}
+}
+
+// A broker whose log has no batch at or after an offset answers with none, until another is written.
+func TestAClearEndsThoughCompactionHasRemovedThePartitionsEnd(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin("", 8), "a=1"))
+	w := f.begin("", 9)
+	var written atomic.Bool
+	f.ControlKey(kmsg.Produce.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		written.Store(true)
+		return nil, nil, false
+	})
+	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.KeepControl()
+		response := request.ResponseKind().(*kmsg.FetchResponse)
+		response.Topics = []kmsg.FetchResponseTopic{{Partitions: []kmsg.FetchResponseTopicPartition{{HighWatermark: 2, LastStableOffset: 2}}}}
+		return response, nil, !written.Load()
+	})
+	must(t, w.Clear(prefix("a"), 0), deliver(w, "k=end"))
+	// An empty answer is no proof that nothing is there, so the row must still be found.
+	f.expect("a=1", "a=", "clear", "k=end")
 }
 
 func TestARowIsNotRefusedForItsPreviousValue(t *testing.T) {

@@ -80,6 +80,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		timeout:         params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
 		flushInterval:   params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
 		tallyBytes:      tallyBytes,
+		learned:         learnedLimit{lifetime: learnedLifetime},
 	}
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
@@ -117,15 +118,18 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 	if found.Mark = w.foundMark; found.Mark == markExpired {
 		found.Mark = "" // It could follow any mark.
 	}
-	return found, w.withTimeout(func() error {
-		w.records.setTime(time.Now())
-		probe, _ := w.records.ofNotice("check", w.notice, 0)
-		probe.Value = nil // A reader who does see aborted records skips a tombstone.
-		if err := w.produce(probe); err != nil {
-			return err
-		}
-		return w.client.Flush(w.ctx)
-	})
+	return found, w.withTimeout(func() error { return w.probe(0) })
+}
+
+// probe produces a record whose transaction the caller must abort.
+func (w *writer) probe(partition int32) error {
+	w.records.setTime(time.Now())
+	record, _ := w.records.ofNotice("check", w.notice, partition)
+	record.Value = nil // A reader who does see aborted records skips a tombstone.
+	if err := w.produce(record); err != nil {
+		return err
+	}
+	return cmp.Or(w.client.Flush(w.ctx), w.ctx.Err())
 }
 
 // shape is the same for formats that write the same records.

@@ -38,6 +38,8 @@ type reader struct {
 	// starts and ends bound each partition's records, as of when the reader was opened.
 	starts, ends []int64
 	leaders      kadm.PartitionDetails
+	// extended has the partitions that extend has written to.
+	extended []int32
 
 	mu sync.Mutex
 	// deadline is the writer's, and nil once the reader is closed.
@@ -130,6 +132,9 @@ func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record))
 		r.leaders = nil
 		return err
 	}
+	if len(answer.RecordBatches) == 0 && answer.LastStableOffset > *next && !slices.Contains(r.extended, partition) {
+		return r.extend(partition)
+	}
 	aborted, end := newAborts(answer.AbortedTransactions), r.ends[partition]
 	for rest := answer.RecordBatches; len(rest) >= batchHeadBytes && *next < end; {
 		size := batchHeadBytes + int(binary.BigEndian.Uint32(rest[batchLengthAt:]))
@@ -149,6 +154,26 @@ func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record))
 		rest, *next = rest[size:], min(after, end)
 		r.renewDeadline()
 	}
+	return nil
+}
+
+// extend gives a partition one more record, which is aborted. Compaction may have removed the last ones, and only a
+// later batch shows that. An empty answer does not, since a broker also gives one when its remote storage is slow.
+func (r *reader) extend(partition int32) error {
+	w := r.w
+	r.extended = append(r.extended, partition)
+	err := w.commit()
+	if err == nil {
+		err = w.probe(partition)
+	}
+	if err == nil {
+		err = w.client.EndTransaction(w.ctx, kgo.TryAbort)
+	}
+	if err != nil {
+		w.fail(err) // Reading must not go on beside a transaction in doubt.
+		return context.Cause(w.ctx)
+	}
+	w.transaction = nil
 	return nil
 }
 

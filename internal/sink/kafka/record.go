@@ -149,7 +149,7 @@ func limitedBytes(record *kgo.Record) int {
 // checkSize keeps a record from the brokers that they would refuse: it would fail alone, and later ones of its key would overtake it.
 func (m *recordMaker) checkSize(record *kgo.Record) error {
 	if size := limitedBytes(record); size > m.maxBytes {
-		return fmt.Errorf("it takes %d bytes, over the limit of %d, which is the lower of the topic's max.message.bytes and the URI's max-message-bytes", size, m.maxBytes)
+		return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the lower of the topic's max.message.bytes and the URI's max-message-bytes", size, m.maxBytes)}
 	}
 	return nil
 }

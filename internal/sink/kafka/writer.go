@@ -212,6 +212,11 @@ func (w *writer) refuse(c *change.Change, reason error) error {
 	if err := w.commit(); err != nil {
 		return err
 	}
+	if errors.As(reason, new(tooLarge)) {
+		if err := w.confirmLimit(); err != nil {
+			return err
+		}
+	}
 	w.deadline.Stop()
 	err := w.part.Refuse(new(*c), reason)
 	w.deadline.Reset(w.timeout)
@@ -283,7 +288,11 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 				return err
 			}
 		}
-		return w.commit()
+		if err := w.commit(); err != nil {
+			return err
+		}
+		w.ageLimit(checkpoint.Watermark)
+		return nil
 	})
 }
 

@@ -138,8 +138,8 @@ func (w *writer) send(b *batch) error {
 		retryAfter, err := w.endpoint.post(w.ctx, b)
 		switch {
 		case err == nil:
-			w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
 			if b.rows > 0 {
+				w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
 				w.bulk.succeeded(b.rows, time.Since(began))
 				w.tookRowsAt.Store(new(time.Now()))
 			}
