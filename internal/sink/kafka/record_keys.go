@@ -22,9 +22,10 @@ type keySearch struct {
 	partition int32
 	// below is the offset from which the partition has been read, or 0 before its first piece.
 	below int64
+	judge *keyJudge
 }
 
-// findRecordKeys reads the whole topic only if that has no row of the subscription's keys.
+// findRecordKeys reads the whole topic only if that has no row of the subscription's keys, or if no clear will delete those under other names.
 func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 	fresh := destination.RecordKeys{Spaced: w.encoding.Debezium && w.encoding.Keys == encoding.JSON}
 	if !w.encoding.Schemas && !fresh.Spaced {
@@ -34,6 +35,11 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 	if err != nil {
 		return fresh, err
 	}
+	scope, err := w.part.Scope()
+	if err != nil {
+		return fresh, err
+	}
+	needsOneName := w.encoding.Schemas && scope.Skipped
 	r, err := w.openReader()
 	if err != nil {
 		return fresh, err
@@ -41,9 +47,10 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 	defer r.close()
 	s := &w.keySearch
 	if s.place != w.identity.Place {
-		*s = keySearch{place: w.identity.Place}
+		*s = keySearch{place: w.identity.Place, judge: &keyJudge{encoder: encoding.New(w.encoding, w.part.Source), latest: fresh}}
 	}
-	judge := keyJudge{encoder: encoding.New(w.encoding, w.part.Source), followed: followed}
+	judge := s.judge
+	judge.followed = followed
 	for offsets := int64(searchOffsets); int(s.partition) < len(r.ends); {
 		p := s.partition
 		if s.below > 0 {
@@ -51,8 +58,11 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 		}
 		from := max(r.starts[p], r.ends[p]-offsets)
 		judge.shown = 0
-		if err := r.read(p, new(from), judge.note); err != nil || judge.found {
+		if err := r.read(p, new(from), judge.note); err != nil || judge.found && !needsOneName {
 			return judge.latest, err
+		}
+		if judge.mixed {
+			return fresh, destination.Permanentf("it has rows of the subscription's keys under several schemas' names, and changes could replace only those of one; seek with a snapshot, or choose another topic")
 		}
 		if s.below = from; from == r.starts[p] {
 			s.partition, s.below, offsets = p+1, 0, searchOffsets
@@ -60,7 +70,7 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 			offsets *= 2
 		}
 	}
-	return fresh, nil
+	return judge.latest, nil
 }
 
 // keyJudge is shown records in order, and keeps how the last row that matters has its key written.
@@ -70,6 +80,8 @@ type keyJudge struct {
 	shown    int
 	found    bool
 	latest   destination.RecordKeys
+	// mixed says that such rows have more than one schema's name.
+	mixed bool
 }
 
 func (j *keyJudge) note(record *kgo.Record) {
@@ -90,5 +102,6 @@ func (j *keyJudge) note(record *kgo.Record) {
 		return
 	}
 	written.Spaced = h.keyBytes != nil && bytes.Equal(key, h.keyBytes)
+	j.mixed = j.mixed || j.found && written.SchemaName != j.latest.SchemaName
 	j.found, j.latest = true, written
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
 const (
@@ -55,10 +56,31 @@ func TestAClearDeletesTheRowsOfTwoPredecessorsWithSchemas(t *testing.T) {
 	f.expectOps("put", "put", "put", deleteOp, deleteOp, deleteOp, deleteOp)
 }
 
-func TestAnHeirWithNoSnapshotDeletesTheRowsOfTwoPredecessorsWithSchemas(t *testing.T) {
+func TestAnHeirWithNoSnapshotStopsAtRowsUnderTwoNames(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"))
+	must(t, deliver(f.begin(withSchemas, 81, named("second", "k2")), slices.Repeat([]string{"k2=1"}, 2*searchOffsets)...))
+	heir := func(followed string) destination.Part {
+		part := sinktest.Part(1)
+		named("successor-2", followed)(&part)
+		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+		return part
+	}
+	_, err := f.sink(withSchemas).Open(t.Context(), noEnv, heir("k"))
+	sinktest.Stops(t, err, "seek with a snapshot")
+	for followed, name := range map[string]string{"k1": "first", "k2": "second", "n": ""} {
+		if got := sinktest.Open(t, f.sink(withSchemas), noEnv, heir(followed)).Identity().SchemaName; got != name {
+			t.Errorf("the heir of %s has the name %q, want %q", followed, got, name)
+		}
+	}
+}
+
+func TestKeysAddedWithNoSnapshotLoseAPredecessorsRowsWithSchemas(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"), deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2=1"))
-	must(t, deliver(f.begin(withSchemas, 90, named("successor-2", "k")), "k1", "k2"))
+	must(t, deliver(f.begin(withSchemas, 90, named("first", "k"), func(part *destination.Part) {
+		part.Identity = f.begin(withSchemas, 80, named("first", "k1")).Identity()
+	}), "k1", "k2"))
 	live := map[string]bool{}
 	for _, record := range f.records() {
 		live[string(record.Key)] = record.Value != nil
