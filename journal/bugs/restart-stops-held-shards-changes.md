@@ -7,7 +7,7 @@
 **Cause.** The held subscription was far behind the others, so the new log began after its position. A repair waits until the store has resolved past the log's start, and the shard's live changes wait for the repair.
 
 **Fix.** A repair needs history that is final, which is less than resolved. So it pushes the open transactions past the log's start, as a snapshot's read does, and reads up to there. The watermark moves there too.
-That is done only for shards that have caught up behind a lock, and in the scheduler's slots.
+That is done only for shards that a lock is known to hold, and in the scheduler's slots.
 
 A transaction that cannot be pushed still keeps the repair waiting: an async commit, or one whose client set no least timestamp for its commit. Its change could come after a later one of the same key.
 

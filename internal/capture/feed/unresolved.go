@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -23,14 +22,23 @@ func (f *Feed) Unresolved(set keys.Set, ts uint64) keys.Set {
 	return set.Intersect(keys.NewSet(spans...))
 }
 
-// Settle reports whether the store's history of set is final up to ts. Where only open transactions keep a shard
-// from being resolved that far, it has them commit later. That changes nothing in the feed, whose log may yet lack some changes.
-func (f *Feed) Settle(ctx context.Context, set keys.Set, ts uint64) bool {
+// Settle returns the keys of set whose history in the store is final up to ts, or none if anything but open transactions keeps
+// a shard from being resolved that far. It has those commit later. That changes nothing in the feed, whose log may yet lack some changes.
+func (f *Feed) Settle(ctx context.Context, set keys.Set, ts uint64) keys.Set {
 	routes, onlyLocks := f.heldByLocks(set, ts)
-	return onlyLocks && !slices.ContainsFunc(routes, func(route tikv.Route) bool { return !f.resolver.Push(ctx, route, ts) })
+	if !onlyLocks {
+		return nil
+	}
+	var unyielding []keys.Range
+	for _, route := range routes {
+		if !f.resolver.Push(ctx, route, ts) {
+			unyielding = append(unyielding, route.Range)
+		}
+	}
+	return set.Subtract(keys.NewSet(unyielding...))
 }
 
-// heldByLocks returns the shards of set that are not resolved up to ts, if each has caught up behind a lock.
+// heldByLocks returns the shards of set that are not resolved up to ts, if each is in a transaction's group or has caught up behind a lock.
 func (f *Feed) heldByLocks(set keys.Set, ts uint64) (routes []tikv.Route, onlyLocks bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -41,7 +49,7 @@ func (f *Feed) heldByLocks(set keys.Set, ts uint64) (routes []tikv.Route, onlyLo
 		if s.Published() >= ts {
 			continue
 		}
-		if s.State() < live || s.caughtUpTS <= s.Published() {
+		if s.State() < live || s.caughtUpTS <= s.Published() && (s.State() != live || s.group == sharedGroup) {
 			return nil, false
 		}
 		routes = append(routes, s.route)

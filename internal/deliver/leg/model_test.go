@@ -221,10 +221,10 @@ func (f feedOf) Unresolved(set keys.Set, ts uint64) (unresolved keys.Set) {
 	return unresolved
 }
 
-func (f feedOf) Settle(_ context.Context, set keys.Set, ts uint64) (settled bool) {
+func (f feedOf) Settle(_ context.Context, set keys.Set, ts uint64) (settled keys.Set) {
 	f.m.locked(func() {
-		if settled = f.m.yields && len(set.Subtract(keys.Set{f.m.held.Range})) == 0; settled {
-			f.m.pushedTS = max(f.m.pushedTS, ts)
+		if f.m.yields && len(set.Subtract(keys.Set{f.m.held.Range})) == 0 {
+			settled, f.m.pushedTS = set, max(f.m.pushedTS, ts)
 		}
 	})
 	return settled

@@ -51,10 +51,8 @@ type repair struct {
 	outdated atomic.Bool
 	// done is closed once it has succeeded.
 	done chan struct{}
-	// highestResolved is the most that the feed has reported. Its figure falls for a moment while merged shards register.
+	// highestResolved is the most that the feed has resolved or settled. Its figure falls for a moment while merged shards register.
 	highestResolved uint64
-	// settled is how far the keys' history is final, though open transactions keep the store from resolving it.
-	settled atomic.Uint64
 	// held is the keys that the store has left behind. None of them has come free since heldSince.
 	held      keys.Set
 	heldSince time.Time
@@ -104,7 +102,10 @@ func (r *repair) run(ctx context.Context) (err error) {
 // awaitDue also returns once the repair is outdated. An open transaction could keep it waiting
 // for as long as it lasts, and its shard's other changes with it, so it is pushed past the start of the log.
 func (r *repair) awaitDue(ctx context.Context) (due bool, _ error) {
-	var settler errgroup.Group
+	var (
+		settler errgroup.Group
+		settled atomic.Pointer[keys.Set]
+	)
 	settler.SetLimit(1)
 	defer func() { _ = settler.Wait() }()
 	settling, stop := context.WithCancel(ctx)
@@ -114,19 +115,27 @@ func (r *repair) awaitDue(ctx context.Context) (due bool, _ error) {
 		looks.Do(func() {
 			if r.leaveHeldKeys(); len(r.held) > 0 && len(r.ranges.Subtract(r.held)) == 0 {
 				ranges := r.ranges
-				settler.TryGo(func() error { r.settle(settling, ranges); return nil })
+				settler.TryGo(func() error {
+					settled.Store(new(r.service.config.Feed.Settle(settling, ranges, r.upTo+1)))
+					return nil
+				})
 			}
 		})
 		if _, _, err := await(ctx, r.leg, time.After(resolvePoll)); err != nil || r.outdated.Load() {
 			return false, err
 		}
+		r.takeSettled(settled.Swap(nil))
 	}
 	return true, nil
 }
 
-func (r *repair) settle(ctx context.Context, ranges keys.Set) {
-	if ts := r.upTo + 1; r.service.config.Feed.Settle(ctx, ranges, ts) {
-		r.settled.Store(ts)
+// takeSettled leaves to a later repair the keys that are not among settled.
+func (r *repair) takeSettled(settled *keys.Set) {
+	if settled == nil {
+		return
+	}
+	if some := r.ranges.Intersect(*settled); len(some) > 0 {
+		r.ranges, r.pace, r.highestResolved = some, newPace(r.leg, some), max(r.highestResolved, r.upTo+1)
 	}
 }
 
@@ -155,7 +164,7 @@ func (r *repair) from() uint64 { return r.progress().Min(r.ranges) }
 
 // resolved returns how far the store has resolved the repair's keys.
 func (r *repair) resolved() uint64 {
-	r.highestResolved = max(r.highestResolved, r.service.config.Feed.Resolved(r.ranges), r.settled.Load())
+	r.highestResolved = max(r.highestResolved, r.service.config.Feed.Resolved(r.ranges))
 	return r.highestResolved
 }
 

@@ -44,7 +44,7 @@ type Feed interface {
 	Resolved(set keys.Set) uint64
 	CaughtUp(set keys.Set) uint64
 	Unresolved(set keys.Set, ts uint64) keys.Set
-	Settle(ctx context.Context, set keys.Set, ts uint64) bool
+	Settle(ctx context.Context, set keys.Set, ts uint64) keys.Set
 	Missing(set keys.Set, previousValues bool, progress keys.Progress) (missing keys.Set, upTo uint64)
 	Count(set keys.Set) *fairfeedv1.ShardCounts
 	Unheard() int
