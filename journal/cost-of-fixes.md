@@ -12,6 +12,23 @@
 
 The host disturbed the first run of `9d9df55`, which gave its highest figures for CPU, memory and latency. Against the other two, the fixes take about 2% more CPU.
 
+`ddc2ffd` was measured in the same way, on both scenarios. No promise or derived check failed. The host disturbed the first run of `9d9df55` in each, and one of `ddc2ffd` with faults.
+
+| | `9d9df55` | `ddc2ffd` |
+|---|---|---|
+| `larkspur.yaml`: lag p99 | 0.493 to 0.498 s | 0.495 to 0.505 s |
+| Live after | 107.1 to 108.3 s | 107.0 to 107.7 s |
+| The pullers' CPU | 911 to 1,001 s | 911 to 966 s |
+| `larkspur-faults.yaml`: lag p99 | 8.0 to 9.7 s | 8.5 to 8.8 s |
+| Live after | 119 to 140 s | 119 to 130 s |
+| The pullers' CPU | 1,237 to 1,324 s | 1,241 to 1,277 s |
+| Longest lag when a puller is killed | 3.4 to 4.3 s | 3.4 to 4.0 s |
+| Frozen | 4.7 to 6.0 s | 4.7 to 5.2 s |
+| Cut off | 4.9 to 5.4 s | 3.6 to 3.8 s |
+| When placement is killed | 10.4 to 11.9 s | 10.8 to 11.2 s |
+
+Both miss the goals of 2 and 3 s for a puller's faults. Later commits have not been measured.
+
 The sinks' throughput was not measured again. Each Kafka commit has one more round trip, each marker two and about five more requests, and each PostgreSQL commit two more statements. A sink with `schemas=true` that is new to a topic, and has no rows there, reads all of it once.
 What a fix costs in availability is on [its page](bugs/README.md). The largest: a crashed Go consumer's successor waits up to 5 s, and an import after a lost etcd sends more copies their rows again.
 After a restore of etcd, the store [collects no garbage](bugs/restore-releases-history-of-later-export.md) until an import, or for `--hold-ttl`. The [witnesses](witnesses.md#what-it-costs) take a few small reads and writes, and each update takes one more round trip.

@@ -19,6 +19,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Stalls and lag
 
+- A transaction that is larger than the memory for polls, beside an open lock, may stop a polled shard.
+- Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
 - Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
 - Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller.
 - By reading: `FirstConsumerWait` takes a store's time from a puller's, so a snapshot's `seconds_waiting_for_consumer` is off by as much as their clocks differ.
@@ -40,6 +42,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Consumers and gateways
 
+- `unless_connected` may see a vacant part for a quarter of a second while a lease moves in a rolling restart.
+- A plain consumer that waits for its turn is not told that it has been displaced.
+- Seen once: `describe` gave the old generation just after a seek.
+- A restored `Batches` position may be dropped in silence after `change --parts --changes-only`.
 - Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
@@ -53,6 +59,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Exports and imports
 
+- A PostgreSQL copy is known by its whole URI, so a parameter that is changed in another cluster may hide the sink's return.
+- `import --current` may ignore a refill that a return from another cluster began.
+- A restore of PD's own etcd may go unnoticed if a puller with an empty disk starts first.
+- If etcd is full when a sink is deleted, [its successor at that receiver gets no rescan](bugs/revived-sink-freezes-successor.md), and only the log says so.
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. Two were found and fixed, both with two clusters on one store.
@@ -73,6 +83,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## PostgreSQL and files
 
+- A folder that is restored while its sink runs [can lose a marker](bugs/sink-eats-restore-in-progress.md) in a narrow race. An incremental backup that is laid over a resumed folder was not tried.
 - Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
 - A function that a column's default or a check calls could write to another sink's table, past its guard.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.

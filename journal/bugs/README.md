@@ -43,9 +43,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Consumers, takeovers and gateways
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
-
-### Destinations that are behind, or another's
-
+- [A consumer that was taken over is told to subscribe again, if the parts have changed since](later-change-hides-takeover.md)
 
 ### Kafka and webhooks
 
@@ -98,6 +96,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An open transaction still stopped its polled shard, if its locks were slow to scan](slow-lock-scan-stops-polled-shard.md)
 - [A lost poll was awaited for a minute on a node that had only polled shards](lost-poll-waits-a-minute.md)
 - [After a restart, an open transaction stopped all other changes of its own shard](restart-stops-held-shards-changes.md)
+- [A long transaction that followed another in its shard was never pushed](second-transaction-is-never-pushed.md)
+- [One transaction that could not be pushed stopped the other held shards too](unpushable-transaction-stops-other-shard.md)
 
 ### Lag and the scan cap
 
@@ -303,6 +303,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A webhook's batches grew past the receiver's own time limit, and were then repeated for ever](webhook-outgrows-receivers-own-timeout.md)
 - [A crash just after a snapshot's first watermark emptied the topic's copy again](whole-copy-emptied-after-crash.md)
 - [A Kafka reader's copy was whole by the notices, while it was behind their watermark](kafka-copy-whole-too-soon.md)
+- [A sink gave an earlier epoch's watermark under a later one](watermark-carried-into-later-epoch.md)
 
 ### PostgreSQL, files and their readers
 

@@ -4,6 +4,8 @@
 
 **How it showed.** In `huge-transaction.yaml` a transaction is open for 25 s, and the subscriptions of its shards get no later watermark meanwhile. Their other changes arrive, and [other shards go on](../long-transactions.md).
 
+After a restart or a gap, one that [cannot be pushed](restart-stops-held-shards-changes.md) stops those other changes too.
+
 **Cause.** A puller takes a shard's progress from its node, which does not resolve past an ordinary transaction's lock.
 
 **Open.** Nothing was tried. It is not beyond every puller: a reader can push the least timestamp at which a transaction may commit, as our snapshots' reads do. A puller could push each old transaction in every round, and resolve its shards by itself.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -188,4 +190,17 @@ func TestAPositionIsSmallHoweverManySpansItsPartHas(t *testing.T) {
 	if size := proto.Size(stored); size > owedBytes || !slices.Equal(decodeProgress(stored, part, 1).Owed, acked.Owed) {
 		t.Errorf("the position takes %d bytes, or is read back as another", size)
 	}
+}
+
+func TestATakeoverIsNamedThoughThePartsHaveChangedSince(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	must(w.TakeOver(w.ctx, "orders", 0, nil))
+	w.change(Change{Name: "orders", Parts: 2})
+	err := w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS))
+	wantError(t, err, codes.Aborted, "orders")
+	if strings.Contains(err.Error(), "taken over") {
+		err = nil
+	}
+	testtool.KnownIssue(t, "later-change-hides-takeover", err)
 }
