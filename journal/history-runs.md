@@ -54,6 +54,15 @@ These shared four cores with builds and with each other, on commits from `5c3105
 
 Both were [a lost catch-up that was awaited for minutes](bugs/lost-catch-up-after-refusals.md), which is fixed.
 
+These ran with `--extras all` on a full machine, each seed once but for the last row.
+
+| Seeds | Commit | Result |
+|---|---|---|
+| 90001-90005, three at a time on eight shared cores | `ddc2ffd` | Four pass. **90002 broke `delivered`**: most of its snapshots were unfinished 109 s after the last fault. That looks like [the want of slots and CPU](bugs/small-pullers-slow-snapshots.md), and was not traced |
+| The 47 odd ones of 90007-90099, two at a time on four cores | `ddc2ffd` | All pass. Nine were fresh only once the writers had stopped |
+| The 36 even ones of 91002-91072, on four cores each | `2449b04` | 29 pass. **Seven broke `replica`**, by [a watermark under the wrong epoch](bugs/watermark-carried-into-later-epoch.md) |
+| Those seven again, beside the whole test suite | `874bb9f` | None broke `replica`. **91052 broke `delivered`**, at a load of about 140 |
+
 ### Before `9d9df55`
 
 These ran on `0ac1e4d` with `--extras all`, five at a time on 16 cores. Each seed was played once. **One run lost snapshot rows silently.**

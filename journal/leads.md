@@ -62,7 +62,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - A PostgreSQL copy is known by its whole URI, so a parameter that is changed in another cluster may hide the sink's return.
 - `import --current` may ignore a refill that a return from another cluster began.
 - A restore of PD's own etcd may go unnoticed if a puller with an empty disk starts first.
-- If etcd is full when a sink is deleted, [its successor at that receiver gets no rescan](bugs/revived-sink-freezes-successor.md), and only the log says so.
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. Two were found and fixed, both with two clusters on one store.

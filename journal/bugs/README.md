@@ -33,6 +33,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
+- [If a leaving sink's heir cannot be changed, its copy freezes](refused-handover-freezes-copy.md)
 
 ### Exports, imports and etcd
 
@@ -48,6 +49,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [After a seek back, a Kafka copy goes back in time under the last epoch's watermark](seek-back-under-old-watermark.md)
 - [With `schemas=true`, an heir with no snapshot leaves some predecessors' rows under their old keys](heir-without-scan-keeps-other-names-rows.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
 
@@ -173,6 +175,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A restored copy that was rebuilt kept keys that had been removed](restored-copy-keeps-removed-keys.md)
 - [A part that came back kept a deleted row of keys that were removed and added again](revived-part-keeps-deleted-rows.md)
 - [A seek dropped the keys that were added while PostgreSQL was down](seek-drops-pending-change.md)
+- [A sink that was deleted in a rolling snapshot left a shared copy nearly empty](leaver-in-snapshot-leaves-copy-empty.md)
+- [The second of two sinks that left a receiver took its unsent changes with it](second-leaver-loses-changes.md)
 
 ### Exports, imports and etcd
 

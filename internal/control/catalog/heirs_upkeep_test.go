@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -202,4 +204,51 @@ func TestASinkThatLeavesBeforeItsRowsHaveComeHasItsHeirScanThem(t *testing.T) {
 	if owed := w.OwedAt(w.Cached("events"), 0); !owed.Contains("a") {
 		t.Errorf("it is owed %v", owed)
 	}
+}
+
+func TestASinkThatLeavesInARollingSnapshotHandsOverThoughItsPositionHasPassedTheHeirsEpoch(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("heir", span("a", "c"))
+	w.settle("heir")
+	w.createAt("leaver", span("a", "c"))
+	must(w.SeekRolling(w.ctx, w.settle("leaver"), 0, admission.Census{}))
+	w.change(Change{Name: "heir", Add: keys.Set{span("x", "z")}})
+	leaver := must(w.takeOver(w.ctx, "leaver", 0, func(*Subscription) error { return nil }))
+	check(t, w.Ack(w.ctx, "leaver", token(leaver, 0, w.fake.Advance(time.Second), span("b", "c"))))
+	check(t, w.Delete(w.ctx, "leaver"))
+	if owed := w.OwedAt(w.Cached("heir"), 0); !owed.Contains("b") {
+		t.Errorf("it is owed %v", owed)
+	}
+}
+
+func TestASecondSinkThatLeavesSendsItsHeirBackFurtherThanTheFirst(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "b"))
+	w.bindHere("events")
+	w.createAt("current", span("a", "b"))
+	w.createAt("behind", span("a", "b"))
+	reached := w.Acked(w.settle("behind"), 0).TS
+	w.settle("current")
+	w.settle("events")
+	check(t, w.Delete(w.ctx, "current"))
+	check(t, w.Delete(w.ctx, "behind"))
+	if at := w.Acked(w.Cached("events"), 0); at.TS != reached {
+		t.Errorf("it goes on from %d, not %d", at.TS, reached)
+	}
+}
+
+func TestASinkDoesNotLeaveInSilenceAnHeirThatHasNoRoomForAnotherChange(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("heir", span("a", "c"), span("x", "z"))
+	w.settle("heir")
+	for refused := error(nil); refused == nil; {
+		_, refused = w.Change(w.ctx, Change{Name: "heir", Rescan: keys.Set{span("x", "z")}}, noCensus)
+	}
+	w.createAt("leaver", span("a", "c"))
+	w.settle("leaver")
+	var wrong error
+	if err := w.Delete(w.ctx, "leaver"); err == nil && !w.OwedAt(w.Cached("heir"), 0).Contains("a") {
+		wrong = errors.New("the delete succeeded, and the heir scans nothing")
+	}
+	testtool.KnownIssue(t, "refused-handover-freezes-copy", wrong)
 }

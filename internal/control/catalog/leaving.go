@@ -42,7 +42,10 @@ func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry) error {
 	}
 	// One that takes only changes can do without rows, if the copy lacks only what the leaver has not reached.
 	if !heir.sub.WantsRows() && len(lost)+len(c.OwedAt(leaver.sub, 0).Intersect(outbid)) == 0 {
-		from := max(heir.sub.StartTS, min(heir.progress.Slowest().TS, leaver.progress.Slowest().TS))
+		from := min(heir.progress.Slowest().TS, leaver.progress.Slowest().TS)
+		if heir.sub.Generation == 1 { // After a seek, such as another leaver's, its start is no longer where its changes began.
+			from = max(from, heir.sub.StartTS)
+		}
 		if _, err := c.Seek(ctx, heir.sub, from, false, admission.Census{}); status.Code(err) != codes.OutOfRange {
 			return err
 		}
@@ -53,7 +56,7 @@ func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry) error {
 
 // outbids returns the keys of which heir has sent, or will send, changes that lose to older rows of e's.
 func (e entry) outbids(heir *Subscription) keys.Set {
-	overtaken := heir.Epoch > e.sub.Epoch && (heir.ID > e.sub.Epoch || e.progress.Slowest().TS >= heir.Epoch)
+	overtaken := heir.Epoch > e.sub.Epoch && (heir.ID > e.sub.Epoch || e.progress.Slowest().TS >= heir.Epoch && !e.progress.owesRows())
 	if overtaken || heir.ID == e.sub.ID || heir.Failure != "" {
 		return nil
 	}

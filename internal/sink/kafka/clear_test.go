@@ -440,3 +440,15 @@ func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
 		t.Errorf("reading %d rows of 2000 took %d bytes", seen, peak-before)
 	}
 }
+
+func TestANoticeOfTheNewEpochComesBeforeItsRows(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 1, nil), deliver(f.begin("watermarks=true", 8), "k=2"))
+	before := len(f.records())
+	must(t, deliver(f.begin("watermarks=true", 9), "k=1"))
+	var wrong error
+	if first := f.records()[before]; string(first.Key) == "k" {
+		wrong = errors.New("a row of the new epoch comes under the last epoch's notices")
+	}
+	testtool.KnownIssue(t, "seek-back-under-old-watermark", wrong)
+}
