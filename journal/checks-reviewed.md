@@ -138,3 +138,7 @@ Those pages have the corrections. In one run each, they showed the bug on `9d9df
 
 The changes from there to `6f7701a` were read too, and none is softer than its promise. The test of a poll's patience is stricter, since it no longer sets that up by hand. The leg's model allows history up to a pushed timestamp only in the one new test that pushes.
 Three follow behaviour that changed: a change with nothing to do stores its time, a damaged marker is retried, and a change is refused if it would clear the keys of a sink with no snapshot.
+
+## A late marker's two dropped cases
+
+`ece0da8` dropped two of three cases from `TestADeadWritersLateMarkerGoesThoughTheChainIsBehind`, as an independent model-run review noticed. They failed only because a successor now fills that number, so the late marker is refused. Both are back, and still demand each change once.

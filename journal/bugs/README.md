@@ -49,6 +49,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [With `schemas=true`, a new sink with no snapshot stops at rows that were deleted long ago](heir-stops-at-deleted-rows.md)
 - [After a seek back, a Kafka copy goes back in time under the last epoch's watermark](seek-back-under-old-watermark.md)
 - [With `schemas=true`, an heir with no snapshot leaves some predecessors' rows under their old keys](heir-without-scan-keeps-other-names-rows.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
@@ -57,6 +58,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
+- [After a restore, markers' numbers are used again by an import, or by a part that had ended](marker-numbers-still-reused.md)
+- [Loading a filled PostgreSQL table again takes 15 to 25 times as long as the first load](table-reloads-slowly.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 
 ### Statuses and alerts

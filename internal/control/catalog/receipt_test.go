@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -87,4 +89,22 @@ func TestAnAcknowledgementWithNoReceiptIsDueAsItsPosition(t *testing.T) {
 	w.wantDues(released, position.Due{})
 	w.change(Change{Name: "orders", Parts: 1, ChangesOnly: true})
 	w.wantDues(released, position.Due{})
+}
+
+func TestAPartThatComesBackKnowsTheMarkersNumbersThatItHasUsed(t *testing.T) {
+	w := newSinkWorld(t)
+	sub := must(w.takeOver(w.ctx, "orders", 1, func(*Subscription) error { return nil }))
+	receipt := position.Receipt{Base: position.Base{Epoch: sub.Epoch, Session: sub.Parts[1].Session, Serial: 1}, TS: w.fake.Advance(time.Second), Sequence: 15}
+	check(t, w.Ack(w.ctx, "orders", must(position.Stamp(token(sub, 1, receipt.TS), receipt))))
+	if used := must(w.Dues(w.ctx, w.sub()))[1].Sequence; used != receipt.Sequence {
+		t.Fatalf("it has used %d", used)
+	}
+	w.change(Change{Name: "orders", Parts: 1})
+	w.deliver(0, true)
+	w.change(Change{Name: "orders", Parts: 2})
+	var wrong error
+	if dues := must(w.Dues(w.ctx, w.sub())); len(dues) < 2 || dues[1].Sequence < receipt.Sequence {
+		wrong = errors.New("after a restore it would use them again")
+	}
+	testtool.KnownIssue(t, "marker-numbers-still-reused", wrong)
 }

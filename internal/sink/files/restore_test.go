@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -141,18 +142,28 @@ func TestASinkThatRunsWhileItsPlaceIsRestoredEndsWithEachChangeOnce(t *testing.T
 }
 
 func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
-	c := &counter{fixture: newFixture(t, "")}
-	defer c.stop()
-	must(t, c.step())
-	restore := c.backUp()
-	must(t, c.step(), c.step())
-	c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
-		restore()
-		must(t, create())
-		c.w.offered = false // It dies, and withdraws nothing.
-		return context.Canceled
-	}}
-	sinktest.Fails(t, c.step(), "canceled")
-	must(t, c.step())
-	c.expectEachChangeOnce()
+	for stepsBeforeItLands := range 3 {
+		c := &counter{fixture: newFixture(t, "")}
+		must(t, c.step())
+		restore := c.backUp()
+		must(t, c.step(), c.step())
+		c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
+			dead := c.w
+			c.w = nil
+			restore()
+			for range stepsBeforeItLands {
+				must(t, c.step())
+			}
+			if err := create(); stepsBeforeItLands == 0 || !errors.Is(err, fs.ErrExist) { // A successor fills its number.
+				must(t, err)
+			}
+			dead.offered = false
+			dead.Close()
+			return context.Canceled
+		}}
+		sinktest.Fails(t, c.step(), "canceled")
+		must(t, c.step())
+		c.stop()
+		c.expectEachChangeOnce()
+	}
 }

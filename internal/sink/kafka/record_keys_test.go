@@ -112,3 +112,19 @@ func TestASinkThatIsNewToAnEarlierReleasesTopicLeavesKeysInJSONAsTheyAre(t *test
 		})
 	}
 }
+
+func TestAnHeirWithNoSnapshotGoesPastDeletedRowsOfAnotherName(t *testing.T) {
+	f := newFixture(t)
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1", "k1"))
+	must(t, deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2=1"))
+	part := sinktest.Part(1)
+	named("successor-2", "k")(&part)
+	part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+	w, err := f.sink(withSchemas).Open(t.Context(), noEnv, part)
+	if err == nil {
+		w.Close()
+	} else {
+		sinktest.Stops(t, err, "several schemas' names")
+	}
+	testtool.KnownIssue(t, "heir-stops-at-deleted-rows", err)
+}
