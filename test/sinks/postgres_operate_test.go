@@ -23,6 +23,7 @@ func TestOperatingPostgres(t *testing.T) {
 		"a refused row is passed":                        refusedRowLeavesNoOlderValue,
 		"the sink moves to another table":                sinkMovesToAnotherTable,
 		"a table that lacks rows has no watermark":       tableThatLacksRowsHasNoWatermark,
+		"a reload reads each old row a few times":        reloadReadsEachOldRowAFewTimes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +97,27 @@ func tableEmptiedInASnapshotStopsTheSink(r *rig, db *database) {
 	r.awaitStatus("be part-way through its snapshot", func(sub *fairfeedv1.Subscription) bool { return sub.Scan.GetShardsDone() > 0 }, "partial")
 	db.exec("TRUNCATE partial")
 	r.awaitReason("partial", fairfeedv1.Subscription_FAILED, "emptied or replaced")
+}
+
+func reloadReadsEachOldRowAFewTimes(r *rig, db *database) {
+	r.run("subscription", "create", "reloaded", "--range", "k..l", "--snapshot", "--sink", db.uri("reloaded", ""), "--wait")
+	ctx := r.Context()
+	reader, counter := must(db.Connect(ctx)), must(db.Connect(ctx))
+	defer reader.Close(ctx)
+	defer counter.Close(ctx)
+	// An open snapshot keeps the cleared rows in the index, where each visit to one is counted.
+	must(reader.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ"))
+	var rows, inserted, visited int
+	check(reader.QueryRow(ctx, "SELECT count(*) FROM reloaded").Scan(&rows))
+	r.run("subscription", "seek", "reloaded", "--to", "now", "--snapshot=rolling", "--force")
+	r.await("the server has counted both loads", func() bool {
+		check(counter.QueryRow(ctx, `SELECT n_tup_ins, seq_tup_read + idx_tup_read
+			FROM pg_stat_user_tables t JOIN pg_stat_user_indexes USING (relid) WHERE t.relname = 'reloaded'`).Scan(&inserted, &visited))
+		return inserted >= 2*rows
+	})
+	if rows < 1000 || visited > 20*rows {
+		r.Errorf("two loads of %d rows visited %d", rows, visited)
+	}
 }
 
 func restoredTableCatchesUpOrStops(r *rig, db *database) {

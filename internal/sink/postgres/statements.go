@@ -136,10 +136,11 @@ func (t table) mayBePresent(ctx context.Context, conn *pgx.Conn, changes []*chan
 	for _, window := range windows {
 		firsts, lasts = append(firsts, window[0].Key), append(lasts, window[len(window)-1].Key)
 	}
-	// With EXISTS and BETWEEN, the planner might expect an early match and read the table in place of its index.
+	// With EXISTS, the planner might expect an early match and read the table in place of its index.
+	// With no upper bound, each look-up would walk over all the later rows that a clear has left dead in the index.
 	key := t.primaryKey()
 	result, _ := conn.Query(ctx, fmt.Sprintf(`SELECT number - 1 FROM unnest($1::%[1]s[], $2::%[1]s[]) WITH ORDINALITY AS windows (low, high, number)
-		WHERE (SELECT %[2]s FROM %[3]s WHERE %[2]s >= windows.low ORDER BY %[2]s LIMIT 1) <= high`, key.sqlType, key.name, t.rows()), firsts, lasts)
+		WHERE (SELECT %[2]s FROM %[3]s WHERE %[2]s BETWEEN windows.low AND windows.high ORDER BY %[2]s LIMIT 1) IS NOT NULL`, key.sqlType, key.name, t.rows()), firsts, lasts)
 	occupied, err := pgx.CollectRows(result, pgx.RowTo[int])
 	for _, number := range occupied {
 		suspects = append(suspects, windows[number]...)
