@@ -50,7 +50,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 - [With `schemas=true`, a new sink with no snapshot stops at rows that were deleted long ago](heir-stops-at-deleted-rows.md)
-- [After a seek back, a Kafka copy goes back in time under the last epoch's watermark](seek-back-under-old-watermark.md)
 - [With `schemas=true`, an heir with no snapshot leaves some predecessors' rows under their old keys](heir-without-scan-keeps-other-names-rows.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
 
@@ -310,6 +309,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A crash just after a snapshot's first watermark emptied the topic's copy again](whole-copy-emptied-after-crash.md)
 - [A Kafka reader's copy was whole by the notices, while it was behind their watermark](kafka-copy-whole-too-soon.md)
 - [A sink gave an earlier epoch's watermark under a later one](watermark-carried-into-later-epoch.md)
+- [After a seek back, a Kafka copy goes back in time under the last epoch's watermark](seek-back-under-old-watermark.md)
 
 ### PostgreSQL, files and their readers
 

@@ -24,8 +24,6 @@ type sweep struct {
 	reader *reader
 	// followed is the keys that are the subscription's now, and unfollowed the ranges of the clear's others.
 	followed, unfollowed keys.Set
-	// warned has the partitions that this try has told of its epoch.
-	warned map[int32]bool
 }
 
 // Clear deletes the keys one by one, for compaction and for readers that know nothing of fairfeed.
@@ -54,7 +52,7 @@ func (w *writer) clear(c clearing) error {
 			return err
 		}
 		defer reader.close()
-		s := &sweep{writer: w, bookmark: w.findBookmark(c), reader: reader, followed: followed, unfollowed: c.cleared.Bounds().Subtract(followed), warned: map[int32]bool{}}
+		s := &sweep{writer: w, bookmark: w.findBookmark(c), reader: reader, followed: followed, unfollowed: c.cleared.Bounds().Subtract(followed)}
 		return s.run()
 	})
 }
@@ -202,7 +200,7 @@ func (s *sweep) deleteRows(histories map[string]history) error {
 		for _, record := range records {
 			record.Key, record.Partition = []byte(recordKey), s.pass.partition
 		}
-		if err := s.warn(); err != nil {
+		if err := s.announceEpoch(); err != nil {
 			return err
 		}
 		if err := s.add(records...); err != nil {
@@ -210,17 +208,6 @@ func (s *sweep) deleteRows(histories map[string]history) error {
 		}
 	}
 	return s.commit()
-}
-
-// warn comes before a partition's first delete, or a reader would take the last epoch's watermark to hold while its copy is emptied.
-// Which keys the clear's own notice may name is not known yet, so this one clears a range that has none.
-func (s *sweep) warn() error {
-	partition := s.pass.partition
-	if !s.watermarks || s.warned[partition] {
-		return nil
-	}
-	s.warned[partition] = true
-	return s.addNotice([]encoding.Range{{Start: []byte{0}, End: []byte{0}}}, partition)
 }
 
 // noteNotice takes a notice of the clear's own epoch. A reader who keeps no versions would apply a second to the rows that followed the first.

@@ -243,9 +243,10 @@ func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
 			w := f.begin(params, 9)
 			// The first change is from before the clear, and every try replays it.
 			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2), deliver(w, "z=1", "k1=new"))
-			want := append(f.ops(), "put")
 			w = f.begin(params, 9)
-			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2))
+			must(t, deliver(w, "k1=replayed"))
+			want := f.ops()
+			must(t, w.Clear(prefix("k"), 2))
 			f.expectOps(want...)
 		})
 	}
@@ -442,13 +443,24 @@ func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
 }
 
 func TestANoticeOfTheNewEpochComesBeforeItsRows(t *testing.T) {
-	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 1, nil), deliver(f.begin("watermarks=true", 8), "k=2"))
-	before := len(f.records())
-	must(t, deliver(f.begin("watermarks=true", 9), "k=1"))
-	var wrong error
-	if first := f.records()[before]; string(first.Key) == "k" {
-		wrong = errors.New("a row of the new epoch comes under the last epoch's notices")
+	f, rows := newFixture(t), numbered("k%d=1", 30)
+	must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin("watermarks=true", 8), rows...))
+	w := f.begin("watermarks=true", 9)
+	must(t, deliver(w, rows...), deliver(w, rows...))
+	w.Begin(10)
+	must(t, deliver(w, rows...))
+	told, notices := map[int32]uint64{}, map[string]int{}
+	for _, record := range f.records() {
+		if h := readHeaders(record); !h.isChange() {
+			notice, _ := w.records.encoder.ReadMessage(record.Value)
+			told[record.Partition] = notice.Epoch
+			notices[string(record.Key)]++
+		} else if h.version.epoch != told[record.Partition] {
+			t.Fatalf("a row of epoch %d comes under the notices of epoch %d", h.version.epoch, told[record.Partition])
+		}
 	}
-	testtool.KnownIssue(t, "seek-back-under-old-watermark", wrong)
+	// Every restart writes them, so compaction must be able to drop them.
+	if want := map[string]int{"fairfeed/clear/orders/0": 3 * 3}; !maps.Equal(notices, want) {
+		t.Errorf("the notices have the keys %v, want %v", notices, want)
+	}
 }

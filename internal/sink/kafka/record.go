@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -41,6 +42,11 @@ const (
 	slabRecords = 128
 	slabBytes   = 64 << 10
 )
+
+// noKeys is a range that has none.
+var noKeys = encoding.Range{Start: []byte{0}, End: []byte{0}}
+
+func isNoKeys(r encoding.Range) bool { return len(r.End) > 0 && bytes.Equal(r.Start, r.End) }
 
 // recordMaker turns changes into records, which the client keeps until the brokers have them.
 type recordMaker struct {
@@ -155,10 +161,10 @@ func (m *recordMaker) checkSize(record *kgo.Record) error {
 }
 
 // ofNotice gives the record a key, which a compacted topic demands. There each
-// part's last watermark replaces its earlier ones, but every clear must stay.
+// part's last watermark replaces its earlier ones, and so does its last clear of no keys. Every other clear must stay.
 func (m *recordMaker) ofNotice(kind string, notice encoding.Notice, partition int32) (*kgo.Record, error) {
 	name := fmt.Sprintf("fairfeed/%s/%s/%d", kind, notice.Subscription, notice.Part)
-	if kind == clearOp {
+	if kind == clearOp && !slices.ContainsFunc(notice.Clear, isNoKeys) {
 		name += "/" + rand.Text()
 	}
 	record := m.newRecord(m.encoder.MessageKey(name), m.encoder.Message(notice), kind, notice.Watermark)

@@ -70,6 +70,8 @@ type writer struct {
 	// transaction is nil unless one is open.
 	transaction *transaction
 	watermark   uint64
+	// announcedEpoch is the last of which this writer has given every partition a notice.
+	announcedEpoch uint64
 }
 
 type transaction struct {
@@ -198,10 +200,13 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 
 func (w *writer) write(c *change.Change) error {
 	record, tombstone, err := w.records.ofChange(c)
-	switch {
-	case err != nil:
+	if err != nil {
 		return w.refuse(c, err)
-	case tombstone != nil:
+	}
+	if err := w.announceEpoch(); err != nil {
+		return err
+	}
+	if tombstone != nil {
 		return w.add(record, tombstone)
 	}
 	return w.add(record)
@@ -259,6 +264,17 @@ func (w *writer) produce(record *kgo.Record) error {
 	return w.ctx.Err()
 }
 
+// announceEpoch comes before an epoch's first row or delete, or a reader would take the last epoch's watermark to hold
+// while its copy is emptied or turned back. The notice clears a range that has no keys, which every reader can take.
+func (w *writer) announceEpoch() error {
+	if !w.watermarks || w.announcedEpoch == w.notice.Epoch {
+		return nil
+	}
+	notice := w.notice
+	notice.Clear = []encoding.Range{noKeys}
+	return w.addToAll(clearOp, notice)
+}
+
 // addWatermark produces a notice to every partition, behind the rows that it covers.
 func (w *writer) addWatermark() error {
 	notice := w.notice
@@ -268,6 +284,7 @@ func (w *writer) addWatermark() error {
 
 func (w *writer) addToAll(op string, notice encoding.Notice) error {
 	w.records.setTime(time.Now())
+	w.announcedEpoch = notice.Epoch
 	for partition := range w.partitionCount.Load() {
 		record, err := w.records.ofNotice(op, notice, partition)
 		if err == nil {
