@@ -70,7 +70,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Kafka and webhooks
 
-- An import that replaces a sink seems to hand none of its keys over to the others at its receiver.
 - A hand-over may replay changes that a sink with no snapshot had skipped on purpose, with a seek.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.

@@ -33,7 +33,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
-- [If a leaving sink's heir cannot be changed, its copy freezes](refused-handover-freezes-copy.md)
 
 ### Exports, imports and etcd
 
@@ -201,6 +200,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [One sink's clear took the changes of a sink with no snapshot out of a copy that they shared](clear-takes-heirs-changes.md)
 - [After two sinks at one receiver swapped keys, a watermark covered rows that were void](swap-watermark-covers-void-keys.md)
 - [A sink that left a receiver froze the keys that it had shared with another](revived-sink-freezes-successor.md)
+- [A leaving sink's heir that could not be changed had its copy frozen](refused-handover-freezes-copy.md)
+- [An import that took a sink from a receiver froze the keys that it had shared there](import-moves-sink-no-handover.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)
 - [A restore of etcd gave up the history that a later export needed](restore-releases-history-of-later-export.md)

@@ -91,7 +91,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 		a.head.Shape = compressed
 		return nil
 	}
-	if err := c.budget.checkRoom(len(compressed)); err != nil {
+	if err := c.budget.admitShape(ctx, len(compressed)); err != nil {
 		return err
 	}
 	c.chargeShape(a.name, len(compressed))

@@ -96,7 +96,11 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	a := &acceptance{name: change.Name, shape: shape, head: staged, replaces: e.progress}
 	a.prepare = func(now uint64) error {
 		edit.edition = now
-		shape.editions = e.forgetOldEdits(c.horizonAt(now, safepoint)).with(edit)
+		kept := e.forgetOldEdits(c.horizonAt(now, safepoint))
+		if change.newEpoch && kept.unacknowledged(e.progress) >= MaxEdits { // It is owed, and nobody is there to be refused.
+			kept = kept.withLastTwoMerged()
+		}
+		shape.editions = kept.with(edit)
 		if edit.divided {
 			e.notePassedRescans(shape.editions.edits)
 		}
@@ -320,11 +324,7 @@ func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1
 }
 
 func (s *shape) checkEdits(positions Progress) error {
-	count := len(s.editions.edits)
-	if count > 0 && s.editions.edits[0].edition <= positions.oldestEdition() {
-		count-- // It may stand for all that are acknowledged.
-	}
-	if count > MaxEdits {
+	if count := s.editions.unacknowledged(positions); count > MaxEdits {
 		return overLimit("changes that are not acknowledged", count, MaxEdits)
 	}
 	if size := s.keyBytes + s.editions.keyBytes(); size > MaxRangeBytes {

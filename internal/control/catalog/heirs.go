@@ -188,7 +188,7 @@ func (c *Catalog) refillAt(ctx context.Context, own string, count CountShards) e
 	}
 }
 
-// tryRefillHeirs holds no sink up, since an heir may have to catch up before it can be given a rescan.
+// tryRefillHeirs holds no sink up, since an heir's rescan may be refused for want of room.
 func (c *Catalog) tryRefillHeirs(ctx context.Context, name string) {
 	if sub := c.Cached(name); sub != nil && sub.place() != "" {
 		_ = c.refillAt(ctx, sub.place(), uncounted) // The upkeep reports what keeps failing.

@@ -1,14 +1,12 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -235,20 +233,4 @@ func TestASecondSinkThatLeavesSendsItsHeirBackFurtherThanTheFirst(t *testing.T) 
 	if at := w.Acked(w.Cached("events"), 0); at.TS != reached {
 		t.Errorf("it goes on from %d, not %d", at.TS, reached)
 	}
-}
-
-func TestASinkDoesNotLeaveInSilenceAnHeirThatHasNoRoomForAnotherChange(t *testing.T) {
-	w := newWorld(t)
-	w.createAt("heir", span("a", "c"), span("x", "z"))
-	w.settle("heir")
-	for refused := error(nil); refused == nil; {
-		_, refused = w.Change(w.ctx, Change{Name: "heir", Rescan: keys.Set{span("x", "z")}}, noCensus)
-	}
-	w.createAt("leaver", span("a", "c"))
-	w.settle("leaver")
-	var wrong error
-	if err := w.Delete(w.ctx, "leaver"); err == nil && !w.OwedAt(w.Cached("heir"), 0).Contains("a") {
-		wrong = errors.New("the delete succeeded, and the heir scans nothing")
-	}
-	testtool.KnownIssue(t, "refused-handover-freezes-copy", wrong)
 }

@@ -15,6 +15,11 @@ import (
 
 // handOver is called before e's sink leaves its place.
 func (c *Catalog) handOver(ctx context.Context, e entry) error {
+	return c.handOverKeys(ctx, e, e.sub.Ranges, nil)
+}
+
+// handOverKeys is for a sink that will neither deliver those keys to its place nor clear them. It spares the subscriptions of those ids.
+func (c *Catalog) handOverKeys(ctx context.Context, e entry, left keys.Set, spared map[uint64]bool) error {
 	place := e.sub.place()
 	if place == "" {
 		return nil
@@ -23,20 +28,53 @@ func (c *Catalog) handOver(ctx context.Context, e entry) error {
 		return err
 	}
 	for _, heir := range c.sinksAt(place) {
-		switch err := c.inheritFrom(unconditional(ctx), heir, e); status.Code(err) {
+		if spared[heir.sub.ID] {
+			continue
+		}
+		code, remedy := codes.Unavailable, ""
+		err := c.inheritFrom(unconditional(ctx), heir, e, left)
+		switch status.Code(err) {
 		case codes.OK, codes.NotFound:
-		case codes.Unavailable, codes.Aborted, codes.Canceled, codes.DeadlineExceeded:
-			return status.Errorf(codes.Unavailable, "subscription %q must first take over the keys that both deliver to one place: %s", heir.sub.Name, status.Convert(err).Message())
-		default: // A delete must work when etcd is full.
-			c.logger.Warn("a sink has left keys to another, which cannot scan them; seek that with a snapshot", "subscription", heir.sub.Name, "error", err)
+			continue
+		case codes.ResourceExhausted, codes.OutOfRange, codes.DataLoss:
+			code, remedy = status.Code(err), "; see to that, or delete that subscription first"
+		}
+		return status.Errorf(code, "subscription %q must first take over the keys that it and %q deliver to one place: %s%s",
+			heir.sub.Name, e.sub.Name, status.Convert(err).Message(), remedy)
+	}
+	return nil
+}
+
+// leftKeys returns those that the sink which in replaces delivers to its place, and that in will neither deliver nor clear there.
+func (in *imported) leftKeys() keys.Set {
+	old := in.replaces
+	if old == nil || old.place() == "" {
+		return nil
+	}
+	if uri := in.head.Spec.Sink; uri == "" || uri != old.head.Spec.Sink && in.head.SinkIdentity.GetPlace() != old.place() {
+		return old.Ranges
+	}
+	cleared, _ := in.shape.editions.since(in.positions.oldestEdition())
+	return old.Ranges.Subtract(in.shape.ranges).Subtract(cleared)
+}
+
+// handOverReplaced comes after the rest of the import, since an heir's rescan would hide its own later state.
+func (c *Catalog) handOverReplaced(ctx context.Context, leavers []*imported) error {
+	spared := map[uint64]bool{}
+	for _, in := range leavers {
+		spared[in.head.Id] = true
+	}
+	for _, in := range leavers {
+		if err := c.handOverKeys(ctx, entry{sub: in.replaces, progress: c.Progress(in.replaces)}, in.leftKeys(), spared); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry) error {
+func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry, left keys.Set) error {
 	lost, voided := heir.sub.losesTo([]entry{leaver})
-	outbid := leaver.outbids(heir.sub)
+	outbid := leaver.outbids(heir.sub).Intersect(left)
 	if !voided && len(outbid) == 0 {
 		return nil
 	}

@@ -86,7 +86,7 @@ func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*S
 	return sub, err
 }
 
-// Delete removes a subscription. It works however full etcd is.
+// Delete removes a subscription. It works however full etcd is, unless a very large sink must take over its keys.
 func (c *Catalog) Delete(ctx context.Context, name string) error {
 	for {
 		e, err := c.refreshEntry(ctx, name)
@@ -111,7 +111,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		if err := c.handOver(ctx, e); err != nil {
+		if err := c.handOver(forDelete(ctx), e); err != nil {
 			return err
 		}
 		tombstone, err := c.tombstoneOp(ctx, name, c.tombstoneOf(e))

@@ -190,11 +190,30 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 		return err
 	}
 	publishing = true
-	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
+	return c.publishAll(ctx, missing)
+}
+
+func (c *Catalog) publishAll(ctx context.Context, staged []*imported) error {
+	var leavers, others []*imported
+	for _, in := range staged {
+		if len(in.leftKeys()) > 0 {
+			leavers, in.also = append(leavers, in), in.replaces.leftPlaceOps()
+		} else {
+			others = append(others, in)
+		}
+	}
+	publish := func(ctx context.Context, in *imported) (err error) {
 		in.staged = false
 		in.result, err = c.publishImported(ctx, in)
 		return err
-	})
+	}
+	if err := forEach(ctx, others, publish); err != nil {
+		return err
+	}
+	if err := c.handOverReplaced(ctx, leavers); err != nil {
+		return err
+	}
+	return forEach(ctx, leavers, publish)
 }
 
 func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscription, error) {

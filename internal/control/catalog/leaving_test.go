@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func (w *world) wantHandedOver(leaver *Subscription, key string) {
+	w.t.Helper()
+	if sub := w.Cached("heir"); sub.Epoch < leaver.Epoch || !w.OwedAt(sub, 0).Contains(key) {
+		w.t.Errorf("the heir has epoch %d against %d, and is owed %v", sub.Epoch, leaver.Epoch, w.OwedAt(sub, 0))
+	}
+}
+
+func TestAnHeirThatHasNoRoomForAnotherChangeInheritsAllTheSame(t *testing.T) {
+	for name, leave := range map[string]func(*world){
+		"from a sink that leaves": func(w *world) { check(w.t, w.Delete(w.ctx, "leaver")) },
+		"from a sink that clears": func(w *world) {
+			w.change(Change{Name: "leaver", Remove: keys.Set{span("a", "c")}})
+			w.leadInformed(newUpkeep(w.Catalog), time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createAt("heir", span("a", "c"), span("p", "q"), span("x", "z"))
+			w.settle("heir")
+			for range MaxEdits - 1 {
+				w.change(Change{Name: "heir", Rescan: keys.Set{span("x", "z")}})
+			}
+			w.change(Change{Name: "heir", Remove: keys.Set{span("p", "q")}})
+			w.createAt("leaver", span("a", "c"), span("m", "n"))
+			leaver := w.settle("leaver")
+			leave(w)
+
+			w.wantHandedOver(leaver, "a")
+			start := must(w.Resume(w.Cached("heir"), 0, nil, 0))
+			if !start.At.Unscanned.Contains("x") || !start.Clear.Ranges.Contains("p") {
+				t.Errorf("it has forgotten its own changes: %+v", start)
+			}
+			_, err := w.Change(w.ctx, Change{Name: "heir", Rescan: keys.Set{span("x", "z")}}, noCensus)
+			wantError(t, err, codes.ResourceExhausted, "not acknowledged")
+		})
+	}
+}
+
+func TestADeleteHandsKeysOverThoughEtcdIsNearlyFull(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("heir", append(scattered(1000), span("x", "z"))...)
+	w.settle("heir")
+	w.createAt("leaver", span("x", "z"))
+	leaver := w.settle("leaver")
+	w.Catalog = w.openOn(w.etcd) // It does not look at the quota.
+	w.budget.setRoom(0)
+	check(t, w.Delete(w.ctx, "leaver"))
+	w.wantHandedOver(leaver, "x")
+}
+
+func TestASinkStaysIfItsHeirCannotTakeItsKeys(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("heir", append(scattered(10_000), span("x", "z"))...)
+	w.settle("heir")
+	w.createAt("leaver", span("x", "z"))
+	w.settle("leaver")
+	w.Catalog = w.openOn(w.etcd) // It does not look at the quota.
+	w.budget.setRoom(0)
+	wantError(t, w.Delete(w.ctx, "leaver"), codes.ResourceExhausted, `subscription "heir" must first take over`)
+	must(w.Refresh(w.ctx, "leaver"))
+
+	check(t, w.Delete(w.ctx, "heir"))
+	check(t, w.Delete(w.ctx, "leaver"))
+}
+
+// importLaterState has the catalog import what edit makes of the leaver, as if that had happened in another etcd.
+func (w *world) importLaterState(edit func(*fairfeedv1.ExportedSubscription)) {
+	export := must(w.Export(w.ctx))
+	for _, exported := range export.Subscriptions {
+		if exported.Spec.Name == "leaver" {
+			exported.Epoch = w.fake.Advance(time.Second)
+			edit(exported)
+		}
+	}
+	must(w.Import(w.ctx, export, noCensus))
+}
+
+func TestASinkThatAnImportTakesFromAPlaceHandsItsKeysOver(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit   func(*fairfeedv1.ExportedSubscription)
+		leaves bool
+	}{
+		"moved":                       {func(to *fairfeedv1.ExportedSubscription) { to.Spec.Sink, to.SinkIdentity.Place = hook+"2", "there" }, true},
+		"removed":                     {func(to *fairfeedv1.ExportedSubscription) { to.Spec.Sink = "" }, true},
+		"moved, and not yet opened":   {func(to *fairfeedv1.ExportedSubscription) { to.Spec.Sink, to.SinkIdentity = hook+"2", nil }, true},
+		"with fewer of its many keys": {func(to *fairfeedv1.ExportedSubscription) { to.Spec.Ranges = to.Spec.Ranges[1:] }, true},
+		"still there":                 {func(*fairfeedv1.ExportedSubscription) {}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createAt("heir", span("a", "c"))
+			heir := w.settle("heir")
+			w.createAt("leaver", append(keys.Set{span("a", "c")}, scattered(2000)...)...)
+			leaver := w.settle("leaver")
+			w.importLaterState(func(to *fairfeedv1.ExportedSubscription) {
+				to.SinkIdentity = &fairfeedv1.SinkIdentity{Place: "here"}
+				test.edit(to)
+			})
+			if test.leaves {
+				w.wantHandedOver(leaver, "a")
+			} else if w.Cached("leaver").Epoch == leaver.Epoch || w.Cached("heir").Epoch != heir.Epoch {
+				t.Error("nothing was replaced, or there was a needless rescan")
+			}
+		})
+	}
+}
+
+func TestAHandOverDoesNotHideTheHeirsOwnLaterStateInThatImport(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("heir", span("a", "c"))
+	w.settle("heir")
+	w.createAt("leaver", span("a", "c"))
+	leaver := w.settle("leaver")
+	export := must(w.Export(w.ctx))
+	for _, exported := range export.Subscriptions {
+		exported.Epoch = w.fake.Advance(time.Second)
+	}
+	export.Subscriptions[0].Paused, export.Subscriptions[1].Spec.Sink = true, ""
+	must(w.Import(w.ctx, export, noCensus))
+	w.wantHandedOver(leaver, "a")
+	if !w.Cached("heir").Paused {
+		t.Error("the heir was not replaced")
+	}
+}
