@@ -56,7 +56,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
-- [After a restore, markers' numbers are used again by an import, or by a part that had ended](marker-numbers-still-reused.md)
+- [If a folder is restored and the catalog has lost its numbers too, they are used again](marker-numbers-lost-with-etcd.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 
 ### Statuses and alerts
@@ -318,6 +318,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A file sink deleted the files of a restore that was still under way](sink-eats-restore-in-progress.md)
 - [Loading a filled PostgreSQL table again took 15 to 25 times as long as the first load](table-reloads-slowly.md)
 - [After a restore, new changes came under marker numbers that a reader had passed](restore-reuses-marker-numbers.md)
+- [After a restore, markers' numbers were used again by an import, or by a part that had ended](marker-numbers-still-reused.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)

@@ -12,6 +12,6 @@ A writer that finds fewer first fills those numbers with markers that list nothi
 A jump in the numbers was rejected, since readers wait for the next one. So was a new rule for readers, which the released ones would lack.
 
 **Costs and limits.** The fillers are added one by one, with every check of a marker, since a crash must leave no gap. A day's backup at the default interval means 17,000 of them before the first row, and the part says so meanwhile.
-The number is as old as the last acknowledgement that the catalog has: an import knows only the export's, and `9d9df55` recorded none. A part that a change has ended forgets it.
+The number is as old as the last acknowledgement that the catalog has: `9d9df55` recorded none. [Imports and ended parts](marker-numbers-still-reused.md) first forgot it.
 
 **Test.** `sinks.TestARestoredFolderListsNothingUnderNumbersThatAReaderHasPassed`.

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -52,9 +54,11 @@ func (e entry) receiptAfter(part uint32, session uint64, token []byte) position.
 	if !stamped && (e.sub.head.Spec.Sink != "" || !e.sub.needsReceipts()) {
 		return position.Receipt{}
 	}
-	if before := e.progress[part]; session == before.session && receipt.Before(before.receipt) {
+	before := e.progress[part]
+	if session == before.session && receipt.Before(before.receipt) {
 		return before.receipt
 	}
+	receipt.Sequence = max(receipt.Sequence, before.receipt.Sequence) // A consumer knows of none.
 	return receipt
 }
 
@@ -87,9 +91,36 @@ func (e entry) dues() []position.Due {
 	}
 	// A part is let in only if the destination holds what the ended ones gave it, so its own receipt now stands for theirs.
 	if e.progress.hasReceipt() {
-		return dues[:len(e.progress)]
+		dues = dues[:len(e.progress)]
+	}
+	for part, used := range e.markerNumbers() {
+		if part == len(dues) {
+			dues = append(dues, position.Due{})
+		}
+		dues[part].Sequence = used
 	}
 	return dues
+}
+
+// markerNumbers returns the highest that each part number is known to have used. Unlike what is due, these hold
+// whatever becomes of the part or of its rows, since the place's readers have passed them.
+func (e entry) markerNumbers() (used []uint64) {
+	for part, receipt := range e.sub.head.SinkReceipts.GetParts() {
+		used = raise(used, part, receipt.GetSequence())
+	}
+	for part, acked := range e.progress {
+		used = raise(used, part, acked.receipt.Sequence)
+	}
+	return used
+}
+
+func raise(used []uint64, part int, number uint64) []uint64 {
+	if number == 0 {
+		return used
+	}
+	used = append(used, make([]uint64, max(0, part+1-len(used)))...)
+	used[part] = max(used[part], number)
+	return used
 }
 
 func (p Progress) hasReceipt() bool {
@@ -159,14 +190,30 @@ func (e entry) exportedReceipts() *fairfeedv1.SinkReceipts {
 	return e.receipts(0)
 }
 
-// importedReceipts returns an export's receipts for the import at epoch.
-func importedReceipts(exported *fairfeedv1.SinkReceipts, epoch uint64, refills bool) *fairfeedv1.SinkReceipts {
-	if exported == nil {
+// receipts returns an export's receipts for the import at epoch, with the markers' numbers that were used after the export.
+func (in *imported) receipts(exported *fairfeedv1.SinkReceipts, epoch uint64) *fairfeedv1.SinkReceipts {
+	var used []uint64
+	if in.deleted.Id == in.head.Id && in.deleted.SinkPlace == cmp.Or(in.head.SinkIdentity.GetPlace(), in.deleted.SinkPlace) {
+		used = in.deleted.MarkerNumbers
+	}
+	if exported == nil && len(used) == 0 {
 		return nil
 	}
-	parts := exported.Parts[:min(len(exported.Parts), MaxParts)]
-	if refills {
-		parts = onlySequences(parts)
+	if exported == nil {
+		epoch = 0 // Its positions say what is due.
 	}
-	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.MovedAt, Parts: parts}
+	receipts := &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: exported.GetMovedAt()}
+	for _, receipt := range exported.GetParts()[:min(len(exported.GetParts()), MaxParts)] {
+		receipts.Parts = append(receipts.Parts, proto.CloneOf(cmp.Or(receipt, new(fairfeedv1.SinkReceipt))))
+	}
+	if in.needsRefill() {
+		receipts.Parts = onlySequences(receipts.Parts)
+	}
+	for part, number := range used {
+		if part == len(receipts.Parts) {
+			receipts.Parts = append(receipts.Parts, new(fairfeedv1.SinkReceipt))
+		}
+		receipts.Parts[part].Sequence = max(receipts.Parts[part].Sequence, number)
+	}
+	return receipts
 }

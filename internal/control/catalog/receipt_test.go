@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -91,20 +92,75 @@ func TestAnAcknowledgementWithNoReceiptIsDueAsItsPosition(t *testing.T) {
 	w.wantDues(released, position.Due{})
 }
 
-func TestAPartThatComesBackKnowsTheMarkersNumbersThatItHasUsed(t *testing.T) {
+// useNumbers has a new owner of a part acknowledge a marker.
+func (w sinkWorld) useNumbers(part uint32, upTo uint64) {
+	sub := must(w.takeOver(w.ctx, "orders", part, func(*Subscription) error { return nil }))
+	receipt := position.Receipt{Base: position.Base{Epoch: sub.Epoch, Session: sub.Parts[part].Session, Serial: 1}, TS: w.fake.Advance(time.Second), Sequence: upTo}
+	check(w.t, w.Ack(w.ctx, "orders", must(position.Stamp(token(sub, part, receipt.TS), receipt))))
+}
+
+func (w sinkWorld) usedNumbers() (used []uint64) {
+	for _, due := range must(w.Dues(w.ctx, w.sub())) {
+		used = append(used, due.Sequence)
+	}
+	return used
+}
+
+func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
+	importing := func(w sinkWorld, export *fairfeedv1.Export) {
+		check(w.t, w.Delete(w.ctx, "orders"))
+		must(w.Import(w.ctx, export, noCensus))
+	}
+	for name, step := range map[string]func(sinkWorld, *fairfeedv1.Export){
+		"a part comes back": func(w sinkWorld, _ *fairfeedv1.Export) {
+			w.change(Change{Name: "orders", Parts: 1})
+			w.deliver(0, true)
+			must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{}))
+			w.deliver(0, true)
+			w.change(Change{Name: "orders", Parts: 2})
+		},
+		"a consumer acknowledges": func(w sinkWorld, _ *fairfeedv1.Export) {
+			must(w.SetSink(w.ctx, w.sub(), ""))
+			w.deliver(1, false)
+		},
+		"an import": importing,
+		"an import that refills": func(w sinkWorld, export *fairfeedv1.Export) {
+			w.change(Change{Name: "orders", Parts: 1})
+			importing(w, export)
+		},
+		"an import with no receipts": func(w sinkWorld, export *fairfeedv1.Export) {
+			export.Subscriptions[0].SinkReceipts = nil
+			importing(w, export)
+			if due := must(w.Dues(w.ctx, w.sub()))[1]; due.TS != export.Subscriptions[0].Parts[1].CheckpointTs {
+				w.t.Errorf("its position is no longer due: %+v", due)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSinkWorld(t)
+			w.useNumbers(1, 7)
+			export := must(w.Export(w.ctx))
+			w.useNumbers(0, 12)
+			w.useNumbers(1, 15)
+			if step(w, export); !slices.Equal(w.usedNumbers(), []uint64{12, 15}) {
+				t.Errorf("the parts are said to have used %d", w.usedNumbers())
+			}
+			if must(w.MoveSink(w.ctx, w.sub(), "file:other", false, false, admission.Census{})); slices.Max(w.usedNumbers()) != 0 {
+				t.Errorf("at a new place they are said to have used %d", w.usedNumbers())
+			}
+		})
+	}
+}
+
+func TestAnImportIntoANewEtcdKnowsTheMarkersNumbers(t *testing.T) {
 	w := newSinkWorld(t)
-	sub := must(w.takeOver(w.ctx, "orders", 1, func(*Subscription) error { return nil }))
-	receipt := position.Receipt{Base: position.Base{Epoch: sub.Epoch, Session: sub.Parts[1].Session, Serial: 1}, TS: w.fake.Advance(time.Second), Sequence: 15}
-	check(t, w.Ack(w.ctx, "orders", must(position.Stamp(token(sub, 1, receipt.TS), receipt))))
-	if used := must(w.Dues(w.ctx, w.sub()))[1].Sequence; used != receipt.Sequence {
-		t.Fatalf("it has used %d", used)
-	}
-	w.change(Change{Name: "orders", Parts: 1})
-	w.deliver(0, true)
-	w.change(Change{Name: "orders", Parts: 2})
+	w.useNumbers(1, 7)
+	export := must(w.Export(w.ctx))
+	w.useNumbers(1, 15)
+	successor := w.withNewEtcd()
 	var wrong error
-	if dues := must(w.Dues(w.ctx, w.sub())); len(dues) < 2 || dues[1].Sequence < receipt.Sequence {
-		wrong = errors.New("after a restore it would use them again")
+	if must(successor.Dues(w.ctx, must(successor.Import(w.ctx, export, noCensus))[0]))[1].Sequence < 15 {
+		wrong = errors.New("after a restore of the folder it would use them again")
 	}
-	testtool.KnownIssue(t, "marker-numbers-still-reused", wrong)
+	testtool.KnownIssue(t, "marker-numbers-lost-with-etcd", wrong)
 }

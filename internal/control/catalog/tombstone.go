@@ -20,6 +20,7 @@ import (
 //   - Its epoch must be later than the deleted one's, however long the create takes.
 //   - It may write to the deleted one's copy, and so owes what that was owed.
 //   - If it comes from an export that is older than the deleted one, its copy needs its rows again (outdated.go).
+//   - Its markers must not take numbers that the deleted one has used (receipt.go).
 //
 // A copy outlasts the tombstone, and a sink's may pass to another name. So names and places are also marked
 // for good. The marks are few, since they are hashes: two that collide cost a needless clear.
@@ -36,7 +37,7 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 	tombstone := &catalogv1.Tombstone{
 		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
 		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
-		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch,
+		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch, MarkerNumbers: e.markerNumbers(),
 	}
 	if c.isUnmended(sub) {
 		tombstone.EverFollowed = nil

@@ -350,7 +350,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		if latest := max(in.epoch, exported.RestoredEpoch, in.shape.editions.current()); latest > now {
 			return inFuture(latest, now)
 		}
-		in.head.SinkReceipts = importedReceipts(exported.SinkReceipts, now, in.needsRefill())
+		in.head.SinkReceipts = in.receipts(exported.SinkReceipts, now)
 		if in.isOutdated() {
 			in.mend(now)
 		}

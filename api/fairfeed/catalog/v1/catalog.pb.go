@@ -1052,8 +1052,10 @@ type Tombstone struct {
 	HadSnapshot bool `protobuf:"varint,8,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
 	Lost        bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Meta.restored_ts as of the delete.
-	RestoredTs    uint64 `protobuf:"varint,10,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
-	Epoch         uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RestoredTs uint64 `protobuf:"varint,10,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
+	Epoch      uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The highest number that a file sink had given a marker at sink_place, by part number.
+	MarkerNumbers []uint64 `protobuf:"varint,12,rep,packed,name=marker_numbers,json=markerNumbers,proto3" json:"marker_numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,13 @@ func (x *Tombstone) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Tombstone) GetMarkerNumbers() []uint64 {
+	if x != nil {
+		return x.MarkerNumbers
+	}
+	return nil
 }
 
 // The cluster's GC hold, as the leading puller last placed it.
@@ -1547,7 +1556,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\x88\x03\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xaf\x03\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1564,7 +1573,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vrestored_ts\x18\n" +
 	" \x01(\x04R\n" +
 	"restoredTs\x12\x14\n" +
-	"\x05epoch\x18\v \x01(\x04R\x05epoch\"\xb9\x01\n" +
+	"\x05epoch\x18\v \x01(\x04R\x05epoch\x12%\n" +
+	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
