@@ -202,6 +202,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that left a receiver froze the keys that it had shared with another](revived-sink-freezes-successor.md)
 - [A leaving sink's heir that could not be changed had its copy frozen](refused-handover-freezes-copy.md)
 - [An import that took a sink from a receiver froze the keys that it had shared there](import-moves-sink-no-handover.md)
+- [The upgrade alone sent a snapshot to a sink that takes only changes](upgrade-sends-snapshot-to-changes-only-sink.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)
 - [A restore of etcd gave up the history that a later export needed](restore-releases-history-of-later-export.md)

@@ -52,11 +52,23 @@ func (s *Subscription) losesTo(givers []entry) (lost keys.Set, voided bool) {
 	for _, giver := range givers {
 		some := giver.voids(s)
 		voided = voided || len(some) > 0
-		if s.WantsRows() || !giver.sub.head.HeirsUnscanned {
-			lost = lost.Union(some)
+		if !s.WantsRows() && len(some) > 0 {
+			some = giver.owedToUnscanned(some)
 		}
+		lost = lost.Union(some)
 	}
 	return lost, voided
+}
+
+// owedToUnscanned returns those of the keys that e voids for which even a sink with no snapshot gets rows.
+func (e entry) owedToUnscanned(voided keys.Set) keys.Set {
+	switch {
+	case e.sub.head.HeirsUnscanned:
+		return nil
+	case e.sub.head.HeardEdition == nil: // An earlier release scanned for no heir, and what it has cleared is for the operator to mend.
+		return voided.Intersect(e.owedClears().clear)
+	}
+	return voided
 }
 
 // leavesHeirsUnscanned returns Head.HeirsUnscanned for after a change that leaves e those ranges. Only rows can restore the changes

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -232,5 +233,23 @@ func TestASecondSinkThatLeavesSendsItsHeirBackFurtherThanTheFirst(t *testing.T) 
 	check(t, w.Delete(w.ctx, "behind"))
 	if at := w.Acked(w.Cached("events"), 0); at.TS != reached {
 		t.Errorf("it goes on from %d, not %d", at.TS, reached)
+	}
+}
+
+func TestAClearThatAnEarlierReleaseDeliveredSendsNoRowsToASinkOfChanges(t *testing.T) {
+	for _, delivered := range []bool{true, false} {
+		w := newWorld(t)
+		w.change(Change{Name: "giver", Remove: w.shareKeysWithEvents(), ChangesOnly: true})
+		if delivered {
+			w.settle("giver")
+		}
+		giver := must(w.modify(w.ctx, "giver", func(_ *Subscription, head *catalogv1.Head) error {
+			head.HeardEdition, head.HeirsUnscanned = nil, false // as 9d9df55 stored it
+			return nil
+		}))
+		w.leadInformed(newUpkeep(w.Catalog), time.Second)
+		if events := w.Cached("events"); events.Epoch < giver.Epoch || events.WantsRows() == delivered {
+			t.Errorf("delivered: %t; it has epoch %d against %d, and is owed %v", delivered, events.Epoch, giver.Epoch, w.OwedAt(events, 0))
+		}
 	}
 }
