@@ -147,6 +147,10 @@ func (c sinkCatalog) Followed(ctx context.Context, s sink.Sink) (own, others key
 	return sub.Ranges, c.FollowedByOthers(sub), stillHas(s)(sub)
 }
 
+func (c sinkCatalog) TakenUnscanned(ctx context.Context, s sink.Sink, part int) (keys.Set, error) {
+	return c.Catalog.TakenUnscanned(ctx, s.Name, part, stillHas(s))
+}
+
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {
 	sub, err := c.Refresh(ctx, s.Name)
 	if err != nil {

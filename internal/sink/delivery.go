@@ -109,6 +109,8 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		Followed: func(ctx context.Context) (own, others keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
 		Scope:    func() (destination.Scope, error) { return d.host.Catalog.Scope(d.Sink, d.part, turn.Session) },
 		Disk:     d.host.Disk,
+
+		TakenUnscanned: func(ctx context.Context) (keys.Set, error) { return d.host.Catalog.TakenUnscanned(ctx, d.Sink, d.part) },
 	})
 	if err != nil {
 		return err

@@ -52,6 +52,8 @@ type Catalog interface {
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.
 	Followed(ctx context.Context, sink Sink) (own, others keys.Set, err error)
+	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
+	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }
 
 // Turn is what a part's new owner starts with.

@@ -48,8 +48,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
-- [With `schemas=true`, a new sink with no snapshot stops at rows that were deleted long ago](heir-stops-at-deleted-rows.md)
-- [With `schemas=true`, an heir with no snapshot leaves some predecessors' rows under their old keys](heir-without-scan-keeps-other-names-rows.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
 
 ### PostgreSQL, files and their readers
@@ -312,6 +310,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A Kafka reader's copy was whole by the notices, while it was behind their watermark](kafka-copy-whole-too-soon.md)
 - [A sink gave an earlier epoch's watermark under a later one](watermark-carried-into-later-epoch.md)
 - [After a seek back, a Kafka copy goes back in time under the last epoch's watermark](seek-back-under-old-watermark.md)
+- [With `schemas=true`, an heir with no snapshot leaves some predecessors' rows under their old keys](heir-without-scan-keeps-other-names-rows.md)
+- [With `schemas=true`, a new sink with no snapshot stops at rows that were deleted long ago](heir-stops-at-deleted-rows.md)
 
 ### PostgreSQL, files and their readers
 

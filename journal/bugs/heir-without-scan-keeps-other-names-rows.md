@@ -6,14 +6,19 @@
 
 **Cause.** A record's key holds the name of its schema, and a sink writes one name. Only a clear deletes the rows of the others, and a sink with no snapshot has none. By reading, keys that are added with `--changes-only` fare the same.
 
-**Fixed for a sink that is new to the topic.** If it takes no snapshot, it reads the whole topic, and stops at rows of its keys under a second name. That costs the reading, and a needless stop if those rows were deleted but not yet compacted away. `kafka.TestAnHeirWithNoSnapshotStopsAtRowsUnderTwoNames` shows it.
+**Fix.** Before it writes or acknowledges anything of an epoch, a part asks the catalog which keys it is taking up with no scan (`TakenUnscanned`). If there are any, it reads the whole topic, and stops if one has a row under another name. Nothing is lost, and the seek with a snapshot that it asks for deletes those rows.
+A sink that is new to the topic does the same when it chooses its name. That half came first, and [stopped at deleted rows too](heir-stops-at-deleted-rows.md).
 
-**Open for keys that are added later,** for which nothing has been built yet. Each way first needs every name that has live rows of the sink's keys, which takes a sweep of the whole topic, at each such change.
+The keys are those added with `--changes-only` since the part's last acknowledgement, less those that owe their rows, since a clear comes for them.
+A seek, an import or a change of parts may forget those additions, so until the first acknowledgement after one, all the keys of a sink that has skipped rows count. Otherwise a seek with no snapshot would get past the stop.
 
-| Then | Drawback |
+Two ways that need no stop were rejected:
+
+| Way | Drawback |
 |---|---|
-| Stop, and ask for a snapshot | Loses nothing, and is the smallest |
-| Store a name for each range of keys | Right for every reader. The ranges of a deleted subscription are not known, and those of two may interleave |
-| Write each such row again under the sink's name, and delete the old one | Needs a second pass for the values. The two records lie in different partitions, so readers need versions |
+| Store a name for each range of keys | The ranges of a deleted subscription are not known, and those of two may interleave |
+| Write each such row again under the sink's name, and delete the old one | Needs a second pass for the values. The two records lie in different partitions, so readers need versions, and the sink would have to invent one |
 
-**Test.** `kafka.TestKeysAddedWithNoSnapshotLoseAPredecessorsRowsWithSchemas`, which is expected to fail.
+**Cost,** only with `schemas=true`. One read of etcd for each epoch and each start of a part. A sink that has skipped rows reads the whole topic at each of those events, in each part, and delivers nothing meanwhile. The request itself cannot be refused, since it cannot wait for that reading.
+
+**Test.** `kafka.TestAnHeirWithNoSnapshotStopsAtRowsUnderTwoNames` and `TestKeysAddedWithNoScanStopAtRowsUnderAnotherName`, `catalog.TestKeysAreTakenUnscannedUntilThatIsAcknowledgedOrTheirRowsAreOwed`, and `sinks.TestASinkStopsAtAnotherNamesRowsOfKeysThatAreAddedWithNoScan`. The first reproduction now ends at the stop.

@@ -2,6 +2,8 @@ package sinks
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -114,5 +116,31 @@ func TestASuccessorKeepsItsTopicsSchemaNameAcrossARestartAndAnImport(t *testing.
 	names := string(must(exec.Command("kcat", "-C", "-b", kafka.address, "-t", "shop", "-e", "-q", "-X", "isolation.level=read_committed", "-f", `%k\n`).Output()))
 	if !strings.Contains(names, "second/1") || strings.Contains(names, "second.Key") {
 		t.Errorf("the records' keys are\n%s", names)
+	}
+}
+
+func TestASinkStopsAtAnotherNamesRowsOfKeysThatAreAddedWithNoScan(t *testing.T) {
+	r, kafka := startTopics(t)
+	uri := kafka.uri("shop", quickFiles+"&protocol=debezium&schemas=true")
+	r.put("first/1", "v")
+	r.create("first", uri)
+	r.create("second", uri)
+	r.awaitDelivery("first", "second")
+	r.run("subscription", "delete", "first", "--force")
+	r.run("subscription", "change", "second", "--add-prefix", "unused/", "--changes-only")
+	r.awaitDelivery("second")
+	r.run("subscription", "change", "second", "--add-prefix", "first/", "--changes-only")
+	r.awaitReason("second", fairfeedv1.Subscription_FAILED, "several schemas' names")
+	r.run("subscription", "seek", "second", "--to", "now", "--snapshot=rolling", "--force")
+	r.awaitDelivery("second")
+	read := exec.Command("kcat", "-C", "-b", kafka.address, "-t", "shop", "-e", "-q", "-X", "isolation.level=read_committed", "-f", `%S %k\n`)
+	sizes := map[string]string{}
+	for line := range strings.Lines(string(must(read.Output()))) {
+		size, key, _ := strings.Cut(line, " ")
+		sizes[key] = size
+	}
+	maps.DeleteFunc(sizes, func(_, size string) bool { return size == "-1" })
+	if live := fmt.Sprint(sizes); len(sizes) != 1 || !strings.Contains(live, "second.Key") {
+		t.Errorf("compaction leaves %s", live)
 	}
 }

@@ -128,6 +128,8 @@ type Part struct {
 	Confirm func(context.Context) error
 	// Followed asks etcd for the keys that the subscription follows, and those that other sinks deliver to the same destination.
 	Followed func(context.Context) (own, others keys.Set, err error)
+	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan and no clear, until it has acknowledged that.
+	TakenUnscanned func(context.Context) (keys.Set, error)
 	// Scope says, from a cache, what the part now stands for. It fails if Session is no longer the owner.
 	Scope func() (Scope, error)
 	// Disk takes what outgrows a writer's memory.

@@ -14,27 +14,14 @@ type clearing struct {
 	ownOnly bool
 }
 
-// bookmark is how far a clear has come. It outlives its writer, because the clear comes
-// again after every failure, and the topic may take longer to read than the brokers stay up.
+// bookmark is how far a clear has come.
 type bookmark struct {
 	clearing
-	// swept has, for each partition, the offset below which no row is left to delete.
-	swept map[int32]int64
-	// pass is nil unless a partition is being read.
-	pass *pass
+	survey
 	// announced has the keys for which each partition is known to hold the clear's notice.
 	announced map[int32]keys.Set
 	// spared has the ranges in which another subscription's rows were found.
 	spared keys.Set
-}
-
-// pass is the reading of one partition, for the keys that its tally has room for.
-type pass struct {
-	partition int32
-	next      int64
-	tally     *tally
-	// firstEnd is where the partition's first pass ended, or 0 during that.
-	firstEnd int64
 }
 
 // bookmarks are those of one epoch in one topic.
@@ -56,13 +43,10 @@ func (w *writer) findBookmark(wanted clearing) *bookmark {
 	at := slices.IndexFunc(kept.all, func(b *bookmark) bool { return b.covers(wanted) })
 	if at < 0 {
 		at = len(kept.all)
-		kept.all = append(kept.all, &bookmark{swept: map[int32]int64{}, announced: map[int32]keys.Set{}})
+		kept.all = append(kept.all, &bookmark{announced: map[int32]keys.Set{}})
 	}
 	b := kept.all[at]
 	b.clearing = wanted
-	if b.pass != nil && b.pass.tally.spill.isLost() {
-		b.endPass()
-	}
 	return b
 }
 
@@ -70,11 +54,4 @@ func (c clearing) covers(other clearing) bool {
 	whole := func(share keys.Share) keys.Set { return share.Ranges.Subtract(share.HashedRanges) }
 	return c.beforeTS == other.beforeTS && c.ownOnly == other.ownOnly && c.cleared.Part == other.cleared.Part && c.cleared.Parts == other.cleared.Parts &&
 		len(whole(other.cleared).Subtract(whole(c.cleared))) == 0 && len(other.cleared.HashedRanges.Subtract(c.cleared.HashedRanges)) == 0
-}
-
-func (b *bookmark) endPass() {
-	if b.pass != nil {
-		b.pass.tally.spill.close()
-	}
-	b.pass = nil
 }

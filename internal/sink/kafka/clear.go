@@ -62,14 +62,8 @@ func without(share keys.Share, set keys.Set) keys.Share {
 }
 
 func (s *sweep) run() error {
-	first, count := int32(0), int32(len(s.reader.ends))
-	if s.pass != nil {
-		first = s.pass.partition
-	}
-	for i := range count {
-		if err := s.sweepPartition((first + i) % count); err != nil {
-			return err
-		}
+	if err := s.finish(s.reader, s); err != nil {
+		return err
 	}
 	expired := slices.Max(s.reader.starts) > 0
 	switch {
@@ -82,33 +76,6 @@ func (s *sweep) run() error {
 		return nil
 	}
 	return s.announce()
-}
-
-func (s *sweep) sweepPartition(partition int32) error {
-	start, end := max(s.reader.starts[partition], s.swept[partition]), s.reader.ends[partition]
-	begin := func(wanted hashes, firstEnd int64) {
-		s.pass = &pass{partition: partition, tally: newTally(wanted, s.tallyBytes, newSpill(s.life, s.part.Disk)), firstEnd: firstEnd}
-	}
-	if s.pass == nil && start < end {
-		begin(allHashes, 0)
-	}
-	for s.pass != nil {
-		p := s.pass
-		p.next = max(p.next, start)
-		if err := s.reader.read(partition, &p.next, s.note); err != nil {
-			return err
-		}
-		if err := p.tally.each(s.deleteRows); err != nil {
-			return err
-		}
-		s.endPass()
-		if firstEnd := cmp.Or(p.firstEnd, end); p.tally.to == allHashes.to {
-			s.swept[partition] = firstEnd
-		} else {
-			begin(hashes{p.tally.to + 1, allHashes.to}, firstEnd)
-		}
-	}
-	return nil
 }
 
 func (s *sweep) note(record *kgo.Record) {
@@ -177,10 +144,9 @@ func (s *sweep) dooms(h history) bool {
 	return h.last.has(isOwned) && !renewed && (h.last.has(isRow) || outlivedDelete)
 }
 
-// deleteRows deletes each row in the partition that has it, which need not be the one that its key hashes to now.
+// judge deletes each row in the partition that has it, which need not be the one that its key hashes to now.
 // It leaves no transaction open, since the reading of this part and of others would wait for it.
-func (s *sweep) deleteRows(histories map[string]history) error {
-	s.reader.renewDeadline()
+func (s *sweep) judge(histories map[string]history) error {
 	s.records.setTime(time.Now())
 	for recordKey, h := range histories {
 		key, readable := s.rowKey([]byte(recordKey), []byte(h.keyBytes))

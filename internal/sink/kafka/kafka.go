@@ -58,6 +58,7 @@ type kafka struct {
 	tallyBytes int
 	bookmarks  bookmarks
 	keySearch  keySearch
+	nameSearch nameSearch
 	learned    learnedLimit
 }
 

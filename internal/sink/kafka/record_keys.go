@@ -39,7 +39,10 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 	if err != nil {
 		return fresh, err
 	}
-	needsOneName := w.encoding.Schemas && scope.Skipped
+	if w.encoding.Schemas && scope.Skipped {
+		fresh.SchemaName, err = w.findOneName(followed, "")
+		return fresh, err
+	}
 	r, err := w.openReader()
 	if err != nil {
 		return fresh, err
@@ -58,11 +61,8 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 		}
 		from := max(r.starts[p], r.ends[p]-offsets)
 		judge.shown = 0
-		if err := r.read(p, new(from), judge.note); err != nil || judge.found && !needsOneName {
+		if err := r.read(p, new(from), judge.note); err != nil || judge.found {
 			return judge.latest, err
-		}
-		if judge.mixed {
-			return fresh, destination.Permanentf("it has rows of the subscription's keys under several schemas' names, and changes could replace only those of one; seek with a snapshot, or choose another topic")
 		}
 		if s.below = from; from == r.starts[p] {
 			s.partition, s.below, offsets = p+1, 0, searchOffsets
@@ -80,8 +80,6 @@ type keyJudge struct {
 	shown    int
 	found    bool
 	latest   destination.RecordKeys
-	// mixed says that such rows have more than one schema's name.
-	mixed bool
 }
 
 func (j *keyJudge) note(record *kgo.Record) {
@@ -102,6 +100,5 @@ func (j *keyJudge) note(record *kgo.Record) {
 		return
 	}
 	written.Spaced = h.keyBytes != nil && bytes.Equal(key, h.keyBytes)
-	j.mixed = j.mixed || j.found && written.SchemaName != j.latest.SchemaName
 	j.found, j.latest = true, written
 }

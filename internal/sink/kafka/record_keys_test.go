@@ -2,14 +2,12 @@ package kafka
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -75,23 +73,24 @@ func TestAnHeirWithNoSnapshotStopsAtRowsUnderTwoNames(t *testing.T) {
 	}
 }
 
-func TestKeysAddedWithNoSnapshotLoseAPredecessorsRowsWithSchemas(t *testing.T) {
+func TestKeysAddedWithNoScanStopAtRowsUnderAnotherName(t *testing.T) {
 	f := newFixture(t)
-	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"), deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2=1"))
-	must(t, deliver(f.begin(withSchemas, 90, named("first", "k"), func(part *destination.Part) {
-		part.Identity = f.begin(withSchemas, 80, named("first", "k1")).Identity()
-	}), "k1", "k2"))
-	live := map[string]bool{}
-	for _, record := range f.records() {
-		live[string(record.Key)] = record.Value != nil
-	}
-	var wrong error
-	for key, isRow := range live {
-		if isRow {
-			wrong = fmt.Errorf("compaction keeps the deleted row %s", key)
-		}
-	}
-	testtool.KnownIssue(t, "heir-without-scan-keeps-other-names-rows", wrong)
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"))
+	must(t, deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2/gone=1", "k2/live=1", "k2/gone"))
+	var taken keys.Set
+	w := f.begin(withSchemas, 90, named("first", "k1"), func(part *destination.Part) {
+		part.TakenUnscanned = func(context.Context) (keys.Set, error) { return taken, nil }
+	})
+	taken = prefix("k1").Ranges.Union(prefix("k2/gone").Ranges)
+	w.Begin(91)
+	must(t, deliver(w, "k2/gone=2"))
+	before := f.ops()
+	taken = prefix("k2/").Ranges
+	w.Begin(92)
+	sinktest.Stops(t, w.Flush(nowhere), "seek with a snapshot")
+	sinktest.Stops(t, deliver(w, "k2/live"), "seek with a snapshot")
+	w.Close()
+	f.expectOps(before...)
 }
 
 func TestKeysInJSONThatDifferOnlyInSpaces(t *testing.T) {
@@ -113,18 +112,18 @@ func TestASinkThatIsNewToAnEarlierReleasesTopicLeavesKeysInJSONAsTheyAre(t *test
 	}
 }
 
+// The deleted rows are the later ones, and outgrow the memory.
 func TestAnHeirWithNoSnapshotGoesPastDeletedRowsOfAnotherName(t *testing.T) {
 	f := newFixture(t)
-	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1", "k1"))
-	must(t, deliver(f.begin(withSchemas, 81, named("second", "k2")), "k2=1"))
-	part := sinktest.Part(1)
-	named("successor-2", "k")(&part)
-	part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
-	w, err := f.sink(withSchemas).Open(t.Context(), noEnv, part)
-	if err == nil {
-		w.Close()
-	} else {
-		sinktest.Stops(t, err, "several schemas' names")
+	must(t, deliver(f.begin(withSchemas, 80, named("first", "k1")), "k1=1"))
+	must(t, deliver(f.begin(withSchemas, 81, named("second", "k2")), slices.Concat(numbered("k2/%d=1", 500), numbered("k2/%d", 500))...))
+	for followed, name := range map[string]string{"k": "first", "k2": "second"} {
+		part, sink := sinktest.Part(1), f.sink(withSchemas)
+		named("successor-2", followed)(&part)
+		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+		sink.(*kafka).tallyBytes = 32 << 10
+		if got := sinktest.Open(t, sink, noEnv, part).Identity().SchemaName; got != name {
+			t.Errorf("the heir of %s has the name %q, want %q", followed, got, name)
+		}
 	}
-	testtool.KnownIssue(t, "heir-stops-at-deleted-rows", err)
 }

@@ -184,6 +184,9 @@ func (w *writer) failure() error {
 
 func (w *writer) Begin(epoch uint64) {
 	w.notice.Epoch, w.records.epoch = epoch, strconv.AppendUint(nil, epoch, 10)
+	if w.encoding.Schemas {
+		_ = w.withTimeout(w.checkNames) // The writer keeps its failure for the next call.
+	}
 }
 
 func (w *writer) Write(changes iter.Seq[change.Change]) error {

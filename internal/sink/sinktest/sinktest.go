@@ -33,6 +33,8 @@ func Part(session uint64) destination.Part {
 		Scope: func() (destination.Scope, error) {
 			return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
 		},
+		TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
+
 		Vouch: func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		Refuse: func(c *change.Change, reason error) error {
 			return destination.Permanentf("key %.200q at %d: %w", c.Key, c.CommitTS, reason)

@@ -1,0 +1,91 @@
+package kafka
+
+import (
+	"cmp"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// survey is how far a reading of keys' histories has come. It outlives its writer, because it is wanted
+// again after every failure, and the topic may take longer to read than the brokers stay up.
+type survey struct {
+	// judged has, for each partition, the offset below which every key has been judged.
+	judged map[int32]int64
+	// pass is nil unless a partition is being read.
+	pass *pass
+}
+
+// pass is the reading of one partition, for the keys that its tally has room for.
+type pass struct {
+	partition int32
+	next      int64
+	tally     *tally
+	// firstEnd is where the partition's first pass ended, or 0 during that.
+	firstEnd int64
+}
+
+// surveyor says what a survey is for.
+type surveyor interface {
+	// note adds a record to the pass's tally, if it matters.
+	note(*kgo.Record)
+	// judge is given histories only once their partition has been read to its end.
+	judge(map[string]history) error
+}
+
+// finish reads all that is left of the topic.
+func (s *survey) finish(r *reader, by surveyor) error {
+	if s.judged == nil {
+		s.judged = map[int32]int64{}
+	}
+	if s.pass != nil && s.pass.tally.spill.isLost() {
+		s.endPass()
+	}
+	first, count := int32(0), int32(len(r.ends))
+	if s.pass != nil {
+		first = s.pass.partition
+	}
+	for i := range count {
+		if err := s.finishPartition(r, by, (first+i)%count); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error {
+	start, end := max(r.starts[partition], s.judged[partition]), r.ends[partition]
+	begin := func(wanted hashes, firstEnd int64) {
+		s.pass = &pass{partition: partition, tally: newTally(wanted, r.w.tallyBytes, newSpill(r.w.life, r.w.part.Disk)), firstEnd: firstEnd}
+	}
+	if s.pass == nil && start < end {
+		begin(allHashes, 0)
+	}
+	for s.pass != nil {
+		p := s.pass
+		p.next = max(p.next, start)
+		if err := r.read(partition, &p.next, by.note); err != nil {
+			return err
+		}
+		err := p.tally.each(func(histories map[string]history) error {
+			r.renewDeadline()
+			return by.judge(histories)
+		})
+		if err != nil {
+			return err
+		}
+		s.endPass()
+		if firstEnd := cmp.Or(p.firstEnd, end); p.tally.to == allHashes.to {
+			s.judged[partition] = firstEnd
+		} else {
+			begin(hashes{p.tally.to + 1, allHashes.to}, firstEnd)
+		}
+	}
+	return nil
+}
+
+func (s *survey) endPass() {
+	if s.pass != nil {
+		s.pass.tally.spill.close()
+	}
+	s.pass = nil
+}
