@@ -12,7 +12,7 @@ A case is *beyond any puller* only if there is an argument that holds for every 
 | A storage node fails | Beyond any puller | Only a shard's leader can say what has committed, and for 10 to 20 s there is none. The puller's part is small: 4.1 s of lag for the lab's failover of 3 s |
 | A storage node freezes soon after shards have moved | Beyond any puller, at real size | The healthy nodes resolve late. In `store/tikv-rounds.yaml` lag reached 11.0 s, of which the puller added 0.02 s at p99. The only other source of a watermark is a poll of each shard. For one node's 8,333 shards at 100 ms, on six slots, a round of those takes 139 s |
 | PD is down | Beyond any puller | A watermark is one of PD's timestamps. A made-up one could lie above a commit that comes after PD's return. [The puller's own delay afterwards](bugs/placement-outage-lag.md) is down to about a second |
-| A storage node is cut off from one puller | Gone in a small store, and [a known issue](bugs/pullers-fail-in-scan.md) in a large one | Its streams move to an heir. With 3,000 shards, a partition of 15 s cost 1.3 s. With 500,000 and a scan it costs 5.7 s |
+| A storage node is cut off from one puller | Gone in a small store, and [a known issue](bugs/pullers-fail-in-scan.md) in a large one | Its streams move to an heir. With 3,000 shards, a partition of 15 s cost 1.3 s. With 500,000 and a scan it costs 4.4 to 4.7 s, and more if CPU is short |
 | A storage node is cut off from every puller | Beyond any puller | Nothing can be learnt from it meanwhile. TiKV then has dropped the stream, so each shard needs a slot again. With 3,000 shards, a partition of 4 s cost 5.0 s. Whatever is slower than the slots is [a known issue](bugs/slow-recovery-after-random-faults.md) |
 | A transaction stays open | [A known issue](bugs/open-transaction-holds-watermark.md) | Only an async commit is beyond any puller. Another's commit could be pushed later |
 | Keys that begin with `r` are written without pause | [A known issue](bugs/busy-r-keys-lag-with-shard-size.md) | We know no cheaper read, and once wrongly said that there was no read at all |

@@ -19,6 +19,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Stalls and lag
 
+- Seen once: history seed 77008 broke `delivered` on a build with the race detector and a tiny overlay. It was not traced.
 - A transaction that is larger than the memory for polls, beside an open lock, may stop a polled shard.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
 - Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
@@ -47,6 +48,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: `describe` gave the old generation just after a seek.
 - A restored `Batches` position may be dropped in silence after `change --parts --changes-only`.
 - Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
+- `replica -print` may stop early when `now_ts` falls back to the puller's clock.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - `Options.Gateway` gives no heartbeats while no puller answers.
@@ -59,6 +61,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Exports and imports
 
+- Seen twice: stray keys after an import through a puller of `9d9df55`. That was taken for that release's bug, and not confirmed.
 - A PostgreSQL copy is known by its whole URI, so a parameter that is changed in another cluster may hide the sink's return.
 - `import --current` may ignore a refill that a return from another cluster began.
 - A restore of PD's own etcd may go unnoticed if a puller with an empty disk starts first.
@@ -98,6 +101,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - etcd's `--force-new-cluster` from a member that lags, and rotating `--store-cert`.
 - Real TiKV, real Kafka, and Kafka Connect.
 - Kafka with TLS or SCRAM.
+- A live backup that spans two folders of markers, and a bucket that is restored or replicated out of order.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
 - Restoring an etcd that is nearly full.
 - Replacing certificates under load.

@@ -23,7 +23,7 @@ These are the longest lags, with the faults closer together. The quarter had 10 
 | And 8,192 routes to a look-up | The same | 5.3, 5.5 s | 4.8, 4.6 s |
 | Or the next look-up made ahead | The same | 5.4, 4.9 s | 5.0, 4.7 s |
 
-Neither change to the look-ups was kept. They leave the freeze as it is, and a larger one must still fit its 2 s on a slow link.
+At first neither change to the look-ups was kept, since they seemed to leave the freeze as it was. A larger one must also still fit its 2 s on a slow link.
 A freeze cannot be noticed much sooner, since a sound leg may be silent for 1.25 s. Standbys were not made the default: they [broke other promises](../standby.md#one-copy-by-default) on separate machines.
 
 The whole scenario failed each time. In all but the last run, the host kept some of its 32 processors waiting:
@@ -40,9 +40,23 @@ In the run of 59 s, some watermark stood still from the partition until 69 s lat
 The quarter on five cores falls behind with either build. Side by side, the longest lag was 37 and 54 s before the fix, and 47 and 54 s with it.
 Elsewhere the fix did no harm. `cases/faults-on-full-links.yaml` on 8 cores had a longest lag of 13.8 s before and 12.3 s after, and no slice moved in `brief-outages.yaml`. In `larkspur-faults.yaml` the partition cost 4.3 and 3.9 s, where `9d9df55` had 5.7.
 
-**Open.** Left to try: making look-ups ahead, and a cheaper registration.
+**Look-ups made ahead.** That first judgement rested on disturbed runs, and was wrong. The router asked for 2,048 routes, used them, and only then asked again, so the heirs' registration waited for about 40 round trips each.
+It now asks for the next routes while it uses the last. These runs of the whole scenario alternated on a machine of 32 cores that ran nothing else:
 
-**Tests.** `feed.TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted`, `feed.TestAQuietNodeIsListedWhilePlacementIsAway` and `merge.TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode` hold the fix. No test asserts a speed. This fails its `lag` check:
+| Seed | Build | Processors kept waiting | Lag p99 | Frozen | Cut off | Killed |
+|---|---|---|---|---|---|---|
+| 8213 | `e3ce2b2` | 0.1 | **5.02 s** | 5.3 s | 5.6 s | 3.5 s |
+| 8213 | Ahead | 3.4 | **6.3 s** | 6.2 s | 7.3 s | 3.8 s |
+| 73 | `e3ce2b2` | 0.2 | 4.6 s | 5.1 s | 4.9 s | 3.3 s |
+| 73 | Ahead | 0.0 | 3.9 s | 4.8 s | 4.4 s | 2.2 s |
+| 74 | `e3ce2b2` | 0.5 | 4.8 s | 5.7 s | 5.0 s | 3.2 s |
+| 74 | Ahead | 0.1 | 4.1 s | 4.5 s | 4.7 s | 2.7 s |
+
+Every other check held in all six, and lag was under 1.1 s between the faults.
+
+**Open.** The 5 s hold only while the heirs get all of their four processors. Left to try: a cheaper registration.
+
+**Tests.** `feed.TestTheNextRoutesAreAskedForWhileTheLastAreUsed`, `feed.TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted`, `feed.TestAQuietNodeIsListedWhilePlacementIsAway` and `merge.TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode` hold the fix. No test asserts a speed. This fails its `lag` check on a machine that is short of CPU:
 
 ```sh
 bin/fairfeed-lab run scenarios/known/pullers-fail-in-scan.yaml

@@ -51,6 +51,16 @@ func (f *Feed) wakeAtLocked(s *shard, due time.Time) {
 
 // route finds routes for the shards whose back-off is over, many to a look-up.
 func (f *Feed) route(ctx context.Context) {
+	f.routeBy(ctx, func(asked keys.Set) ([]tikv.Route, keys.Set, error) {
+		return f.store.Lookup(ctx, asked, tikv.MaxLookup)
+	})
+}
+
+// directory returns the routes of some of asked, and the keys that were beyond its limit.
+type directory func(asked keys.Set) (routes []tikv.Route, unanswered keys.Set, err error)
+
+func (f *Feed) routeBy(ctx context.Context, find directory) {
+	ahead := f.lookUp(ctx, find, nil)
 	for ctx.Err() == nil {
 		recoveries, starts, idle := f.takeDue(time.Now())
 		if len(recoveries)+len(starts) == 0 {
@@ -62,24 +72,56 @@ func (f *Feed) route(ctx context.Context) {
 			continue
 		}
 		// A look-up answers in key order, so one new range could crowd out every recovery behind it.
-		unanswered := len(f.lookUp(ctx, recoveries)) + len(f.lookUp(ctx, starts))
-		if unanswered == 0 && idle > 0 {
+		recovered := f.lookUp(ctx, find, recoveries).await()
+		f.use(recovered)
+		if !slices.Equal(ahead.asked, starts) {
+			ahead = f.lookUp(ctx, find, starts)
+		}
+		started := ahead.await()
+		// An heir's streams wait for the last of its routes, so the next ones travel while these are used.
+		ahead = f.lookUp(ctx, find, started.unanswered)
+		f.use(started)
+		if len(recovered.unanswered)+len(started.unanswered) == 0 && idle > 0 {
 			wait.Sleep(ctx, lookupSpacing)
 		}
 	}
 }
 
-func (f *Feed) lookUp(ctx context.Context, asked keys.Set) (unanswered keys.Set) {
-	routes, unanswered, err := f.store.Lookup(ctx, asked, tikv.MaxLookup)
-	if err != nil && ctx.Err() == nil {
-		f.logger.Warn("cannot look up shards", "error", err)
-		unanswered = nil
+// lookup is one request for routes. Its answer is there once done is closed.
+type lookup struct {
+	asked, unanswered keys.Set
+	routes            []tikv.Route
+	done              chan struct{}
+}
+
+func (f *Feed) lookUp(ctx context.Context, find directory, asked keys.Set) *lookup {
+	l := &lookup{asked: asked, done: make(chan struct{})}
+	if len(asked) == 0 {
+		close(l.done)
+		return l
 	}
-	for some := range slices.Chunk(routes, shardsPerPass) { // a large look-up must not hold up the rows
+	f.workers.Go(func() {
+		defer close(l.done)
+		routes, unanswered, err := find(asked)
+		if err == nil {
+			l.routes, l.unanswered = routes, unanswered
+		} else if ctx.Err() == nil {
+			f.logger.Warn("cannot look up shards", "error", err)
+		}
+	})
+	return l
+}
+
+func (l *lookup) await() *lookup {
+	<-l.done
+	return l
+}
+
+func (f *Feed) use(l *lookup) {
+	for some := range slices.Chunk(l.routes, shardsPerPass) { // a large look-up must not hold up the rows
 		f.useRoutes(some)
 	}
-	f.retryUnrouted(asked, unanswered)
-	return unanswered
+	f.retryUnrouted(l.asked, l.unanswered)
 }
 
 // takeDue returns the ranges to look up now, recoveries and then new ones, and how long it is until there are more.
