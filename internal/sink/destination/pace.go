@@ -43,6 +43,13 @@ func (p *Pace) Size() int {
 	return p.size
 }
 
+// Ceiling returns the size that no piece of several rows may pass.
+func (p *Pace) Ceiling() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ceiling
+}
+
 // Succeeded notes that a piece took elapsed, of the timeout that it had.
 func (p *Pace) Succeeded(size int, elapsed, timeout time.Duration) {
 	share := elapsed.Seconds() / timeout.Seconds()

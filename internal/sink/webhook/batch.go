@@ -20,21 +20,24 @@ type batch struct {
 // closingBytes is room for the end of a body.
 const closingBytes = len(`],"length":100000}`)
 
-// newBatch encodes the first of rows, as many as fit maxRows and maxBytes, but at least one if there is any.
+// bounds says where a batch ends: before it would pass maxRows or maxBytes, and once it has reached enoughBytes.
+type bounds struct{ maxRows, maxBytes, enoughBytes int }
+
+// newBatch encodes as many of the first of rows as within allows, but at least one if there is any.
 // It ends before a row that cannot be encoded, and fails if that is the first.
-func newBatch(notice encoding.Notice, encoder *encoding.Encoder, rows []byte, maxRows, maxBytes int) (*batch, error) {
+func newBatch(notice encoding.Notice, encoder *encoding.Encoder, rows []byte, within bounds) (*batch, error) {
 	// The memory of a sent body cannot be used again, since net/http may still be reading it.
-	b := &batch{id: newMessageID(), body: make([]byte, 0, min(2*len(rows), maxBytes)+1024)}
+	b := &batch{id: newMessageID(), body: make([]byte, 0, min(2*len(rows), within.enoughBytes)+1024)}
 	b.body = append(append(b.body, bytes.TrimSuffix(notice.JSON(), []byte("}"))...), `,"payload":[`...)
 	encoder.SetTime(time.Now())
 	var c change.Change
-	for b.takenBytes < len(rows) && b.rows < maxRows {
+	for b.takenBytes < len(rows) && (b.rows == 0 || b.rows < within.maxRows && len(b.body)+closingBytes < within.enoughBytes) {
 		size, longer := change.Next(rows[b.takenBytes:], &c), b.body
 		if b.rows > 0 {
 			longer = append(longer, ',')
 		}
 		longer, err := encoder.AppendJSON(longer, &c)
-		if b.rows > 0 && (err != nil || len(longer)+closingBytes > maxBytes) {
+		if b.rows > 0 && (err != nil || len(longer)+closingBytes > within.maxBytes) {
 			break
 		}
 		if err != nil {
@@ -47,6 +50,6 @@ func newBatch(notice encoding.Notice, encoder *encoding.Encoder, rows []byte, ma
 }
 
 func emptyBatch(notice encoding.Notice) *batch {
-	b, _ := newBatch(notice, new(encoding.Encoder), nil, 0, 0) // Only a row can fail.
+	b, _ := newBatch(notice, new(encoding.Encoder), nil, bounds{}) // Only a row can fail.
 	return b
 }

@@ -12,12 +12,27 @@ import (
 type sender struct {
 	*writer
 	encoder *encoding.Encoder
+	// caution counts the batches that have yet to stay within the pace's size, out of lastCaution.
+	caution, lastCaution int
+}
+
+// A row too many costs a whole timeout, so it is tried ever more seldom.
+const firstCaution, mostCaution = 4, 64
+
+// nextBounds lets a batch's last row pass the pace's size. That may grow by less than a row, and would then never grow again.
+func (s *sender) nextBounds(maxRows int) bounds {
+	size := s.part.Pace.Size()
+	if s.caution > 0 {
+		return bounds{maxRows: maxRows, maxBytes: size, enoughBytes: size}
+	}
+	return bounds{maxRows: maxRows, maxBytes: s.part.Pace.Ceiling(), enoughBytes: size}
 }
 
 // sendAll returns once each of rows has been accepted, or is on record as refused.
 func (s *sender) sendAll(rows []byte) error {
 	for maxRows := s.batchRows; len(rows) > 0; {
-		b, err := newBatch(s.notice, s.encoder, rows, maxRows, s.part.Pace.Size())
+		within := s.nextBounds(maxRows)
+		b, err := newBatch(s.notice, s.encoder, rows, within)
 		if err != nil {
 			if rows, err = s.refuseFirst(rows, err); err != nil {
 				return err
@@ -31,9 +46,13 @@ func (s *sender) sendAll(rows []byte) error {
 		answer, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil:
-			rows = rows[b.takenBytes:]
+			rows, s.caution = rows[b.takenBytes:], max(s.caution-1, 0)
 		case errors.Is(err, errTimeout):
 			// The pace has fallen, so the next batch is smaller.
+			if len(b.body) > within.enoughBytes {
+				s.lastCaution = min(max(2*s.lastCaution, firstCaution), mostCaution)
+				s.caution = s.lastCaution
+			}
 		case !refused:
 			return err
 		case b.rows == 1:
@@ -57,7 +76,7 @@ func (s *sender) sendWithoutPrevious(rows []byte, refused error) error {
 	if change.Next(rows, &c); len(c.PreviousValue) == 0 {
 		return refused
 	}
-	b, err := newBatch(s.notice, s.encoder.WithoutPrevious(), rows, 1, 0)
+	b, err := newBatch(s.notice, s.encoder.WithoutPrevious(), rows, bounds{})
 	if err != nil {
 		return err
 	}

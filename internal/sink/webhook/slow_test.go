@@ -1,0 +1,64 @@
+package webhook
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+// slowReceiver stands in for the network, and counts the requests of one lane.
+type slowReceiver struct {
+	roundTrip, perRow        time.Duration
+	rows, answered, timeouts int
+}
+
+func (r *slowReceiver) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, _ := io.ReadAll(request.Body)
+	rows := bytes.Count(body, []byte(`"op"`))
+	if !wait.Sleep(request.Context(), r.roundTrip+time.Duration(rows)*r.perRow) {
+		r.timeouts++
+		return nil, request.Context().Err()
+	}
+	r.rows, r.answered = r.rows+rows, r.answered+1
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+// take delivers rows that are each larger than the first batch, with a timeout of 10 s.
+func (r *slowReceiver) take(t *testing.T, rows int) {
+	d := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&timeout=10s&value-format=text")
+	synctest.Test(t, func(t *testing.T) {
+		w := sinktest.Open(t, d, destination.Environment{}, sinktest.Part(1)).(*writer)
+		w.endpoint.transport.RegisterProtocol("http", r)
+		must(t, w.Write(sinktest.Changes(slices.Repeat([]string{"k=" + strings.Repeat("x", firstBatchBytes)}, rows)...)), w.Flush(destination.Checkpoint{}))
+	})
+	if r.rows != rows {
+		t.Errorf("it got %d rows of %d", r.rows, rows)
+	}
+}
+
+func TestBatchesOfFewRowsGrowAtADistantReceiver(t *testing.T) {
+	for _, roundTrip := range []time.Duration{4 * time.Second, 5 * time.Second, 9500 * time.Millisecond} {
+		r := &slowReceiver{roundTrip: roundTrip}
+		if r.take(t, 1000); r.answered > 200 {
+			t.Errorf("with a round trip of %s, 1,000 rows took %d requests", roundTrip, r.answered)
+		}
+	}
+}
+
+func TestAReceiverThatTakesFewRowsInTimeIsSeldomSentMore(t *testing.T) {
+	for _, perRow := range []time.Duration{3400 * time.Millisecond, 3600 * time.Millisecond, 5500 * time.Millisecond, 9 * time.Second} {
+		r := &slowReceiver{perRow: perRow}
+		if r.take(t, 1000); r.timeouts > 25 {
+			t.Errorf("at %s a row, %d requests timed out and %d did not", perRow, r.timeouts, r.answered)
+		}
+	}
+}
