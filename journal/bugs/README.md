@@ -200,6 +200,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that left a receiver froze the keys that it had shared with another](revived-sink-freezes-successor.md)
 - [A leaving sink's heir that could not be changed had its copy frozen](refused-handover-freezes-copy.md)
 - [An import that took a sink from a receiver froze the keys that it had shared there](import-moves-sink-no-handover.md)
+- [A hand-over sent a sink changes that it was never asked for](handover-replays-before-start.md)
+- [A sink that had yet to open its receiver was missed by a hand-over](unbound-heir-is-missed.md)
+- [A later export cut a replay short, and left old changes over newer ones](later-import-cuts-replay.md)
 - [The upgrade alone sent a snapshot to a sink that takes only changes](upgrade-sends-snapshot-to-changes-only-sink.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)

@@ -318,7 +318,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1.Head {
 	head := proto.CloneOf(s.head)
 	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
-	head.EmptyChangeTs = 0
+	head.EmptyChangeTs, head.OpenedEpoch = 0, s.openedEpoch()
 	shape.summarizeIn(head)
 	return head
 }

@@ -38,6 +38,10 @@ func (c *Catalog) deleteDamaged(ctx context.Context, name string) (bool, error) 
 	if err := c.applyRead(ctx, name, found); status.Code(err) != codes.DataLoss && !errors.Is(err, errShapeGone) {
 		return false, err
 	}
+	now, err := c.Now(ctx)
+	if err != nil {
+		return false, err
+	}
 	tombstone, err := c.tombstoneOp(ctx, name, unknownPredecessor())
 	if err != nil {
 		return false, err
@@ -45,7 +49,7 @@ func (c *Catalog) deleteDamaged(ctx context.Context, name string) (bool, error) 
 	ops := []clientv3.Op{clientv3.OpDelete(subscriptionPrefix(name), clientv3.WithPrefix()), clientv3.OpPut(leftKey("name", name), ""), tombstone}
 	first, head := found.Kvs[0], &catalogv1.Head{}
 	if string(first.Key) == headKey(name) && proto.Unmarshal(bytes.TrimPrefix(first.Value, []byte(format2Mark)), head) == nil {
-		ops = append(ops, (&Subscription{head: head}).leftPlaceOps()...)
+		ops = append(ops, (&Subscription{head: head}).leftPlaceOps(now)...)
 		ops = append(ops, clientv3.OpDelete(chunksPrefix(head.AcceptTs), clientv3.WithPrefix()), retireHoldOp(head.AcceptTs, head.AcceptTs))
 	}
 	resp, err := c.commit(ctx, conditions(revisionIs(string(first.Key), first.ModRevision)), ops...)

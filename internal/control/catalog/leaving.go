@@ -78,17 +78,34 @@ func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry, left keys
 	if !voided && len(outbid) == 0 {
 		return nil
 	}
-	// One that takes only changes can do without rows, if the copy lacks only what the leaver has not reached.
-	if !heir.sub.WantsRows() && len(lost)+len(c.OwedAt(leaver.sub, 0).Intersect(outbid)) == 0 {
-		from := min(heir.progress.Slowest().TS, leaver.progress.Slowest().TS)
-		if heir.sub.Generation == 1 { // After a seek, such as another leaver's, its start is no longer where its changes began.
-			from = max(from, heir.sub.StartTS)
-		}
+	// One that takes only changes can do without rows, if the copy lacks only what the leaver has not reached, and no skipped ones lie between.
+	reached := leaver.progress.Slowest().TS
+	skippedFrom, unbrokenFrom := heir.sub.lastGap()
+	if !heir.sub.WantsRows() && reached >= skippedFrom && len(lost)+len(c.OwedAt(leaver.sub, 0).Intersect(outbid)) == 0 {
+		from := min(heir.progress.Slowest().TS, max(reached, unbrokenFrom))
 		if _, err := c.Seek(ctx, heir.sub, from, false, admission.Census{}); status.Code(err) != codes.OutOfRange {
 			return err
 		}
 	}
 	_, err := c.Change(ctx, Change{Name: heir.sub.Name, Rescan: lost.Union(outbid), newEpoch: true}, uncounted)
+	return err
+}
+
+// outbidLeavers is for a sink that is about to open its place for the first time. No hand-over could find it until then.
+// All that it was asked for is still to come, so a later epoch is enough.
+func (c *Catalog) outbidLeavers(ctx context.Context, name, place string) error {
+	sub, err := c.Refresh(ctx, name)
+	if err != nil || place == "" || sub.SinkIdentity() != nil || KeepsPositions(sub.head.Spec.Sink) {
+		return err
+	}
+	if left, err := c.wasLeftAfter(ctx, place, sub.Epoch); err != nil || !left {
+		return err
+	}
+	once := context.WithValue(ctx, epochKey{}, sub.namedEpoch()) // Its other parts have seen the same.
+	_, err = c.Change(once, Change{Name: name, newEpoch: true}, func(context.Context, keys.Set) (admission.Census, error) { return sub.Census, nil })
+	if now := c.Cached(name); now != nil && now.Epoch != sub.Epoch {
+		return nil
+	}
 	return err
 }
 

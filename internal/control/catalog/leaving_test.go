@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -132,5 +133,82 @@ func TestAHandOverDoesNotHideTheHeirsOwnLaterStateInThatImport(t *testing.T) {
 	w.wantHandedOver(leaver, "a")
 	if !w.Cached("heir").Paused {
 		t.Error("the heir was not replaced")
+	}
+}
+
+func TestAHandOverRepeatsOnlyChangesThatTheHeirWasAskedFor(t *testing.T) {
+	createEvents := func(w *world) *Subscription {
+		w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "c"), span("x", "z"))
+		w.bindHere("events")
+		return w.settle("events")
+	}
+	createBehind := func(w *world) {
+		w.createAt("behind", span("a", "c"))
+		w.settle("behind")
+		w.fake.Advance(time.Second)
+	}
+	skip := func(w *world) *Subscription {
+		w.fake.Advance(time.Second)
+		return must(w.Seek(w.ctx, w.Cached("events"), 0, false, admission.Census{}))
+	}
+	for name, test := range map[string]struct {
+		before func(*world) (earliest *Subscription)
+		scans  bool
+	}{
+		"none from before its creation, after another hand-over": {before: func(w *world) *Subscription {
+			createBehind(w)
+			events := createEvents(w)
+			w.change(Change{Name: "behind", Add: keys.Set{span("p", "q")}})
+			w.createAt("first", span("x", "z"))
+			w.settle("first")
+			check(w.t, w.Delete(w.ctx, "first"))
+			return events
+		}},
+		"none that a seek has skipped": {before: func(w *world) *Subscription {
+			createEvents(w)
+			createBehind(w)
+			return skip(w)
+		}},
+		"and rows if it delivered some before that seek": {scans: true, before: func(w *world) *Subscription {
+			createEvents(w)
+			createBehind(w)
+			w.settle("events")
+			return skip(w)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			earliest := test.before(w).StartTS
+			w.settle("events")
+			check(t, w.Delete(w.ctx, "behind"))
+			events := w.Cached("events")
+			at := w.Acked(events, 0)
+			if at.TS < earliest || !test.scans && at.TS != earliest || at.Unscanned.Contains("a") != test.scans || at.Unscanned.Contains("x") {
+				t.Errorf("it goes on from %v, and was asked for the changes after %d", at, earliest)
+			}
+		})
+	}
+}
+
+func TestASinkThatFirstOpensAPlaceOutbidsThoseThatHaveLeftIt(t *testing.T) {
+	for name, leave := range map[string]func(*world){
+		"deleted": func(w *world) { check(w.t, w.Delete(w.ctx, "leaver")) },
+		"removed": func(w *world) { must(w.SetSink(w.ctx, w.Cached("leaver"), "")) },
+		"moved":   func(w *world) { must(w.MoveSink(w.ctx, w.Cached("leaver"), hook+"2", true, true, admission.Census{})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createSink("heir", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "c"))
+			w.createAt("leaver", span("a", "c"))
+			leaver := w.settle("leaver")
+			leave(w)
+			w.bindHere("heir")
+			w.wantHandedOver(leaver, "a")
+
+			later := w.createSink("later", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "c"))
+			if w.bindHere("later"); w.Cached("later").Epoch != later.Epoch {
+				t.Error("one that came afterwards was changed too")
+			}
+		})
 	}
 }

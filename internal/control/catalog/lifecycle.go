@@ -118,7 +118,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		ops := slices.Concat(retireOps(sub, 0, now), sub.leftCopyOps(), []clientv3.Op{clientv3.OpDelete(headKey(name)), tombstone})
+		ops := slices.Concat(retireOps(sub, 0, now), sub.leftCopyOps(now), []clientv3.Op{clientv3.OpDelete(headKey(name)), tombstone})
 		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), ops...)
 		if err != nil {
 			return err

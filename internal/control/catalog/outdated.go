@@ -22,7 +22,7 @@ func (in *imported) isOutdated() bool {
 	if last.Id == 0 {
 		return wantsRows(in.head) && !in.saidCurrent
 	}
-	return in.replaces != nil || last.Id != in.head.Id || last.Generation != in.head.Generation ||
+	return in.replaces != nil || in.replayIsLost || last.Id != in.head.Id || last.Generation != in.head.Generation ||
 		last.Edition != in.shape.editions.current() || last.Lost && !in.head.Lost
 }
 
@@ -67,7 +67,7 @@ func (in *imported) doubtIfServedSince(readElsewhere func() (served, error)) err
 
 // needsRefill reports whether every key is to be scanned again.
 func (in *imported) needsRefill() bool {
-	return in.isOutdated() && (wantsRows(in.head) || in.deleted.HadSnapshot)
+	return in.isOutdated() && (wantsRows(in.head) || in.deleted.HadSnapshot || in.replayIsLost)
 }
 
 // mend adds an edit that clears the keys that only the deleted subscription followed, and scans every key again if the copy wants rows.

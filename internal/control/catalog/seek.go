@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -73,11 +74,11 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	shape := newShape(sub.Ranges, division, request.census)
 	staged := &catalogv1.Head{Id: sub.ID, StartTs: request.ts}
 	a := &acceptance{name: sub.Name, shape: shape, head: staged}
-	if request.move != nil {
-		a.also = sub.leftPlaceOps()
-	}
 	var heard uint64
 	a.prepare = func(now uint64) error {
+		if request.move != nil {
+			a.also = sub.leftPlaceOps(now)
+		}
 		request.ts = staged.StartTs
 		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
 		heard = shape.editions.current()
@@ -182,6 +183,29 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 	return positions
 }
 
+// lastGap returns the last stretch of time whose changes s was not asked for. It is from 0 if its destination has had no earlier ones.
+func (s *Subscription) lastGap() (from, to uint64) {
+	switch {
+	case s.head.UnbrokenFromTs != 0:
+		return s.head.SkippedFromTs, s.head.UnbrokenFromTs
+	case s.Generation == 1:
+		return 0, s.StartTS
+	}
+	return s.StartTS, s.StartTS // An export, or an earlier release, does not say what came before.
+}
+
+// lastGap is that of e's subscription after the seek.
+func (s seek) lastGap(e entry) (from, to uint64) {
+	from, to = e.sub.lastGap()
+	switch {
+	case s.move != nil:
+		from, to = 0, s.ts
+	case s.ts > e.progress.Slowest().TS:
+		from, to = slices.MaxFunc(e.progress, func(a, b PartProgress) int { return cmp.Compare(a.TS, b.TS) }).TS, s.ts
+	}
+	return min(from, s.ts), min(to, s.ts)
+}
+
 // head returns e's head after the seek.
 func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progress) (*catalogv1.Head, error) {
 	head := e.sub.reaccept(staged, next)
@@ -202,6 +226,7 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 		}
 	}
 	head.SkippedRows = s.leavesSkipped(e)
+	head.SkippedFromTs, head.UnbrokenFromTs = s.lastGap(e)
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false

@@ -65,6 +65,9 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.
 func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.SinkIdentity, check func(*Subscription) error) (*Subscription, error) {
+	if err := c.outbidLeavers(ctx, name, found.Place); err != nil {
+		return nil, err
+	}
 	defer c.tryRefillHeirs(ctx, name)
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place, found.Mark), found)

@@ -38,6 +38,7 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
 		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
 		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch, MarkerNumbers: e.markerNumbers(),
+		AckedTs: e.progress.Slowest().TS, OpenedEpoch: sub.openedEpoch(),
 	}
 	if c.isUnmended(sub) {
 		tombstone.EverFollowed = nil
@@ -66,13 +67,14 @@ func leftKey(kind, name string) string {
 }
 
 // leftCopyOps marks s's name, and its sink's place.
-func (s *Subscription) leftCopyOps() []clientv3.Op {
-	return append(s.leftPlaceOps(), clientv3.OpPut(leftKey("name", s.Name), ""))
+func (s *Subscription) leftCopyOps(now uint64) []clientv3.Op {
+	return append(s.leftPlaceOps(now), clientv3.OpPut(leftKey("name", s.Name), ""))
 }
 
-func (s *Subscription) leftPlaceOps() []clientv3.Op {
+// leftPlaceOps stores the time, which is after the epoch of every sink that has left the place.
+func (s *Subscription) leftPlaceOps(now uint64) []clientv3.Op {
 	if place := s.SinkIdentity().GetPlace(); place != "" {
-		return []clientv3.Op{clientv3.OpPut(leftKey("place", place), "")}
+		return []clientv3.Op{clientv3.OpPut(leftKey("place", place), sortable(now))}
 	}
 	return nil
 }
@@ -113,16 +115,29 @@ func (c *Catalog) mayHoldLeftRows(ctx context.Context, place string) (bool, erro
 	if place == "" {
 		return false, nil
 	}
-	// A sink that is removed leaves no mark until its subscription forgets the place, so the cache must be read first.
+	if removed, err := c.wasRemovedFrom(ctx, place, 0); removed || err != nil {
+		return removed, err
+	}
+	return c.isMarked(ctx, leftKey("place", place))
+}
+
+// wasLeftAfter reports whether a sink that has left place may have had a later epoch than that.
+func (c *Catalog) wasLeftAfter(ctx context.Context, place string, epoch uint64) (bool, error) {
+	if removed, err := c.wasRemovedFrom(ctx, place, epoch); removed || err != nil {
+		return removed, err
+	}
+	mark, err := c.get(ctx, leftKey("place", place))
+	return err == nil && len(mark.Kvs) > 0 && string(mark.Kvs[0].Value) > sortable(epoch), err
+}
+
+// wasRemovedFrom must be asked before the mark, which such a sink leaves only when its subscription forgets the place.
+func (c *Catalog) wasRemovedFrom(ctx context.Context, place string, afterEpoch uint64) (bool, error) {
 	if err := c.Confirm(ctx); err != nil {
 		return false, err
 	}
-	if slices.ContainsFunc(c.All(), func(sub *Subscription) bool {
-		return sub.head.Spec.Sink == "" && sub.SinkIdentity().GetPlace() == place
-	}) {
-		return true, nil
-	}
-	return c.isMarked(ctx, leftKey("place", place))
+	return slices.ContainsFunc(c.All(), func(sub *Subscription) bool {
+		return sub.head.Spec.Sink == "" && sub.SinkIdentity().GetPlace() == place && sub.Epoch > afterEpoch
+	}), nil
 }
 
 // isMarked also holds if the mark may have been lost with etcd.

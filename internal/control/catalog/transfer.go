@@ -81,6 +81,8 @@ type imported struct {
 	mendsBefore uint64
 	// saidCurrent is the operator's word that the export is.
 	saidCurrent bool
+	// replayIsLost says that its copy was left in a replay whose history is gone.
+	replayIsLost bool
 	// result is set once the subscription is known to be in the catalog.
 	result *Subscription
 	// staged is set while the acceptance may and must be abandoned.
@@ -139,6 +141,10 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 
 // restore publishes nothing until the history of all is held.
 func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
+	elsewhere := sync.OnceValues(func() (served, error) { return c.readServedElsewhere(ctx) })
+	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) error { return c.recallCopy(ctx, in, elsewhere) }); err != nil {
+		return err
+	}
 	added, size := len(missing), 0
 	var (
 		loaded, replaced shapes
@@ -162,22 +168,10 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	if err != nil {
 		return err
 	}
-	elsewhere := sync.OnceValues(func() (served, error) { return c.readServedElsewhere(ctx) })
 	publishing := false
 	defer func() { c.endSharedHold(ctx, hold, publishing) }()
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		in.sharedHold = cmp.Or(in.sharedHold, hold)
-		if in.replaces == nil {
-			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
-				return err
-			}
-			if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
-				return err
-			}
-		}
-		if err := in.doubtIfServedSince(elsewhere); err != nil {
-			return err
-		}
 		if in.needsRefill() || in.positions.owesRows() {
 			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {
 				return err
@@ -193,11 +187,27 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	return c.publishAll(ctx, missing)
 }
 
+// recallCopy finds out what in's copy may have been given since the export.
+func (c *Catalog) recallCopy(ctx context.Context, in *imported, elsewhere func() (served, error)) (err error) {
+	if in.replaces == nil {
+		if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
+			return err
+		}
+		if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
+			return err
+		}
+	}
+	if err := in.doubtIfServedSince(elsewhere); err != nil {
+		return err
+	}
+	return c.carryReplayOn(ctx, in)
+}
+
 func (c *Catalog) publishAll(ctx context.Context, staged []*imported) error {
 	var leavers, others []*imported
 	for _, in := range staged {
 		if len(in.leftKeys()) > 0 {
-			leavers, in.also = append(leavers, in), in.replaces.leftPlaceOps()
+			leavers, in.also = append(leavers, in), in.replaces.leftPlaceOps(in.head.AcceptTs)
 		} else {
 			others = append(others, in)
 		}
@@ -229,7 +239,7 @@ func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscript
 		}
 		// Takeovers go on meanwhile.
 		sub, err := find()
-		if sub == nil && err == nil && (in.replaces.revision == previous.revision || !in.replaces.sameAcceptance(previous)) {
+		if sub == nil && err == nil && (in.replaces.revision == previous.revision || !in.replaces.sameAcceptance(previous) || in.cutsReplay()) {
 			err = status.Errorf(codes.Unavailable, "subscription %q was changed meanwhile; try again", in.name)
 		}
 		if sub != nil || err != nil {

@@ -428,6 +428,11 @@ type Head struct {
 	EmptyChangeTs uint64 `protobuf:"varint,36,opt,name=empty_change_ts,json=emptyChangeTs,proto3" json:"empty_change_ts,omitempty"`
 	// Whether the clears that it owes may take changes from a sink at its place that has never had a snapshot. Otherwise that one gets the rows.
 	HeirsUnscanned bool `protobuf:"varint,37,opt,name=heirs_unscanned,json=heirsUnscanned,proto3" json:"heirs_unscanned,omitempty"`
+	// The last epoch before this one in which a consumer took over.
+	OpenedEpoch uint64 `protobuf:"varint,80,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
+	// It has been asked for every change after unbroken_from_ts, and for none between skipped_from_ts and that. Both are set by a seek.
+	UnbrokenFromTs uint64 `protobuf:"varint,81,opt,name=unbroken_from_ts,json=unbrokenFromTs,proto3" json:"unbroken_from_ts,omitempty"`
+	SkippedFromTs  uint64 `protobuf:"varint,82,opt,name=skipped_from_ts,json=skippedFromTs,proto3" json:"skipped_from_ts,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -702,6 +707,27 @@ func (x *Head) GetHeirsUnscanned() bool {
 		return x.HeirsUnscanned
 	}
 	return false
+}
+
+func (x *Head) GetOpenedEpoch() uint64 {
+	if x != nil {
+		return x.OpenedEpoch
+	}
+	return 0
+}
+
+func (x *Head) GetUnbrokenFromTs() uint64 {
+	if x != nil {
+		return x.UnbrokenFromTs
+	}
+	return 0
+}
+
+func (x *Head) GetSkippedFromTs() uint64 {
+	if x != nil {
+		return x.SkippedFromTs
+	}
+	return 0
 }
 
 func (x *Head) GetUpdateUnixMs() int64 {
@@ -1056,6 +1082,9 @@ type Tombstone struct {
 	Epoch      uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest number that a file sink had given a marker at sink_place, by part number.
 	MarkerNumbers []uint64 `protobuf:"varint,12,rep,packed,name=marker_numbers,json=markerNumbers,proto3" json:"marker_numbers,omitempty"`
+	// Its slowest position, and the last epoch in which a consumer took over.
+	AckedTs       uint64 `protobuf:"varint,20,opt,name=acked_ts,json=ackedTs,proto3" json:"acked_ts,omitempty"`
+	OpenedEpoch   uint64 `protobuf:"varint,21,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1201,20 @@ func (x *Tombstone) GetMarkerNumbers() []uint64 {
 		return x.MarkerNumbers
 	}
 	return nil
+}
+
+func (x *Tombstone) GetAckedTs() uint64 {
+	if x != nil {
+		return x.AckedTs
+	}
+	return 0
+}
+
+func (x *Tombstone) GetOpenedEpoch() uint64 {
+	if x != nil {
+		return x.OpenedEpoch
+	}
+	return 0
 }
 
 // The cluster's GC hold, as the leading puller last placed it.
@@ -1467,7 +1510,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x80\f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf5\f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1505,7 +1548,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fovertaken_ts\x18\" \x01(\x04R\vovertakenTs\x12(\n" +
 	"\rheard_edition\x18# \x01(\x04H\x00R\fheardEdition\x88\x01\x01\x12&\n" +
 	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x12'\n" +
-	"\x0fheirs_unscanned\x18% \x01(\bR\x0eheirsUnscanned\x12$\n" +
+	"\x0fheirs_unscanned\x18% \x01(\bR\x0eheirsUnscanned\x12!\n" +
+	"\fopened_epoch\x18P \x01(\x04R\vopenedEpoch\x12(\n" +
+	"\x10unbroken_from_ts\x18Q \x01(\x04R\x0eunbrokenFromTs\x12&\n" +
+	"\x0fskipped_from_ts\x18R \x01(\x04R\rskippedFromTs\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
@@ -1556,7 +1602,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xaf\x03\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xed\x03\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1574,7 +1620,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"restoredTs\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x04R\x05epoch\x12%\n" +
-	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\"\xb9\x01\n" +
+	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x12\x19\n" +
+	"\backed_ts\x18\x14 \x01(\x04R\aackedTs\x12!\n" +
+	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +

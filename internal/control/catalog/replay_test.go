@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+)
+
+// exportTwice leaves the catalog with the earlier of two exports of a sink that takes only changes, and returns the later.
+func (w *world) exportTwice(between func()) (later *fairfeedv1.Export, replayFrom uint64) {
+	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+	replayFrom = w.Acked(w.settle("events"), 0).TS
+	earlier := must(w.Export(w.ctx))
+	w.settle("events")
+	between()
+	w.settle("events")
+	later = must(w.Export(w.ctx))
+	check(w.t, w.Delete(w.ctx, "events"))
+	must(w.etcd.Delete(w.ctx, tombstoneKey("events")))
+	must(w.Import(w.ctx, earlier, noCensus))
+	return later, replayFrom
+}
+
+func (w *world) startEvents() {
+	must(w.TakeOverSink(w.ctx, "events", 0, func(*Subscription) error { return nil }))
+}
+
+func TestAnImportDoesNotCutAReplayShort(t *testing.T) {
+	pause := func(w *world) { must(w.Update(w.ctx, "events", new(true), nil)) }
+	seek := func(w *world) { must(w.Seek(w.ctx, w.Cached("events"), 0, false, admission.Census{})) }
+	for name, test := range map[string]struct {
+		between, replay func(*world)
+		goesBack        bool
+	}{
+		"of the same generation":   {pause, (*world).startEvents, true},
+		"of a later generation":    {seek, (*world).startEvents, true},
+		"after a delete":           {pause, func(w *world) { w.startEvents(); check(w.t, w.Delete(w.ctx, "events")) }, true},
+		"unless it has not begun":  {seek, func(*world) {}, false},
+		"or has passed the export": {seek, func(w *world) { w.settle("events") }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			later, want := w.exportTwice(func() { test.between(w) })
+			if !test.goesBack {
+				want = later.Subscriptions[0].Parts[0].CheckpointTs
+			}
+			test.replay(w)
+			sub := must(w.Import(w.ctx, later, noCensus))[0]
+			wantPosition(t, w.Acked(sub, 0), want)
+
+			// Its own export is valid, and the next import forgets nothing.
+			must(parseExported(must(w.Export(w.ctx)).Subscriptions[0]))
+			check(t, w.Delete(w.ctx, "events"))
+			wantPosition(t, w.Acked(must(w.Import(w.ctx, later, noCensus))[0], 0), want)
+		})
+	}
+}
+
+func TestAReplayWhoseHistoryIsGoneIsMadeUpForWithRows(t *testing.T) {
+	w := newWorld(t)
+	later, replayFrom := w.exportTwice(func() { w.fake.Advance(time.Second) })
+	w.startEvents()
+	check(t, w.Delete(w.ctx, "events"))
+	w.fake.Collect(replayFrom + 1)
+	sub := must(w.Import(w.ctx, later, noCensus))[0]
+	wantPosition(t, w.Acked(sub, 0), later.Subscriptions[0].Parts[0].CheckpointTs, span("a", "z"))
+}
