@@ -202,6 +202,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An import that took a sink from a receiver froze the keys that it had shared there](import-moves-sink-no-handover.md)
 - [A hand-over sent a sink changes that it was never asked for](handover-replays-before-start.md)
 - [A sink that had yet to open its receiver was missed by a hand-over](unbound-heir-is-missed.md)
+- [A seek forgot a clear whose heir was still waiting for its rescan](seek-forgets-waiting-heir.md)
 - [A later export cut a replay short, and left old changes over newer ones](later-import-cuts-replay.md)
 - [The upgrade alone sent a snapshot to a sink that takes only changes](upgrade-sends-snapshot-to-changes-only-sink.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)

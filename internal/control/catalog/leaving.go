@@ -18,7 +18,8 @@ func (c *Catalog) handOver(ctx context.Context, e entry) error {
 	return c.handOverKeys(ctx, e, e.sub.Ranges, nil)
 }
 
-// handOverKeys is for a sink that will neither deliver those keys to its place nor clear them. It spares the subscriptions of those ids.
+// handOverKeys is for a sink that will neither deliver those keys to its place nor clear them.
+// It also sees to the heirs of the keys that it has cleared. It spares the subscriptions of those ids.
 func (c *Catalog) handOverKeys(ctx context.Context, e entry, left keys.Set, spared map[uint64]bool) error {
 	place := e.sub.place()
 	if place == "" {
@@ -81,7 +82,7 @@ func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry, left keys
 	// One that takes only changes can do without rows, if the copy lacks only what the leaver has not reached, and no skipped ones lie between.
 	reached := leaver.progress.Slowest().TS
 	skippedFrom, unbrokenFrom := heir.sub.lastGap()
-	if !heir.sub.WantsRows() && reached >= skippedFrom && len(lost)+len(c.OwedAt(leaver.sub, 0).Intersect(outbid)) == 0 {
+	if len(outbid) > 0 && !heir.sub.WantsRows() && reached >= skippedFrom && len(lost)+len(c.OwedAt(leaver.sub, 0).Intersect(outbid)) == 0 {
 		from := min(heir.progress.Slowest().TS, max(reached, unbrokenFrom))
 		if _, err := c.Seek(ctx, heir.sub, from, false, admission.Census{}); status.Code(err) != codes.OutOfRange {
 			return err

@@ -212,3 +212,28 @@ func TestASinkThatFirstOpensAPlaceOutbidsThoseThatHaveLeftIt(t *testing.T) {
 		})
 	}
 }
+
+func TestASeekDoesNotForgetAClearWhoseHeirIsStillWaiting(t *testing.T) {
+	for _, start := range []fairfeedv1.SubscriptionSpec_Start{fairfeedv1.SubscriptionSpec_ROLLING, fairfeedv1.SubscriptionSpec_NOW} {
+		w, shared := newWorld(t), keys.Set{span("m", "n")}
+		w.createSink("heir", start, span("a", "b"), shared[0])
+		w.bindHere("heir")
+		w.createAt("giver", shared[0], span("x", "z"))
+		w.settle("heir")
+		own := Change{Name: "heir", Remove: keys.Set{span("a", "b")}}
+		if start == fairfeedv1.SubscriptionSpec_ROLLING {
+			own.Rescan = shared
+		}
+		waiting := w.change(own)
+		w.change(Change{Name: "giver", Remove: shared, ChangesOnly: true})
+		giver := w.settle("giver")
+		if w.leadInformed(newUpkeep(w.Catalog), time.Second); !w.Voided("heir", waiting.Epoch) || w.Cached("heir").Epoch != waiting.Epoch {
+			t.Fatal("the heir is not waiting")
+		}
+
+		must(w.Seek(w.ctx, giver, 0, false, admission.Census{}))
+		if heir := w.Cached("heir"); heir.Epoch < giver.Epoch || w.OwedAt(heir, 0).Contains("m") != waiting.WantsRows() {
+			t.Errorf("%v: the heir has epoch %d against %d, and is owed %v", start, heir.Epoch, giver.Epoch, w.OwedAt(heir, 0))
+		}
+	}
+}

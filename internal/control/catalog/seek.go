@@ -57,9 +57,12 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	}
 	if request.move != nil {
 		request.ts = e.progress.Slowest().TS
-		if err := c.handOver(ctx, e); err != nil {
-			return nil, err
-		}
+		err = c.handOver(ctx, e)
+	} else if e.sub.mayBeGiver() { // The new generation forgets its clears, for which an heir may still be waiting.
+		err = c.handOverKeys(ctx, e, nil, nil)
+	}
+	if err != nil {
+		return nil, err
 	}
 	safepoint, err := c.safepoint(ctx)
 	if err != nil {
