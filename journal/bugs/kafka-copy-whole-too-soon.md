@@ -15,4 +15,4 @@ Finding the last watermark in the topic, and skipping what it covers, was reject
 
 **Costs,** only with `watermarks=true`. Each watermark takes a write to etcd, up to one for each `flush-interval` where there was one a second, and a transaction of its own. Watermarks lag by as long as acknowledgements do, and stop while etcd refuses writes.
 
-**Test.** `sink.TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat`, `TestNoWatermarkIsCarriedIntoALaterEpoch` and `kafka.TestANoticeOfTheNewEpochComesBeforeEachPartitionsDeletes`.
+**Test.** `sinks.TestAWatermarkInATopicIsAcknowledgedAlready`, which was added later: the announcer's own test passes even if no sink uses it. Also `sink.TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat`, `TestNoWatermarkIsCarriedIntoALaterEpoch` and `kafka.TestANoticeOfTheNewEpochComesBeforeEachPartitionsDeletes`.

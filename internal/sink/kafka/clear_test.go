@@ -316,11 +316,18 @@ func TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear(t *testing.T) {
 
 func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
 	f := newFixture(t)
-	must(t, deliver(f.begin("", 8), "k=1"))
+	must(t, deliver(f.begin("", 8), "k=1"), deliver(f.begin("", 9, withID(9)), "k2=theirs"))
+	rows := f.records()
 	f.expire()
-	must(t, f.begin("", 9).ClearOwn(prefix("k")))
-	if got := f.records(); len(got) != 1 || !strings.Contains(string(got[0].Value), `"clear_own":[{"start":"aw=="`) {
-		t.Errorf("the topic holds %q", f.ops())
+	must(t, f.begin("", 10).ClearOwn(prefix("k")))
+	got := f.records()
+	if len(got) != 1 || !strings.Contains(string(got[0].Value), `"clear_own":[{"start":"aw=="`) {
+		t.Fatalf("the topic holds %q", f.ops())
+	}
+	// A raw row has no subscription's name, so readers go by this header.
+	source := func(record *kgo.Record) string { return string(readHeaders(record).source) }
+	if notice := source(got[0]); notice != source(rows[0]) || notice == source(rows[1]) {
+		t.Errorf("the notice has the id %s, its own row %s and another's %s", notice, source(rows[0]), source(rows[1]))
 	}
 }
 
