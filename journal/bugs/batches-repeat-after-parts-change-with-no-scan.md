@@ -11,4 +11,6 @@
 No rule in the cluster or the client can do better. Take two histories in which the old part was sent a change and died before its acknowledgement: in one its commit went through, and in the other it did not. The cluster and the new part see the same in both, yet must drop the change in one and apply it in the other.
 Draining the old parts before the change leaves that same gap. Waiting for each to come back with its position fails for a part that the change has removed. Only the consumers' database knows, so it would take a new option that reads every old part's position.
 
+No refusal can stand in for that. A part that the change has added has no position to refuse, and gets the repeats all the same. The change itself cannot be refused, since the cluster does not know whether consumers store positions, and the manual of `9d9df55` prescribes it for parts that share a copy.
+
 **Test.** `test.TestAChangeOfPartsWithNoScanRepeatsWhatWasNotAcknowledged`, which is expected to fail.

@@ -4,7 +4,7 @@
 
 **How it showed** It has not been seen to stall a sink. A part that is moved or restarted more often than its topic takes to read would never get past a clear.
 
-**Cause** How far the clear has come is kept in memory and on the scratch disk.
+**Cause** How far the clear has come is kept in memory and on the scratch disk. The same goes for [the search for schemas' names](heir-without-scan-keeps-other-names-rows.md).
 
 **Open** A repeat no longer deletes or announces anything twice, and loses nothing, but it reads from the start. Offsets alone cannot be resumed from, since no key is judged before its partition's end.
 An aborted record could mark a finished partition, but would have to be searched for, and would not help a topic of one partition.
@@ -14,6 +14,6 @@ The topic is the only place that another process is sure to reach, and reading t
 Deleting as it reads was built: each eighth of a partition was judged alone, so that its end could be stored. It lost rows. A window shows an old row and not what has replaced it, so the clear deleted all 5,000 rows of an heir in `TestLeftoversAreJudgedByTheirLastRecordHoweverMany`.
 That is not only so for a handover. In `TestAClearThatANewProcessRepeatsTakesNothingBack` a repeated rescan deleted the sink's own new row. A stored offset would prevent that only while it is never lost, and a missing one looks like a clear that has yet to begin.
 
-What is left to try is a mark for each finished partition, in a consumer group's offsets. It would divide the time by the number of partitions, but needs a right that users have not given.
+A mark for each finished partition, in a consumer group's offsets, would divide the time by the number of partitions. It would not close the bug, since one partition can outlast a process too. It also needs a right that users have not given, and risks deletes to save time, so it was not built. No refusal applies: the result is right, and only late.
 
 **Test** `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`, which is expected to fail.

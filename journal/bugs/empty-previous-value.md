@@ -20,4 +20,6 @@ The stand-in, on three shared cores, answered 2,700 a second one at a time, 7,80
 So within the scheduler, which must have all work on shards, a stream of inserts would hold the nodes' scan slots for good, at the cost of others' snapshots and recoveries. Outside it, it would be a load on the store with no cap.
 Either would fall on every user of previous values, and almost none has an empty value. It was not put into the sink.
 
+Nor would a refusal do. The put that is misnamed looks like every insert, so only the earlier write of the empty value could be refused. The sink need not have seen that, and passing it would make a copy wrong whose rows are right today. No fix is left to try.
+
 **Test** `TestAPutOverAnEmptyValueIsAnUpdate`, which is expected to fail.

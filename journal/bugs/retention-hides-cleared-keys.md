@@ -8,9 +8,11 @@
 
 **Fix** A topic that the sink creates for Debezium is compacted, and keeps every record for as long as the brokers' retention would have. Leftover keys get a `clear_own` notice if the topic has dropped records.
 
-**Open** A topic that exists already with `cleanup.policy=delete`, and has no notices. Once retention and the store have both dropped a key, nobody knows it. The part's last error now says so, with the remedy.
+**Open** A topic that exists already with `cleanup.policy=delete`, and has no notices. A key that retention has dropped gets no delete. That matters if it was removed from the subscription, or if the store has lost it with no change on the feed, and then nobody knows it. The part's last error now says so, with the remedy.
 Stopping the sink would bring no key back, and would stop streams of events that keep no copy. A second, compacted topic of keys would work from then on, but needs rights that users have not given.
 No fix exists for a key that is already gone. It is then only in the readers' copies, and Debezium's encoding has no record for a range that stock readers take: Flink's fails on any `op` but the four of rows.
+Removed keys that the store still has could be scanned for their names. That is a new kind of scan, of keys that are not followed, and it would still miss those that were deleted before it came, so no copy could rely on it.
+A stop would have no remedy that keeps the topic and its stock readers: the topic's start stays past 0 once it is compacted, and `watermarks=true` writes the notices that they fail on. Refusing the `change` would make it depend on the brokers, and forbid removals at most topics of events.
 What remains is to change the policy of a topic that is not the sink's, which would end the retention that its owner chose, or to refuse such topics, which released users have.
 kfake applies retention to compacted topics too, so the first reproduction still shows there. Kafka does not, but the fix has not been run against it.
 
