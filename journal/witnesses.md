@@ -34,7 +34,7 @@ A testimony is read before the catalog is, and was itself read from etcd. So an 
 
 - A puller reads three small keys every 2 s. It also writes a file and a key of PD's: every 5 s while positions advance, and at most five times a second while subscriptions are being written. The copies take up to 256 more of each, of about 1 KB, which a start and a resume read.
 - After a move to another etcd, or a restore, first snapshots clear for good. So do those of two clusters on the same store.
-- Three false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; a second cluster is given a subscription of the same name, and the first one's consumers are away from then until a puller starts or it is resumed; or a cluster of an earlier release is upgraded after another on the same store that had no subscription, or none since it last stored anything.
+- Three false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; a second cluster is given a subscription of the same name, and the first one's consumers have not read past that time when a puller starts or it is resumed; or a cluster of an earlier release is upgraded after another on the same store that had no subscription, or none since it last stored anything.
 
 ## What it cannot do
 

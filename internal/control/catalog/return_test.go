@@ -51,6 +51,11 @@ func TestAReturnIsMendedWhateverTheFirstClusterHasDoneMeanwhile(t *testing.T) {
 		},
 		"a change": func(old, _ *world) { old.change(Change{Name: "orders", Remove: keys.Set{span("a", "b")}}) },
 		"a seek":   func(old, _ *world) { must(old.Seek(old.ctx, old.Cached("orders"), 0, true, admission.Census{})) },
+		"a consumer that waits for the resume": func(old, _ *world) {
+			sub, now := must(old.TakeOver(old.ctx, "orders", 0, nil)), old.fake.Advance(2*time.Minute)
+			old.NoteReturn(sub, 0, now)
+			eventually(func() bool { return old.Progress(sub)[0].advanceTS == now })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			old := newWorld(t)

@@ -90,8 +90,8 @@ func (c *Catalog) overtaken(elsewhere served, entries ...entry) (mends []mend) {
 		if used <= max(sub.ID, sub.head.ImportTs, sub.head.OvertakenTs) {
 			continue
 		}
-		if sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.advanceTS > max(used, sub.Epoch) }) {
-			continue // Its consumers were here after those elsewhere had come, so those are others.
+		if sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.TS > max(used, sub.Epoch) }) {
+			continue // Its consumers have read on here since those elsewhere came, so those are others. One that only waits here may be the same.
 		}
 		c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", sub.Name)
 		mends = append(mends, mend{e, max(used, sub.Epoch+1), "it has gone on in another cluster"})
