@@ -179,6 +179,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
+- [The upgrade of a cluster that had imported another's oldest subscription was taken for a restore](moved-eldest-makes-false-restore.md)
 - [After a restore of etcd with 12,000 subscriptions, no puller started for many minutes](restore-of-thousands-takes-minutes.md)
 - [The manual's remedy for an export that is too old was refused for folders and tables](create-afresh-refused.md)
 - [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
@@ -193,6 +194,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A change or a seek before the resume hid a return](change-before-resume-hides-return.md)
 - [A restart in the first cluster, or a second return, let a consumer's epoch fall](restart-hides-consumers-return.md)
 - [A return went unnoticed if the consumer had acknowledged between the import and its move](ack-after-import-hides-return.md)
+- [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)
 - [One sink's clear took the changes of a sink with no snapshot out of a copy that they shared](clear-takes-heirs-changes.md)

@@ -22,10 +22,13 @@ func (c *Catalog) noteEldest(ctx context.Context, meta *catalogv1.Meta) error {
 	name := nameIn(first.Kvs[0].Key)
 	head, err := c.peekAtHead(ctx, name)
 	if head.GetId() != 0 {
-		meta.EldestName, meta.EldestId, meta.EldestSinceTs = name, head.Id, max(head.Id, head.ImportTs)
+		meta.EldestName, meta.EldestId, meta.EldestSinceTs = name, head.Id, arrivalOf(head)
 	}
 	return err
 }
+
+// arrivalOf returns when a subscription came into its catalog. An import into another keeps its id, but not this.
+func arrivalOf(head *catalogv1.Head) uint64 { return max(head.Id, head.ImportTs) }
 
 // withoutStrangers leaves out the testimonies of upgraded catalogs of which found cannot be a backup.
 func (c *Catalog) withoutStrangers(ctx context.Context, found sighting, heard testimonies) (rest testimonies, _ error) {
@@ -42,7 +45,7 @@ func (c *Catalog) withoutStrangers(ctx context.Context, found sighting, heard te
 			if err != nil {
 				return nil, err
 			}
-			if head.GetId() != meta.EldestId {
+			if head.GetId() != meta.EldestId || arrivalOf(head) != meta.EldestSinceTs {
 				continue
 			}
 		}

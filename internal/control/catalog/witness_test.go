@@ -228,3 +228,23 @@ func TestAnotherClusterIsToldFromABackupByItsLatestPosition(t *testing.T) {
 		t.Error("it was taken for a backup")
 	}
 }
+
+func TestAClusterThatHasImportedAnothersEldestIsNotTakenForItsBackup(t *testing.T) {
+	first := newStillWorld(t)
+	first.create("orders", 1, span("a", "z"))
+	second := first.withNewEtcd()
+	second.importOrders(first)
+	etcd := second.backUpEtcd()
+	for _, earlier := range []*clientv3.Client{first.etcd, etcd} {
+		first.editMeta(earlier, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
+	}
+	first.Catalog = first.openOn(first.etcd)
+	catalogtest.Background(t, first.Run)
+	for first.revision() <= second.revision() {
+		first.seekWitnessed()
+	}
+	first.seekWitnessed()
+	if first.openOn(etcd).meta.RestoredTs != 0 {
+		t.Error("it was taken for a backup")
+	}
+}
