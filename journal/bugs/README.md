@@ -43,7 +43,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Consumers, takeovers and gateways
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
-- [A consumer that was taken over is told to subscribe again, if the parts have changed since](later-change-hides-takeover.md)
 
 ### Kafka and webhooks
 
@@ -268,6 +267,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
 - [`consume --ack` displaced a healthy consumer whose puller was cut off](unless-connected-displaces-at-cut-off-puller.md)
 - [`ABORTED` said the same after a takeover as after a change of parts](aborted-names-no-cause.md)
+- [A consumer that was taken over was told to subscribe again, if the parts had changed since](later-change-hides-takeover.md)
 
 ### Destinations that are behind, or another's
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -192,15 +190,34 @@ func TestAPositionIsSmallHoweverManySpansItsPartHas(t *testing.T) {
 	}
 }
 
-func TestATakeoverIsNamedThoughThePartsHaveChangedSince(t *testing.T) {
-	w := newWorld(t)
-	sub := w.consume("orders")
-	must(w.TakeOver(w.ctx, "orders", 0, nil))
-	w.change(Change{Name: "orders", Parts: 2})
-	err := w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS))
-	wantError(t, err, codes.Aborted, "orders")
-	if strings.Contains(err.Error(), "taken over") {
-		err = nil
+func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
+	seek := func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{})) }
+	divide := func(w *world) { w.change(Change{Name: "orders", Parts: 2}) }
+	replace := func(w *world) {
+		export := must(w.Export(w.ctx))
+		export.Subscriptions[0].Epoch = w.fake.Advance(time.Second)
+		w.fake.Advance(time.Second)
+		must(w.Import(w.ctx, export, noCensus))
 	}
-	testtool.KnownIssue(t, "later-change-hides-takeover", err)
+	for name, changes := range map[string][]func(*world){
+		"a seek": {seek}, "a change of parts": {divide}, "an import": {replace}, "several": {replace, replace, seek, divide},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			displaced := w.consume("orders")
+			renewed := must(w.TakeOver(w.ctx, "orders", 0, nil))
+			ended := []*Subscription{renewed, must(w.Renew(w.ctx, reader(renewed, 0)))}
+			for _, change := range changes {
+				change(w)
+				ended = append(ended, must(w.TakeOver(w.ctx, "orders", 0, nil)))
+			}
+			wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
+			if ending := position.EndingOf(reader(displaced, 0), w.Cached("orders").Fence()); ending != pullerv1.Ending_ENDING_TAKEN_OVER {
+				t.Errorf("its lease ends with %v", ending)
+			}
+			for _, sub := range ended[:len(ended)-1] {
+				wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS)), codes.Aborted, "subscribe again")
+			}
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -63,11 +64,33 @@ func (c *cache) LatestHead() int64 {
 
 // Fence returns s's current sessions.
 func (s *Subscription) Fence() *pullerv1.Fence {
-	fence := &pullerv1.Fence{Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.Division, Epoch: s.Epoch, Generation: s.Generation}
+	fence := &pullerv1.Fence{
+		Name: s.Name, SubscriptionId: s.ID, Sessions: s.head.Sessions, Divided: s.Division, Epoch: s.Epoch, Generation: s.Generation, Ended: s.head.Ended,
+	}
 	if s.head.ImportTs != 0 {
 		fence.ImportedSession = nextSession(0, s.head.ImportTs)
 	}
 	return fence
+}
+
+// maxEnded keeps the head small, since each takeover rewrites it.
+const maxEnded = 4
+
+// endedBy returns Head.Ended for an acceptance that replaces s.
+func (s *Subscription) endedBy(next *catalogv1.Head) []*pullerv1.EndedSessions {
+	if slices.Equal(next.Sessions, s.head.Sessions) || slices.Max(s.head.Sessions) == 0 || s.head.Spec.Sink != "" {
+		return s.head.Ended
+	}
+	ended := &pullerv1.EndedSessions{Generation: s.Generation, Divided: s.Division, ImportedSession: s.Fence().ImportedSession}
+	ended.Base = slices.Min(slices.DeleteFunc(slices.Clone(s.head.Sessions), func(session uint64) bool { return session == 0 })) - 1
+	for part, session := range s.head.Sessions {
+		if s.SessionOf(uint32(part), session-1) == session { // Its consumer may not have heard of the renewal.
+			session--
+		}
+		ended.Offsets = append(ended.Offsets, max(session, ended.Base)-ended.Base)
+	}
+	all := append(slices.Clone(s.head.Ended), ended)
+	return all[max(len(all)-maxEnded, 0):]
 }
 
 // FencesAfter returns the sessions of the subscriptions that were written after revision.

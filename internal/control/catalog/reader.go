@@ -40,11 +40,13 @@ func (s *Subscription) mayPrecede(reader *pullerv1.Reader) bool {
 		int(reader.Part) < len(s.Parts) && s.Parts[reader.Part].Session < reader.Session
 }
 
-// checkReader names the widest change that has ended reader, since the narrower ones follow from it.
+// checkReader names the widest change that has ended reader, since the narrower ones follow from it, unless a takeover came first.
 func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 	switch {
 	case s.ID != reader.SubscriptionId:
 		return status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", s.Name)
+	case len(s.head.Ended) > 0 && position.WasTakenOverEarlier(reader, s.Fence()):
+		return position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
 	case s.Generation != reader.Generation:
 		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position, "+
 			"but if your copy was restored from a backup, first seek with a snapshot",

@@ -2,6 +2,7 @@ package position
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -16,13 +17,21 @@ const WaitingForTurn = "the previous consumer to stop"
 // EndingOf returns why reader's session is over, given that it is.
 func EndingOf(reader *pullerv1.Reader, fence *pullerv1.Fence) pullerv1.Ending {
 	switch {
-	case reader.SubscriptionId != fence.SubscriptionId:
+	case reader.SubscriptionId != fence.SubscriptionId || WasTakenOverEarlier(reader, fence):
 	case reader.Generation < fence.Generation || reader.Session < fence.ImportedSession || reader.Division > fence.Divided:
 		return pullerv1.Ending_ENDING_MOVED
 	case reader.Division < fence.Divided:
 		return pullerv1.Ending_ENDING_DIVIDED
 	}
 	return pullerv1.Ending_ENDING_TAKEN_OVER
+}
+
+// WasTakenOverEarlier reports whether reader had a successor by the time of a seek, an import or a change of parts.
+func WasTakenOverEarlier(reader *pullerv1.Reader, fence *pullerv1.Fence) bool {
+	return slices.ContainsFunc(fence.Ended, func(ended *pullerv1.EndedSessions) bool {
+		return reader.Generation == ended.Generation && reader.Division == ended.Divided && int(reader.Part) < len(ended.Offsets) &&
+			reader.Session > ended.ImportedSession && reader.Session < ended.Base+ended.Offsets[reader.Part]
+	})
 }
 
 // Ended is the error for a reader whose session is over. Its consumer must stop after a takeover, and only then.

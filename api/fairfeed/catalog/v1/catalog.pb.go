@@ -10,6 +10,7 @@
 package catalogv1
 
 import (
+	v11 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	v1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -433,6 +434,8 @@ type Head struct {
 	// It has been asked for every change after unbroken_from_ts, and for none between skipped_from_ts and that. Both are set by a seek.
 	UnbrokenFromTs uint64 `protobuf:"varint,81,opt,name=unbroken_from_ts,json=unbrokenFromTs,proto3" json:"unbroken_from_ts,omitempty"`
 	SkippedFromTs  uint64 `protobuf:"varint,82,opt,name=skipped_from_ts,json=skippedFromTs,proto3" json:"skipped_from_ts,omitempty"`
+	// As in a Fence.
+	Ended []*v11.EndedSessions `protobuf:"bytes,83,rep,name=ended,proto3" json:"ended,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
@@ -728,6 +731,13 @@ func (x *Head) GetSkippedFromTs() uint64 {
 		return x.SkippedFromTs
 	}
 	return 0
+}
+
+func (x *Head) GetEnded() []*v11.EndedSessions {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
 }
 
 func (x *Head) GetUpdateUnixMs() int64 {
@@ -1469,7 +1479,7 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xe3\x03\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1efairfeed/puller/v1/lease.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xe3\x03\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1510,7 +1520,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf5\f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xae\r\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1551,7 +1561,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fheirs_unscanned\x18% \x01(\bR\x0eheirsUnscanned\x12!\n" +
 	"\fopened_epoch\x18P \x01(\x04R\vopenedEpoch\x12(\n" +
 	"\x10unbroken_from_ts\x18Q \x01(\x04R\x0eunbrokenFromTs\x12&\n" +
-	"\x0fskipped_from_ts\x18R \x01(\x04R\rskippedFromTs\x12$\n" +
+	"\x0fskipped_from_ts\x18R \x01(\x04R\rskippedFromTs\x127\n" +
+	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
@@ -1662,12 +1673,13 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	nil,                         // 14: fairfeed.catalog.v1.Census.ShardsByNodeEntry
 	(*Census_Section)(nil),      // 15: fairfeed.catalog.v1.Census.Section
 	(*v1.SubscriptionSpec)(nil), // 16: fairfeed.v1.SubscriptionSpec
-	(*v1.SinkIdentity)(nil),     // 17: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 18: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 19: fairfeed.v1.SinkReceipts
-	(*v1.KeyRange)(nil),         // 20: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 21: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 22: fairfeed.v1.SinkReceipt
+	(*v11.EndedSessions)(nil),   // 17: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),     // 18: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 19: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),     // 20: fairfeed.v1.SinkReceipts
+	(*v1.KeyRange)(nil),         // 21: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 22: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 23: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
@@ -1675,29 +1687,30 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	10, // 2: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
 	16, // 3: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
 	11, // 4: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	17, // 5: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	18, // 6: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	19, // 7: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	17, // 8: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	20, // 9: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 10: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	12, // 11: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	21, // 12: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	20, // 13: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	14, // 14: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	13, // 15: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	15, // 16: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	20, // 17: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	22, // 18: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	20, // 19: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	20, // 20: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	20, // 21: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	20, // 22: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 5: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	18, // 6: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	19, // 7: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	20, // 8: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	18, // 9: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	21, // 10: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 11: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	12, // 12: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	22, // 13: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	21, // 14: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	14, // 15: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	13, // 16: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	15, // 17: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	21, // 18: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	23, // 19: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	21, // 20: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	21, // 21: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	21, // 22: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	21, // 23: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

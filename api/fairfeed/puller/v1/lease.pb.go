@@ -335,8 +335,10 @@ type Fence struct {
 	// An earlier generation, or a session below imported_session, was ended by a seek or an import.
 	Generation      uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	ImportedSession uint64 `protobuf:"varint,7,opt,name=imported_session,json=importedSession,proto3" json:"imported_session,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest such changes.
+	Ended         []*EndedSessions `protobuf:"bytes,8,rep,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -418,6 +420,92 @@ func (x *Fence) GetImportedSession() uint64 {
 	return 0
 }
 
+func (x *Fence) GetEnded() []*EndedSessions {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+// The sessions that a seek, an import or a change of parts has ended. Lower ones of that time had been taken over.
+type EndedSessions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the Fence before it.
+	Generation      uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Divided         uint64 `protobuf:"varint,2,opt,name=divided,proto3" json:"divided,omitempty"`
+	ImportedSession uint64 `protobuf:"varint,3,opt,name=imported_session,json=importedSession,proto3" json:"imported_session,omitempty"`
+	// A part's session was base plus its offset, which is short.
+	Base          uint64   `protobuf:"varint,4,opt,name=base,proto3" json:"base,omitempty"`
+	Offsets       []uint64 `protobuf:"varint,5,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedSessions) Reset() {
+	*x = EndedSessions{}
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedSessions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedSessions) ProtoMessage() {}
+
+func (x *EndedSessions) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedSessions.ProtoReflect.Descriptor instead.
+func (*EndedSessions) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EndedSessions) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *EndedSessions) GetDivided() uint64 {
+	if x != nil {
+		return x.Divided
+	}
+	return 0
+}
+
+func (x *EndedSessions) GetImportedSession() uint64 {
+	if x != nil {
+		return x.ImportedSession
+	}
+	return 0
+}
+
+func (x *EndedSessions) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *EndedSessions) GetOffsets() []uint64 {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
 type VacateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -431,7 +519,7 @@ type VacateRequest struct {
 
 func (x *VacateRequest) Reset() {
 	*x = VacateRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +531,7 @@ func (x *VacateRequest) String() string {
 func (*VacateRequest) ProtoMessage() {}
 
 func (x *VacateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +544,7 @@ func (x *VacateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacateRequest.ProtoReflect.Descriptor instead.
 func (*VacateRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VacateRequest) GetFence() *Fence {
@@ -501,7 +589,7 @@ type VacateResponse struct {
 
 func (x *VacateResponse) Reset() {
 	*x = VacateResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +601,7 @@ func (x *VacateResponse) String() string {
 func (*VacateResponse) ProtoMessage() {}
 
 func (x *VacateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +614,7 @@ func (x *VacateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacateResponse.ProtoReflect.Descriptor instead.
 func (*VacateResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VacateResponse) GetOccupied() bool {
@@ -567,7 +655,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +667,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +680,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WitnessRequest) GetRevision() int64 {
@@ -613,7 +701,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +713,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +726,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WitnessResponse) GetFences() []*Fence {
@@ -664,7 +752,7 @@ type HearRequest struct {
 
 func (x *HearRequest) Reset() {
 	*x = HearRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +764,7 @@ func (x *HearRequest) String() string {
 func (*HearRequest) ProtoMessage() {}
 
 func (x *HearRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +777,7 @@ func (x *HearRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HearRequest.ProtoReflect.Descriptor instead.
 func (*HearRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HearRequest) GetRevision() int64 {
@@ -707,7 +795,7 @@ type HearResponse struct {
 
 func (x *HearResponse) Reset() {
 	*x = HearResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +807,7 @@ func (x *HearResponse) String() string {
 func (*HearResponse) ProtoMessage() {}
 
 func (x *HearResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +820,7 @@ func (x *HearResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HearResponse.ProtoReflect.Descriptor instead.
 func (*HearResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{11}
 }
 
 var File_fairfeed_puller_v1_lease_proto protoreflect.FileDescriptor
@@ -764,7 +852,7 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x1a.fairfeed.puller.v1.EndingR\x05value:\x028\x01\"G\n" +
 	"\x11AwaitTurnResponse\x122\n" +
-	"\x06handed\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\"\xdb\x01\n" +
+	"\x06handed\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\"\x94\x02\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1a\n" +
@@ -774,7 +862,16 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10imported_session\x18\a \x01(\x04R\x0fimportedSession\"\x87\x01\n" +
+	"\x10imported_session\x18\a \x01(\x04R\x0fimportedSession\x127\n" +
+	"\x05ended\x18\b \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\"\xa2\x01\n" +
+	"\rEndedSessions\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\adivided\x18\x02 \x01(\x04R\adivided\x12)\n" +
+	"\x10imported_session\x18\x03 \x01(\x04R\x0fimportedSession\x12\x12\n" +
+	"\x04base\x18\x04 \x01(\x04R\x04base\x12\x18\n" +
+	"\aoffsets\x18\x05 \x03(\x04R\aoffsets\"\x87\x01\n" +
 	"\rVacateRequest\x12/\n" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
@@ -818,7 +915,7 @@ func file_fairfeed_puller_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_puller_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairfeed.puller.v1.Ending
 	(*HoldRequest)(nil),       // 1: fairfeed.puller.v1.HoldRequest
@@ -826,43 +923,45 @@ var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(*HoldResponse)(nil),      // 3: fairfeed.puller.v1.HoldResponse
 	(*AwaitTurnResponse)(nil), // 4: fairfeed.puller.v1.AwaitTurnResponse
 	(*Fence)(nil),             // 5: fairfeed.puller.v1.Fence
-	(*VacateRequest)(nil),     // 6: fairfeed.puller.v1.VacateRequest
-	(*VacateResponse)(nil),    // 7: fairfeed.puller.v1.VacateResponse
-	(*WitnessRequest)(nil),    // 8: fairfeed.puller.v1.WitnessRequest
-	(*WitnessResponse)(nil),   // 9: fairfeed.puller.v1.WitnessResponse
-	(*HearRequest)(nil),       // 10: fairfeed.puller.v1.HearRequest
-	(*HearResponse)(nil),      // 11: fairfeed.puller.v1.HearResponse
-	nil,                       // 12: fairfeed.puller.v1.HoldRequest.TakeEntry
-	nil,                       // 13: fairfeed.puller.v1.HoldRequest.HandedEntry
-	nil,                       // 14: fairfeed.puller.v1.HoldResponse.EndingsEntry
-	(*Reader)(nil),            // 15: fairfeed.puller.v1.Reader
+	(*EndedSessions)(nil),     // 6: fairfeed.puller.v1.EndedSessions
+	(*VacateRequest)(nil),     // 7: fairfeed.puller.v1.VacateRequest
+	(*VacateResponse)(nil),    // 8: fairfeed.puller.v1.VacateResponse
+	(*WitnessRequest)(nil),    // 9: fairfeed.puller.v1.WitnessRequest
+	(*WitnessResponse)(nil),   // 10: fairfeed.puller.v1.WitnessResponse
+	(*HearRequest)(nil),       // 11: fairfeed.puller.v1.HearRequest
+	(*HearResponse)(nil),      // 12: fairfeed.puller.v1.HearResponse
+	nil,                       // 13: fairfeed.puller.v1.HoldRequest.TakeEntry
+	nil,                       // 14: fairfeed.puller.v1.HoldRequest.HandedEntry
+	nil,                       // 15: fairfeed.puller.v1.HoldResponse.EndingsEntry
+	(*Reader)(nil),            // 16: fairfeed.puller.v1.Reader
 }
 var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
-	12, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
-	13, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
-	14, // 2: fairfeed.puller.v1.HoldResponse.endings:type_name -> fairfeed.puller.v1.HoldResponse.EndingsEntry
+	13, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
+	14, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
+	15, // 2: fairfeed.puller.v1.HoldResponse.endings:type_name -> fairfeed.puller.v1.HoldResponse.EndingsEntry
 	2,  // 3: fairfeed.puller.v1.AwaitTurnResponse.handed:type_name -> fairfeed.puller.v1.Handed
-	5,  // 4: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
-	2,  // 5: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
-	5,  // 6: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
-	15, // 7: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
-	2,  // 8: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
-	0,  // 9: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
-	1,  // 10: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
-	15, // 11: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
-	6,  // 12: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
-	8,  // 13: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
-	10, // 14: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
-	3,  // 15: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
-	4,  // 16: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
-	7,  // 17: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
-	9,  // 18: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
-	11, // 19: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 4: fairfeed.puller.v1.Fence.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	5,  // 5: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
+	2,  // 6: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	5,  // 7: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
+	16, // 8: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
+	2,  // 9: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
+	0,  // 10: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
+	1,  // 11: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
+	16, // 12: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
+	7,  // 13: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
+	9,  // 14: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
+	11, // 15: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
+	3,  // 16: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
+	4,  // 17: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
+	8,  // 18: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
+	10, // 19: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
+	12, // 20: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_lease_proto_init() }
@@ -877,7 +976,7 @@ func file_fairfeed_puller_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_lease_proto_rawDesc), len(file_fairfeed_puller_v1_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
