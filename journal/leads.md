@@ -88,7 +88,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## PostgreSQL and files
 
 - Markers' numbers may be used again after a restore if acknowledgements lag by over a second.
-- A folder that is restored while its sink runs [can lose a marker](bugs/sink-eats-restore-in-progress.md) in a narrow race. An incremental backup that is laid over a resumed folder was not tried.
+- An incremental backup that is laid over a resumed folder was not tried.
 - Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
 - A function that a column's default or a check calls could write to another sink's table, past its guard.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.

@@ -178,7 +178,11 @@ func TestARestoredFolderListsNothingUnderNumbersThatAReaderHasPassed(t *testing.
 		s.do("resume")
 		s.awaitDelivery(name)
 		s.pause()
-		for _, m := range readMarkers(chain)[backedUp:passed] {
+		markers := readMarkers(chain)
+		if len(markers) <= passed {
+			t.Fatalf("%s: a reader who has passed marker %d gets nothing, since the last is now %d", name, passed, len(markers))
+		}
+		for _, m := range markers[backedUp:passed] {
 			if len(m.Files)+len(m.Clear) > 0 {
 				t.Errorf("%s: a reader who has passed marker %d misses what marker %d lists", name, passed, m.Sequence)
 			}

@@ -93,6 +93,9 @@ func (w *writer) withdrawStray(ctx context.Context) error {
 	}); err != nil || follows && intended {
 		return err
 	}
+	if intended && w.next.isFiller() && w.foundBehind() {
+		return nil // The restore has replaced its predecessor, and may be about to replace it.
+	}
 	stray, err := w.isStray(ctx, follows, intended)
 	if err != nil || !stray {
 		return err

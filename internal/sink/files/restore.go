@@ -15,6 +15,7 @@ import (
 // A restore brings its files one by one, and nothing says when it is over. So a writer that finds its chain behind leaves
 // a note of its session, and catches up on trial: nothing of an earlier session is deleted, since it may be the backup's.
 // If the backup goes further, its marker replaces the writer's first. Those that followed are then void, and the next writer begins anew.
+// It leaves the void fillers where they are, since a removal might take the backup's marker of that number in their place.
 
 var errStillRestoring = errors.New("a restore was still under way, and has replaced markers that the sink had added; it starts again from the backup's")
 
@@ -45,22 +46,44 @@ func (w *writer) noteRestore(earlier []string) error {
 
 func (w *writer) foundBehind() bool { return w.found.Sequence < w.part.AckedSequence }
 
+// isFiller reports whether m tells a reader nothing.
+func (m marker) isFiller() bool {
+	return len(m.Files)+len(m.Clear)+len(m.LeftOut) == 0 && m.Watermark == 0
+}
+
+// trialSince returns the earliest session whose marker, just above the end that was found, is not the backup's. It is 0 unless the writer is on trial.
+func (w *writer) trialSince() uint64 {
+	switch {
+	case len(w.fillers) > 0 && w.fillers[0].Sequence == w.found.Sequence+1:
+		return w.fillers[0].Session
+	case len(w.fillers) > 0 || w.foundBehind():
+		return w.part.Session
+	}
+	return 0
+}
+
 // fillLostNumbers adds a marker that says nothing new for each that the place has lost. A reader may have passed those numbers,
 // and would never see rows under them. It must come before anything is put in the next marker.
 func (w *writer) fillLostNumbers() error {
-	if !w.foundBehind() {
-		return nil
+	var lost uint64
+	if w.foundBehind() {
+		// Acknowledgements are sent once a second, so a few more may have followed.
+		lost = w.part.AckedSequence + 1 + uint64(time.Second/w.flushInterval)
 	}
-	// Acknowledgements are sent once a second, so a few more may have followed.
-	lost := w.part.AckedSequence + 1 + uint64(time.Second/w.flushInterval)
-	for w.next.Sequence <= lost {
+	for w.next.Sequence <= lost || len(w.fillers) > 0 {
+		if len(w.fillers) > 0 && w.fillers[0].Sequence == w.next.Sequence {
+			w.fillers[0].Takeovers = w.takeovers(time.Now().UTC())
+			w.last, w.fillers = w.fillers[0], w.fillers[1:]
+			w.beginMarker(w.last.Sequence + 1)
+			continue
+		}
 		if w.next.Sequence%markersPerFolder == 0 {
 			w.part.Report(fmt.Errorf("adding empty markers up to number %d for those that the place has lost, and now at %d; `update` the sink to an empty place to do without", lost, w.next.Sequence))
 		}
-		if w.next.Epoch = w.epoch; w.last.Sequence > 0 {
-			w.next.Generation, w.next.Parts, w.next.Epoch = w.last.Generation, w.last.Parts, w.last.Epoch
+		if w.next.Epoch = w.epoch; w.found.Sequence > 0 {
+			w.next.Generation, w.next.Parts, w.next.Epoch = w.found.Generation, w.found.Parts, w.found.Epoch
 		}
-		if err := w.addNext(destination.Checkpoint{Position: w.last.Position, ResumeTS: w.last.ResumeTS}); err != nil {
+		if err := w.addNext(destination.Checkpoint{Position: w.found.Position, ResumeTS: w.found.ResumeTS}); err != nil {
 			return err
 		}
 	}
@@ -74,19 +97,17 @@ func (c chain) mayBeRestored(name string, sequence uint64) bool {
 	return err == nil && session < c.restoredBefore
 }
 
-// isDisplaced reports whether the marker that is stored at a takeover's number is the backup's, and has replaced the writer's.
-func (c chain) isDisplaced(t takeover, stored marker) bool {
-	return stored.Session < c.restoredBefore && c.restoredBefore <= t.Session
-}
+// isDisplacedBy reports whether the marker that is stored at t's number is the backup's, and has replaced the writer's.
+func (t takeover) isDisplacedBy(stored marker) bool { return stored.Session < t.TrialSince }
 
 // isVoid reports whether m follows a marker that a restore has displaced.
 func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
 	for _, t := range m.Takeovers {
-		if c.restoredBefore == 0 || t.Session < c.restoredBefore {
+		if t.TrialSince == 0 {
 			continue
 		}
 		stored, err := c.read(ctx, c.name(t.Sequence))
-		if ignoreMissing(err) != nil || err == nil && c.isDisplaced(t, stored) {
+		if ignoreMissing(err) != nil || err == nil && t.isDisplacedBy(stored) {
 			return err == nil, err
 		}
 	}
@@ -95,6 +116,9 @@ func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
 
 // removeStrays removes the markers above the chain's end, unless one was acknowledged, and so may be the backup's, with its other files still to come.
 func (w *writer) removeStrays(strays []stray) error {
+	for last := len(strays) - 1; last >= 0 && strays[last].void && strays[last].isFiller(); last-- {
+		w.fillers, strays = append(w.fillers, strays[last].marker), strays[:last]
+	}
 	if at := slices.IndexFunc(strays, func(s stray) bool { return !s.void && s.Sequence <= w.part.AckedSequence }); at >= 0 {
 		return fmt.Errorf("%s lacks its files or its predecessor, as while a backup is being restored; if the restore is over, delete that marker", w.chain.name(strays[at].Sequence))
 	}
@@ -103,7 +127,6 @@ func (w *writer) removeStrays(strays []stray) error {
 		return err
 	}
 	for _, s := range strays {
-		// So may the restore.
 		present, err := w.chain.has(w.ctx, s.marker)
 		if present && err == nil {
 			err = w.chain.place.Remove(w.ctx, w.chain.name(s.Sequence))

@@ -12,8 +12,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -141,21 +143,132 @@ func TestASinkThatRunsWhileItsPlaceIsRestoredEndsWithEachChangeOnce(t *testing.T
 	}
 }
 
+// racing is a place that lets something happen just before each change to a marker, which fails if that does.
+type racing struct {
+	place
+	before func(name string) error
+}
+
+func (p racing) race(name string, change func() error) error {
+	if markerName.MatchString(filepath.Base(name)) {
+		if err := p.before(name); err != nil {
+			return err
+		}
+	}
+	return change()
+}
+
+func (p racing) Create(ctx context.Context, name string, data []byte) error {
+	return p.race(name, func() error { return p.place.Create(ctx, name, data) })
+}
+
+func (p racing) Remove(ctx context.Context, name string) error {
+	return p.race(name, func() error { return p.place.Remove(ctx, name) })
+}
+
+// Here the restore also goes on between any look at a marker and its change, and writers die while they fill the lost numbers.
+func TestASinkRemovesNoMarkerThatARestoreBringsAtAnyMoment(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c, backup, random := &counter{fixture: newFixture(t, "")}, t.TempDir(), rand.New(rand.NewPCG(seed, 0))
+			defer c.stop()
+			for range 6 {
+				must(t, c.step())
+			}
+			must(t, os.CopyFS(backup, os.DirFS(c.path(""))), c.step(), c.step(), os.RemoveAll(c.path("")))
+			c.stop()
+			names := filesOf(t, backup)
+			if seed%2 == 1 {
+				random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+			}
+			var mu sync.Mutex
+			bring := func(count int) {
+				for ; count > 0 && len(names) > 0; count, names = count-1, names[1:] {
+					must(t, os.MkdirAll(filepath.Dir(c.path(names[0])), folderMode), os.Rename(filepath.Join(backup, names[0]), c.path(names[0])))
+				}
+			}
+			connect := c.sink.connect
+			c.sink.connect = func(env destination.Environment) (place, error) {
+				folder, err := connect(env)
+				return racing{folder, func(name string) error {
+					mu.Lock()
+					defer mu.Unlock()
+					switch luck := random.IntN(8); {
+					case luck == 0 && len(names) > 0:
+						return context.Canceled
+					case luck == 1:
+						bring(slices.Index(names, name) + 1)
+					}
+					return nil
+				}}, err
+			}
+			for len(names) > 0 {
+				if bring(1); !slices.Contains(names, nameFile) && !slices.Contains(names, ownerFile) {
+					for range random.IntN(3) {
+						_ = c.step()
+					}
+				}
+			}
+			_ = c.step()
+			must(t, c.step())
+			c.expectEachChangeOnce()
+		})
+	}
+}
+
+func TestAFillerStaysThoughARestoreHasReplacedItsPredecessor(t *testing.T) {
+	c, backup := &counter{fixture: newFixture(t, "")}, t.TempDir()
+	defer c.stop()
+	must(t, c.step(), c.step(), c.step(), c.step(), c.step())
+	c.stop()
+	waiting := map[uint64]bool{2: true, 3: true, 4: true, 5: true}
+	for sequence := range waiting {
+		must(t, os.Rename(c.path(chain{}.name(sequence)), filepath.Join(backup, fmt.Sprint(sequence))))
+	}
+	bring := func(sequences ...uint64) {
+		for _, sequence := range sequences {
+			if waiting[sequence] {
+				must(t, os.Rename(filepath.Join(backup, fmt.Sprint(sequence)), c.path(chain{}.name(sequence))))
+			}
+			delete(waiting, sequence)
+		}
+	}
+	must(t, c.takeOver())
+	c.w.chain.place = racing{c.w.chain.place, func(name string) error {
+		if third := name == (chain{}).name(3); third && waiting[2] {
+			bring(2, 5)
+		} else if third {
+			bring(3)
+		}
+		return nil
+	}}
+	sinktest.Fails(t, c.step(), "")
+	bring(3, 4)
+	must(t, c.step())
+	c.expectEachChangeOnce()
+}
+
+// The dead writer's marker is the sixth. A successor fills that number only if the acknowledgements had kept up.
 func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
-	for stepsBeforeItLands := range 3 {
+	for _, late := range []struct {
+		acked       uint64
+		stepsBefore int
+		refusal     error
+	}{{5, 0, nil}, {5, 1, fs.ErrExist}, {5, 2, fs.ErrExist}, {2, 0, nil}, {2, 1, nil}, {2, 2, nil}} {
 		c := &counter{fixture: newFixture(t, "")}
 		must(t, c.step())
 		restore := c.backUp()
-		must(t, c.step(), c.step())
+		must(t, c.step(), c.step(), c.step(), c.step())
 		c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
 			dead := c.w
-			c.w = nil
+			c.w, c.acked = nil, late.acked
 			restore()
-			for range stepsBeforeItLands {
+			for range late.stepsBefore {
 				must(t, c.step())
 			}
-			if err := create(); stepsBeforeItLands == 0 || !errors.Is(err, fs.ErrExist) { // A successor fills its number.
-				must(t, err)
+			if err := create(); !errors.Is(err, late.refusal) {
+				t.Fatalf("%+v: the marker's creation gave %v", late, err)
 			}
 			dead.offered = false
 			dead.Close()

@@ -21,6 +21,8 @@ type takeover struct {
 	Sequence uint64    `json:"sequence"`
 	Session  uint64    `json:"session"`
 	Time     time.Time `json:"time"`
+	// TrialSince is set if the writer found its chain behind. A marker of an earlier session at Sequence is then the backup's.
+	TrialSince uint64 `json:"trial_since,omitempty"`
 }
 
 // takeovers returns those that the next marker lists, which end with the writer's own.
@@ -28,7 +30,7 @@ func (w *writer) takeovers(now time.Time) []takeover {
 	known := slices.Clone(w.last.Takeovers)
 	if w.last.Sequence == w.found.Sequence {
 		// However old they are, nobody may have looked there yet.
-		return append(known[max(0, len(known)+1-mostTakeovers):], takeover{w.next.Sequence, w.part.Session, now})
+		return append(known[max(0, len(known)+1-mostTakeovers):], takeover{w.next.Sequence, w.part.Session, now, w.trialSince()})
 	}
 	return slices.DeleteFunc(known, func(t takeover) bool {
 		return t.Session != w.part.Session && w.last.Time.Sub(t.Time) > takeoverAge
@@ -45,11 +47,11 @@ func (c chain) removeLateMarkers(ctx context.Context, m marker) error {
 				return c.sweep(ctx, t.Sequence)
 			}
 			stored, err := c.read(ctx, c.name(t.Sequence))
-			if err != nil || stored.Session >= t.Session {
-				return ignoreMissing(err)
-			}
-			if c.isDisplaced(t, stored) {
+			switch {
+			case err == nil && t.isDisplacedBy(stored):
 				return errStillRestoring
+			case err != nil || stored.Session >= t.Session || t.TrialSince != 0:
+				return ignoreMissing(err)
 			}
 			return c.place.Remove(ctx, c.name(t.Sequence))
 		})

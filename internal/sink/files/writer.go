@@ -37,7 +37,9 @@ type writer struct {
 	rows     rowWriter
 	// found is the marker that was last at Open, and last the one that is now.
 	found, last marker
-	epoch       uint64
+	// fillers are the void ones that lie above last, in order.
+	fillers []marker
+	epoch   uint64
 
 	// ctx ends when a file cannot be finished.
 	ctx       context.Context
