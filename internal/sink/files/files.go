@@ -52,6 +52,8 @@ type files struct {
 	encoding                    encoding.Options
 	fileBytes                   int
 	flushInterval, idleInterval time.Duration
+
+	guess guessedLimit
 }
 
 // Parse reads a file or s3 URI.

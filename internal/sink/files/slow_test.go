@@ -17,18 +17,26 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
-// proxied fails the upload of a large file as an outage would. While it is down, it fails reads too.
+// proxied fails the upload of a large file as an outage would. While it is down, it fails every write.
 type proxied struct {
 	place
-	mostBytes int64
-	upAt      time.Time
+	mostBytes   int64
+	upAt        time.Time
+	servesReads bool
 }
 
 func (p proxied) Read(ctx context.Context, name string) ([]byte, error) {
-	if time.Now().Before(p.upAt) {
+	if time.Now().Before(p.upAt) && !p.servesReads {
 		return nil, errUnavailable
 	}
 	return p.place.Read(ctx, name)
+}
+
+func (p proxied) Create(ctx context.Context, name string, data []byte) error {
+	if time.Now().Before(p.upAt) {
+		return errUnavailable
+	}
+	return p.place.Create(ctx, name, data)
 }
 
 func (p proxied) Begin(name string) (upload, error) {
@@ -58,7 +66,7 @@ func TestAFileThatFailsWhileItsBucketIsUpIsTriedSmaller(t *testing.T) {
 			must(t, err)
 			w := opened.(*writer)
 			defer w.Close()
-			w.chain.place = proxied{w.chain.place, mostBytes, time.Now().Add(downFor)}
+			w.chain.place = proxied{w.chain.place, mostBytes, time.Now().Add(downFor), false}
 			return cmp.Or(w.Write(sinktest.Changes(slices.Repeat([]string{fillsAFile}, 300)...)), w.Flush(at("1")))
 		}
 		must(t, try(1<<20, time.Hour))
@@ -68,6 +76,42 @@ func TestAFileThatFailsWhileItsBucketIsUpIsTriedSmaller(t *testing.T) {
 		}
 		must(t, err)
 	})
+}
+
+func TestFilesAreAsLargeAsBeforeOnceAFullBucketHasRoom(t *testing.T) {
+	for name, outage := range map[string]struct {
+		mostBytes       int64
+		downFor, settle time.Duration
+	}{
+		"it takes no write":          {mostBytes: 1 << 20, downFor: 90 * time.Second},
+		"it takes only small writes": {mostBytes: 100, settle: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, part := newFixture(t, ""), sinktest.Part(1)
+				try := func(mostBytes int64, upAt time.Time) (files int, _ error) {
+					part.Session++
+					w := sinktest.Open(f, f.sink, f.env, part).(*writer)
+					defer w.Close()
+					w.chain.place = proxied{w.chain.place, mostBytes, upAt, true}
+					err := cmp.Or(w.Write(sinktest.Changes(slices.Repeat([]string{fillsAFile}, 100)...)), w.Flush(at("1")))
+					return len(w.last.Files), err
+				}
+				upAt := time.Now().Add(outage.downFor)
+				for range 8 {
+					_, _ = try(outage.mostBytes, upAt)
+				}
+				time.Sleep(outage.settle)
+				for range 10 {
+					files, err := try(1<<20, upAt)
+					if must(t, err); files == 1 {
+						return
+					}
+				}
+				t.Error("the files stay small")
+			})
+		})
+	}
 }
 
 // trickle is a link that carries one piece of an object each second, in either direction.

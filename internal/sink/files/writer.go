@@ -23,7 +23,7 @@ const (
 	// concurrentFinishes lets full files become durable while the next is written.
 	concurrentFinishes = 2
 	tidyTimeout        = 2 * time.Second
-	// mostFailuresWhileUp is how often a file may fail just after the bucket has answered, before its size is blamed.
+	// mostFailuresWhileUp is how often a file may fail in a row just after the bucket has taken a small one, before its size is blamed.
 	// A proxy with a limit of its own may reset the connection or answer 502, just as in an outage.
 	mostFailuresWhileUp = 4
 )
@@ -124,7 +124,7 @@ func (w *writer) write(c *change.Change) (err error) {
 			return err
 		}
 		w.next.Files = append(w.next.Files, listed{Path: name})
-		w.currentLimit = int64(w.part.Pace.Size())
+		w.currentLimit = int64(min(w.part.Pace.Size(), w.guess.size()))
 		w.rows.begin(w.current)
 	}
 	err = w.rows.write(c)
@@ -165,16 +165,18 @@ func (w *writer) finish(file upload, size int64, estimate int) error {
 		if whileUp == mostFailuresWhileUp {
 			file.Abandon()
 			w.part.Pace.TimedOut(estimate)
+			w.guess.lowerBelow(estimate)
 			err = fmt.Errorf("%w: %w", errTooLarge, err)
-			break
+			w.fail(err)
+			return err
 		}
 		w.part.Report(err)
 		if !destination.Backoff.Sleep(w.ctx, failures) {
 			file.Abandon()
 			return context.Cause(w.ctx)
 		}
-		if _, down := w.identify(w.ctx, w.chain.place, false); down == nil {
-			whileUp++
+		if whileUp++; probe(w.ctx, w.chain.place) != nil {
+			whileUp = 0
 		}
 		began = time.Now()
 		err = file.Finish(w.ctx)
@@ -255,6 +257,7 @@ func (w *writer) addNext(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	w.last = w.next
+	w.guess.lapse()
 	w.beginMarker(sequence + 1)
 	return nil
 }
