@@ -178,11 +178,13 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
+- [A second cluster with a paused subscription was still taken for a backup](second-cluster-still-taken-for-backup.md)
 - [The upgrade of a cluster that had imported another's oldest subscription was taken for a restore](moved-eldest-makes-false-restore.md)
 - [After a restore of etcd with 12,000 subscriptions, no puller started for many minutes](restore-of-thousands-takes-minutes.md)
 - [The manual's remedy for an export that is too old was refused for folders and tables](create-afresh-refused.md)
 - [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
-- [After two restores of etcd, or one from before the upgrade, a GC hold stayed](second-restore-leaves-hold.md)
+- [After two restores of etcd, a GC hold stayed](second-restore-leaves-hold.md)
+- [After a restore of a backup from before the upgrade, the upgraded cluster's GC hold stayed](restore-from-before-upgrade-leaves-hold.md)
 - [A restore of etcd's volume went unnoticed if only positions had been stored since](quiet-volume-restore-unnoticed.md)
 - [`import --current` dropped the refill that an earlier import had begun](current-import-after-unfinished-refill.md)
 - [A return to the etcd that had been left froze copies](return-to-old-etcd-freezes-copy.md)
@@ -191,7 +193,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A mend made an abandoned state pass for the later one](mended-export-undoes-later-state.md)
 - [After a return, a copy kept the keys that had been added in the other cluster](return-keeps-keys-added-elsewhere.md)
 - [A change or a seek before the resume hid a return](change-before-resume-hides-return.md)
-- [A restart in the first cluster, or a second return, let a consumer's epoch fall](restart-hides-consumers-return.md)
+- [After a return by a seek, a file sink stopped for good](seek-on-return-stops-sink-for-good.md)
+- [A restart in the first cluster let a consumer's epoch fall](restart-hides-consumers-return.md)
+- [A consumer's second return froze its copy](second-return-freezes-consumer.md)
 - [A return went unnoticed if the consumer had acknowledged between the import and its move](ack-after-import-hides-return.md)
 - [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)

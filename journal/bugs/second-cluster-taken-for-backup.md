@@ -8,6 +8,6 @@
 
 **Fix.** An upgrade records the subscription that the catalog has had for longest. A catalog whose positions are later than that one's creation, and that lacks it, is no backup of this one.
 A first try compared the revisions at which the catalogs were made, which are equal in two fresh etcds.
-The second dated a catalog by its GC hold, which one paused subscription keeps in the past, as an independent model-run test of it found. The subscription that was last written now counts too.
+The second [dated a catalog by its GC hold alone](second-cluster-still-taken-for-backup.md).
 
-**Test.** `catalog.TestAnotherClusterOfAnEarlierReleaseIsNotTakenForABackup` and `TestAnotherClusterIsToldFromABackupByItsLatestPosition`.
+**Test.** `catalog.TestAnotherClusterOfAnEarlierReleaseIsNotTakenForABackup`.

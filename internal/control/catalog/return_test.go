@@ -218,3 +218,20 @@ func TestAPauseReturnsOnceOtherClustersCanKnowOfItsConsumer(t *testing.T) {
 		t.Errorf("the witness knows only of %d", told)
 	}
 }
+
+func TestAFileSinkThatIsSoughtOnItsReturnGoesOn(t *testing.T) {
+	old, request := newWorld(t), spec("orders", 1, span("a", "z"))
+	request.Options.Sink = "file:orders"
+	must(old.Create(old.ctx, request, admission.Census{}))
+	w := old.moveOrders()
+	must(w.SeekRolling(w.ctx, w.Cached("orders"), 0, admission.Census{}))
+	w.serve()
+	stored := token(w.Cached("orders"), 0, w.fake.Advance(time.Second))
+	w.setPaused(true)
+
+	must(old.SeekRolling(old.ctx, old.Cached("orders"), 0, admission.Census{}))
+	old.setPaused(false)
+	if sub := old.Cached("orders"); sub.ImportUndid(stored) {
+		t.Errorf("it stops in generation %d, at the folder's %d", sub.Generation, w.Cached("orders").Generation)
+	}
+}
