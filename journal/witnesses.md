@@ -8,7 +8,7 @@ Four bugs had this one cause: a create that sent no `Clear`, a restored volume, 
 ## The rule
 
 Each catalog has an id. Each puller leaves a testimony of it in its data directory and in PD's etcd, and keeps one in memory. It has the id, the time of the last restore, the revisions at which a subscription and the record of the GC hold were last written, and the holds' names.
-Further notes list the copies that the catalog has served, by name and place, each with its epoch, or with when its first consumer of that epoch came.
+Further notes list the copies that the catalog has served, by name and place, each with its epoch, or with when its first consumer of that epoch came, or was last resumed.
 
 | A testimony is of | So |
 |---|---|

@@ -10,4 +10,7 @@
 Mending at every resume would also do, but two clusters that have a name in common would then refill by turns.
 The cost: in such clusters, a consumer that lags behind the other's coming is refilled once, if a puller starts or it is resumed just then.
 
-**Test.** `catalog.TestAReturnIsMendedWhateverTheFirstClusterHasDoneMeanwhile`.
+The same test showed the other side of it. A consumer that waited in the second cluster, while that was paused, dated the copy's use there too early, and the first one's later positions hid the return. A resume now dates it anew.
+So a subscription that is resumed in the first cluster after its import into the second is also mended at its resume there.
+
+**Test.** `catalog.TestAReturnIsMendedWhateverTheFirstClusterHasDoneMeanwhile` and `TestAConsumerThatWaitedInTheSecondClusterHidesNoReturn`.

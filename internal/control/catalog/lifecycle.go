@@ -114,7 +114,9 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if err := c.handOver(forDelete(ctx), e); err != nil {
 			return err
 		}
-		tombstone, err := c.tombstoneOp(ctx, name, c.tombstoneOf(e))
+		last := c.tombstoneOf(e)
+		last.SinkKeptCopy = sub.head.Spec.Sink != "" && !c.Voided(name, sub.Epoch)
+		tombstone, err := c.tombstoneOp(ctx, name, last)
 		if err != nil {
 			return err
 		}
@@ -171,10 +173,15 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		}
 	}
 	resumed := false
-	sub, err := c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
+	sub, err := c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) (err error) {
 		if paused != nil {
 			resumed = head.Paused && !*paused
 			head.Paused = *paused
+		}
+		if resumed {
+			if head.ResumedTs, err = c.Now(ctx); err != nil {
+				return err
+			}
 		}
 		if scanRowsPerSecond != nil {
 			head.ScanRowsPerSecond = *scanRowsPerSecond
@@ -186,9 +193,8 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		c.awaitTold(ctx, sub.revision)
 	}
 	if err == nil && resumed {
-		now, _ := c.Now(ctx) // Without the time, the hold is only not renewed.
 		for part := range sub.Parts {
-			c.NoteReturn(sub, uint32(part), now)
+			c.NoteReturn(sub, uint32(part), sub.head.ResumedTs)
 		}
 	}
 	return sub, err

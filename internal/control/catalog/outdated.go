@@ -28,8 +28,15 @@ func (in *imported) isOutdated() bool {
 
 // doubtIfPlaceWasUsed keeps a tombstone from vouching for a topic or a receiver in which another sink may since have cleared those keys.
 func (c *Catalog) doubtIfPlaceWasUsed(ctx context.Context, in *imported) error {
-	place := in.deleted.SinkPlace
-	if place == "" || KeepsPositions(in.head.Spec.Sink) {
+	place, uri := in.deleted.SinkPlace, in.head.Spec.Sink
+	if KeepsPositions(uri) {
+		return nil
+	}
+	if uri != "" && !in.deleted.SinkKeptCopy { // Then that may have happened before the delete too.
+		doubt(in.deleted)
+		return nil
+	}
+	if place == "" {
 		return nil
 	}
 	left, err := c.get(ctx, leftKey("place", place))

@@ -72,3 +72,30 @@ func TestKeysAddedWhileASinkHasStraysAreClearedByThePartThatHadThem(t *testing.T
 		t.Errorf("part 1 clears %v", start.Clear)
 	}
 }
+
+func TestATombstoneDoesNotVouchForACopyThatItsSinkNoLongerKept(t *testing.T) {
+	shared := keys.Set{span("a", "b")}
+	for name, lose := range map[string]func(*world){
+		"the sink was removed": func(w *world) {
+			must(w.SetSink(w.ctx, w.Cached("orders"), ""))
+			w.change(Change{Name: "other", Remove: shared})
+			w.settle("other")
+		},
+		"its rescan was still to come": func(w *world) { w.change(Change{Name: "other", Remove: shared}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createAt("other", span("a", "z"))
+			w.createAt("orders", shared...)
+			w.settle("other")
+			w.settle("orders")
+			export := must(w.Export(w.ctx))
+			export.Subscriptions = export.Subscriptions[:1]
+			lose(w)
+			check(t, w.Delete(w.ctx, "orders"))
+			if sub := must(w.Import(w.ctx, export, noCensus))[0]; !sub.OwesRefill(w.Progress(sub)[0]) {
+				t.Error("its rows are not sent again")
+			}
+		})
+	}
+}

@@ -78,6 +78,23 @@ func TestAnAcknowledgementBetweenTheImportAndTheMoveHidesNoReturn(t *testing.T) 
 	wantMended(t, old.openOn(old.etcd), w)
 }
 
+func TestAConsumerThatWaitedInTheSecondClusterHidesNoReturn(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	old.serve()
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	w.setPaused(true)
+	must(w.TakeOver(w.ctx, "orders", 0, nil))
+	w.awaitServed("orders")
+	old.serve()
+	old.setPaused(true)
+	w.serve()
+	w.setPaused(true)
+	old.setPaused(false)
+	wantMended(t, old.Catalog, w)
+}
+
 func TestEveryReturnIsMended(t *testing.T) {
 	for name, create := range map[string]func(*world){
 		"a consumer": func(w *world) { w.create("orders", 1, span("a", "z")) },

@@ -41,7 +41,7 @@ func (s *Subscription) servedSince() uint64 {
 	case s.Lost:
 		return 0
 	case !isSink && s.HasHadConsumer():
-		return s.Epoch + 1 // The time is not stored, so whoever tells of it looks at the clock.
+		return max(s.Epoch, s.head.ResumedTs) + 1 // It may have waited for the resume. Whoever tells of it looks at the clock.
 	case s.Paused, isSink && s.SinkIdentity() == nil && !KeepsPositions(s.head.Spec.Sink):
 		return 0
 	case !isSink && s.head.RestoredEpoch != 0 && s.head.ImportTs == s.Epoch:

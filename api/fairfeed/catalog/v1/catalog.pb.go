@@ -438,6 +438,8 @@ type Head struct {
 	Ended []*v11.EndedSessions `protobuf:"bytes,83,rep,name=ended,proto3" json:"ended,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
+	// When it was last resumed, by the store's clock.
+	ResumedTs uint64 `protobuf:"varint,90,opt,name=resumed_ts,json=resumedTs,proto3" json:"resumed_ts,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -743,6 +745,13 @@ func (x *Head) GetEnded() []*v11.EndedSessions {
 func (x *Head) GetUpdateUnixMs() int64 {
 	if x != nil {
 		return x.UpdateUnixMs
+	}
+	return 0
+}
+
+func (x *Head) GetResumedTs() uint64 {
+	if x != nil {
+		return x.ResumedTs
 	}
 	return 0
 }
@@ -1092,6 +1101,8 @@ type Tombstone struct {
 	Epoch      uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest number that a file sink had given a marker at sink_place, by part number.
 	MarkerNumbers []uint64 `protobuf:"varint,12,rep,packed,name=marker_numbers,json=markerNumbers,proto3" json:"marker_numbers,omitempty"`
+	// Whether it still had a sink, and that was owed nothing for another sink's clear.
+	SinkKeptCopy bool `protobuf:"varint,30,opt,name=sink_kept_copy,json=sinkKeptCopy,proto3" json:"sink_kept_copy,omitempty"`
 	// Its slowest position, and the last epoch in which a consumer took over.
 	AckedTs       uint64 `protobuf:"varint,20,opt,name=acked_ts,json=ackedTs,proto3" json:"acked_ts,omitempty"`
 	OpenedEpoch   uint64 `protobuf:"varint,21,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
@@ -1211,6 +1222,13 @@ func (x *Tombstone) GetMarkerNumbers() []uint64 {
 		return x.MarkerNumbers
 	}
 	return nil
+}
+
+func (x *Tombstone) GetSinkKeptCopy() bool {
+	if x != nil {
+		return x.SinkKeptCopy
+	}
+	return false
 }
 
 func (x *Tombstone) GetAckedTs() uint64 {
@@ -1520,7 +1538,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xae\r\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xcd\r\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1563,7 +1581,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10unbroken_from_ts\x18Q \x01(\x04R\x0eunbrokenFromTs\x12&\n" +
 	"\x0fskipped_from_ts\x18R \x01(\x04R\rskippedFromTs\x127\n" +
 	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12$\n" +
-	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12>\n" +
+	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12\x1d\n" +
+	"\n" +
+	"resumed_ts\x18Z \x01(\x04R\tresumedTs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
@@ -1613,7 +1633,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xed\x03\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\x93\x04\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1631,7 +1651,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"restoredTs\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x04R\x05epoch\x12%\n" +
-	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x12\x19\n" +
+	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x12$\n" +
+	"\x0esink_kept_copy\x18\x1e \x01(\bR\fsinkKeptCopy\x12\x19\n" +
 	"\backed_ts\x18\x14 \x01(\x04R\aackedTs\x12!\n" +
 	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
