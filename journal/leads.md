@@ -20,7 +20,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Stalls and lag
 
 - Seen once: history seed 77008 broke `delivered` on a build with the race detector and a tiny overlay. It was not traced.
-- A transaction that is larger than the memory for polls, beside an open lock, may stop a polled shard.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
 - Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
 - Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller.

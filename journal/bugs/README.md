@@ -97,6 +97,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a restart, an open transaction stopped all other changes of its own shard](restart-stops-held-shards-changes.md)
 - [A long transaction that followed another in its shard was never pushed](second-transaction-is-never-pushed.md)
 - [One transaction that could not be pushed stopped the other held shards too](unpushable-transaction-stops-other-shard.md)
+- [One large commit beside an open transaction stopped a polled shard's changes](large-commit-stops-held-polled-shard.md)
 
 ### Lag and the scan cap
 

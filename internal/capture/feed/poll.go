@@ -81,12 +81,12 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 
 // logPollLocked publishes what a poll has read. The caller holds both mutexes.
 func (n *node) logPollLocked(s *shard, result poll.Result, safepoint uint64) {
-	if result.To <= s.resolved && len(result.Rows) == 0 {
+	if result.To <= s.resolved && len(result.Rows) == 0 && result.GapTS == 0 {
 		return
 	}
 	n.noteSafepointLocked(s, safepoint)
-	if result.Overflowed && result.To > s.checkpoint() {
-		n.gapLocked(s, result.To, "out_of_memory")
+	if result.GapTS > s.checkpoint() {
+		n.gapLocked(s, result.GapTS, "out_of_memory")
 	}
 	n.finishCatchUpLocked(s, result.Rows)
 	n.raiseLocked(s, result.To)
@@ -118,7 +118,7 @@ func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 		if len(result.Locks) > 0 && len(result.Rows) == 0 {
 			next.idlePolls = 1
 		}
-	case len(result.Rows) == 0 && !result.Overflowed:
+	case len(result.Rows) == 0 && result.GapTS == 0:
 		next.idlePolls = 1
 		if result.CaughtUp {
 			next.idlePolls += a.idlePolls

@@ -247,3 +247,50 @@ func TestUnfedKeysGoOnArrivingHoweverMuchIsWrittenBesideALock(t *testing.T) {
 		r.wantCoverage(span("r", "s"), 100, r.Now())
 	})
 }
+
+func TestACommitThatNoPollCanHoldBesideALockLeavesAGap(t *testing.T) {
+	const rowsThatFit = 3
+	sample := committed("r0", "1", 110)
+	for name, wasOpen := range map[string]bool{"between two polls": false, "whose locks were seen": true} {
+		t.Run(name, func(t *testing.T) {
+			store := &polledStore{lockTS: 100}
+			if wasOpen {
+				store.laterLocks = []*tikv.Lock{{Key: []byte("rz"), LockVersion: 105}}
+			}
+			withPolls(t, 4*rowsThatFit*assembly.RowBytes(&sample), set("r", "s"), store, func(r *rig) {
+				r.settle()
+				commitTS := r.Now() + 1
+				if store.laterLocks = nil; wasOpen {
+					commitTS = 106
+				}
+				for i := range 2 * rowsThatFit {
+					row := committed(fmt.Sprint("r", i), "1", commitTS)
+					row.StartTS = 105
+					store.rows = append(store.rows, row)
+				}
+				r.reroute()
+				if missing, upTo := r.Missing(set("r", "s"), false, keys.Progress{TS: 100}); len(missing) == 0 || upTo < commitTS {
+					t.Errorf("the log lacks %v up to %d, after a commit at %d", missing, upTo, commitTS)
+				}
+				later := committed("r9", "1", r.Now()+1)
+				store.rows = append(store.rows, later)
+				r.reroute()
+				r.wantLogged(fmt.Sprint("PUT r9=1@", later.CommitTS))
+			})
+		})
+	}
+}
+
+func TestManyCommitsBesideALockTakeSeveralPollsAndLeaveNoGap(t *testing.T) {
+	store, sample := &polledStore{lockTS: 100}, committed("r0", "1", 110)
+	withPolls(t, 4*assembly.RowBytes(&sample), set("r", "s"), store, func(r *rig) {
+		r.settle()
+		first := tso.Add(r.Now(), time.Millisecond)
+		store.rows = []tikv.Row{committed("r0", "1", first+2), committed("r1", "1", first), committed("r2", "1", first+1)}
+		for _, i := range []int{1, 2, 0} {
+			r.reroute()
+			r.wantLogged(fmt.Sprintf("PUT r%d=1@%d", i, store.rows[i].CommitTS))
+		}
+		r.wantCoverage(span("r", "s"), 100, 100)
+	})
+}

@@ -54,8 +54,8 @@ type Result struct {
 	Ahead Ahead
 	// CaughtUp says that the poll took a catch-up, which is what costs the node most.
 	CaughtUp bool
-	// Overflowed says that Rows lacks some, for want of memory.
-	Overflowed bool
+	// GapTS, if not 0, says that Rows lacks some at or below it, for want of memory. No later poll brings those.
+	GapTS uint64
 	// Bytes is what the caller must give back to Memory, even after an error.
 	Bytes int64
 }
@@ -99,17 +99,23 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 			if owed.includes(row) {
 				readTo = result.keep(row, r.Memory, max(result.To, owed.from), readTo)
 			}
-			return !result.Overflowed
+			return result.GapTS == 0
 		})
 	}
-	if result.Locks != nil && !result.Overflowed && readTo >= result.Ahead.To {
+	if result.Locks == nil || result.GapTS != 0 {
+		return result, err
+	}
+	if readTo < r.Goal && (len(result.Rows) == 0 || readTo < result.Ahead.To) { // The next poll would get no further.
+		result.GapTS, readTo = r.Goal, r.Goal
+	}
+	if readTo >= result.Ahead.To {
 		result.Ahead = Ahead{readTo, r.Route.Range, result.Locks}
 	}
 	return result, err
 }
 
 // keep adds row if it is at or below upTo. To make room it gives up the latest changes, which a later poll
-// will bring, but none at or below floor. It returns how far Rows is then complete.
+// will bring: the earliest commit last, and none at or below floor. It returns how far Rows is then complete.
 func (r *Result) keep(row *tikv.Row, memory *budget.Bytes, floor, upTo uint64) uint64 {
 	for bytes := assembly.RowBytes(row); row.CommitTS <= upTo; {
 		if memory.TryTake(bytes) {
@@ -117,10 +123,19 @@ func (r *Result) keep(row *tikv.Row, memory *budget.Bytes, floor, upTo uint64) u
 			r.Rows, r.Bytes = append(r.Rows, clone), r.Bytes+bytes
 			break
 		}
-		if r.Overflowed = upTo <= floor; r.Overflowed { // A gap covers what is resolved.
+		if upTo <= floor {
+			r.GapTS = floor
 			break
 		}
-		upTo = floor + (upTo-floor)/2
+		earliest := row.CommitTS
+		for i := range r.Rows {
+			earliest = min(earliest, r.Rows[i].CommitTS)
+		}
+		if earliest = max(earliest, floor); upTo > earliest {
+			upTo = earliest + (upTo-earliest)/2
+		} else {
+			upTo--
+		}
 		r.Rows = slices.DeleteFunc(r.Rows, func(row tikv.Row) bool {
 			if row.CommitTS > upTo {
 				memory.Add(-assembly.RowBytes(&row))
