@@ -42,7 +42,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Consumers and gateways
 
-- `unless_connected` may see a vacant part for a quarter of a second while a lease moves in a rolling restart.
 - A plain consumer that waits for its turn is not told that it has been displaced.
 - Seen once: `describe` gave the old generation just after a seek.
 - A restored `Batches` position may be dropped in silence after `change --parts --changes-only`.

@@ -274,6 +274,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`consume --ack` displaced a healthy consumer whose puller was cut off](unless-connected-displaces-at-cut-off-puller.md)
 - [`ABORTED` said the same after a takeover as after a change of parts](aborted-names-no-cause.md)
 - [A consumer that was taken over was told to subscribe again, if the parts had changed since](later-change-hides-takeover.md)
+- [`unless_connected` displaced a healthy consumer in a rolling restart](unless-connected-displaces-in-rolling-restart.md)
 
 ### Destinations that are behind, or another's
 

@@ -119,3 +119,49 @@ func TestALeaseSaysWhyItHasEnded(t *testing.T) {
 		t.Errorf("after a seek the answer is {%v}", answer)
 	}
 }
+
+func TestAConsumerWhoseLeaseIsBetweenTwoPullersCountsAsConnected(t *testing.T) {
+	for name, leave := range map[string]func(*world, *holder){
+		"its puller drains": func(w *world, h *holder) {
+			go w.b.Drain(w.t.Context())
+			for h.renew().ValidMs > 0 {
+			}
+			_ = h.stream.CloseSend()
+			_, _ = h.stream.Recv()
+		},
+		"its puller has left": func(w *world, _ *holder) {
+			w.b.server.Stop()
+			w.a.members = nil
+		},
+		"its call broke": func(_ *world, h *holder) { h.crash() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, time.Hour, forever)
+			w.a.config.returnTime, w.b.config.returnTime = time.Hour, time.Hour
+			reader := w.takeOver(0)
+			sub := w.a.catalog.Cached("orders")
+			h, _ := w.hold(w.b, reader)
+			time.Sleep(arrivalTime)
+			leave(w, h)
+			connected := make(chan bool, 1)
+			go func() { connected <- w.a.Connected(t.Context(), sub, 0) }()
+			time.Sleep(partingTime)
+			w.hold(w.a, reader)
+			if !<-connected {
+				t.Error("its part was called vacant")
+			}
+		})
+	}
+}
+
+func TestAConsumerThatWasSentAwayAndDidNotReturnIsNotConnected(t *testing.T) {
+	w := newWorld(t, Term, forever)
+	h, _ := w.hold(w.b, w.takeOver(0))
+	w.b.age()
+	h.renew()
+	_ = h.stream.CloseSend()
+	_, _ = h.stream.Recv()
+	if w.a.Connected(t.Context(), w.a.catalog.Cached("orders"), 0) {
+		t.Error("it has a consumer")
+	}
+}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -16,6 +17,8 @@ type departure struct {
 	session uint64
 	// handed is nil unless it was displaced, and said how far it came.
 	handed *pullerv1.Handed
+	// Until returnsBy, one that did not choose to leave may be taking its lease again.
+	returnsBy time.Time
 }
 
 // outranks allows for a consumer that moved between pullers, and so left twice.
@@ -24,8 +27,9 @@ func (d departure) outranks(other departure) bool {
 }
 
 // noteDeparture remembers it for as long as a successor may be waiting.
-func (s *Service) noteDeparture(reader *pullerv1.Reader, handed *pullerv1.Handed) {
-	at, left := seat{reader.GetSubscriptionId(), reader.GetPart()}, &departure{reader.GetSession(), handed}
+func (s *Service) noteDeparture(reader *pullerv1.Reader, left *departure) {
+	at := seat{reader.GetSubscriptionId(), reader.GetPart()}
+	left.session = reader.GetSession()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if known := s.mu.departures[at]; known != nil && !left.outranks(*known) {
@@ -50,10 +54,30 @@ func (s *Service) lastDeparture(request *pullerv1.VacateRequest) departure {
 	return departure{}
 }
 
+// cutShort is the departure of a consumer whose call has ended without its word. It may have crashed, so it is not waited for beyond its lease.
+func (s *Service) cutShort(leaseLeft time.Duration) departure {
+	return departure{returnsBy: time.Now().Add(min(leaseLeft, s.config.returnTime))}
+}
+
+// peersLeftLately reports whether the consumers of a member that has gone may still be on their way to another.
+func (s *Service) peersLeftLately(members []string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notePeersLocked(members)
+	return time.Since(s.mu.peerLeftAt) < s.config.returnTime
+}
+
+func (s *Service) notePeersLocked(members []string) {
+	if slices.ContainsFunc(s.mu.peers, func(peer string) bool { return !slices.Contains(members, peer) }) {
+		s.mu.peerLeftAt = time.Now()
+	}
+	s.mu.peers = slices.Clone(members)
+}
+
 // latestDeparture returns the latest that any puller has answered with.
 func latestDeparture(answers map[string]*pullerv1.VacateResponse) (latest departure) {
 	for _, answer := range answers {
-		if left := (departure{answer.GetLeftSession(), answer.GetHanded()}); left.outranks(latest) {
+		if left := (departure{session: answer.GetLeftSession(), handed: answer.GetHanded()}); left.outranks(latest) {
 			latest = left
 		}
 	}

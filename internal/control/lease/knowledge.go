@@ -152,6 +152,7 @@ func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor 
 	s.mu.confirmedAt = asked
 	s.mu.completeUpTo(asked)
 	s.mu.listed(grantors, asked)
+	s.notePeersLocked(members)
 	clear(s.mu.cutOff)
 	maps.DeleteFunc(s.mu.heard, func(_ string, h hearsay) bool { return h.at.Before(asked) })
 	if !s.registry.replaced {

@@ -48,6 +48,8 @@ type Config struct {
 	Dial  func(address string) grpc.ClientConnInterface
 
 	term, grace time.Duration
+	// returnTime is how long a consumer that has lost its puller may need to take its lease again.
+	returnTime time.Duration
 }
 
 // Service implements pullerv1.LeasesServer.
@@ -64,6 +66,9 @@ type Service struct {
 		sync.Mutex
 		leases     map[string]map[*lease]struct{} // by subscription
 		departures map[seat]*departure
+		// peers is the other members when it last looked, and peerLeftAt when it last missed one.
+		peers      []string
+		peerLeftAt time.Time
 		knowledge
 		// Until formerLeasesLapse, those of an earlier process at this address may be in use.
 		formerLeasesLapse time.Time
@@ -83,6 +88,7 @@ type lease struct {
 // New returns a service that grants nothing until Run has heard from etcd.
 func New(config Config) *Service {
 	config.term, config.grace = cmp.Or(config.term, Term), cmp.Or(config.grace, Grace)
+	config.returnTime = arrivalTime
 	s := &Service{config: config, registry: newRegistry(config.Etcd, config.Self, config.grace)}
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
@@ -95,14 +101,18 @@ func New(config Config) *Service {
 // be the work of a proxy, and leave the client handing out rows for as long as it was told to.
 func (s *Service) Hold(stream pullerv1.Leases_HoldServer) error {
 	held := map[uint64]*lease{}
-	usedUntil, err := s.hold(stream, held)
+	usedUntil, sentAway, err := s.hold(stream, held)
 	givenUp := errors.Is(err, io.EOF)
 	for _, l := range held {
-		after := partingTime // for the row in hand
+		after, left := partingTime, departure{} // for the row in hand
 		if !givenUp {
 			after = min(s.timeLeft(l), max(time.Until(usedUntil), 0)+partingTime)
+			left = s.cutShort(after)
 		}
-		s.leave(l, after, nil)
+		if sentAway {
+			left = s.cutShort(s.config.returnTime)
+		}
+		s.leave(l, after, left)
 	}
 	if givenUp {
 		return nil
@@ -118,12 +128,12 @@ func (s *Service) timeLeft(l *lease) time.Duration {
 
 // hold returns until when the client may hand out rows. Its leases can last longer than it asked for,
 // so that one that is displaced, and still there, has the whole term to finish what it was handed.
-func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease) (usedUntil time.Time, _ error) {
+func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease) (usedUntil time.Time, sentAway bool, _ error) {
 	waiting := map[uint64]bool{}
 	for {
 		request, err := stream.Recv()
 		if err != nil {
-			return usedUntil, err
+			return usedUntil, sentAway, err
 		}
 		due := map[uint64]*lease{}
 		for id, reader := range request.Take {
@@ -140,7 +150,7 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 		}
 		for _, id := range request.Release {
 			if l := held[id]; l != nil {
-				s.leave(l, 0, request.Handed[id])
+				s.leave(l, 0, departure{handed: request.Handed[id]})
 				delete(held, id)
 				delete(waiting, id)
 			}
@@ -149,6 +159,7 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 			due = held
 		}
 		response := s.renew(due, waiting)
+		sentAway = response.ValidMs == 0
 		if request.WantedMs > 0 {
 			response.ValidMs = min(response.ValidMs, request.WantedMs)
 		}
@@ -156,7 +167,7 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 			usedUntil = end
 		}
 		if err := stream.Send(response); err != nil {
-			return usedUntil, err
+			return usedUntil, sentAway, err
 		}
 	}
 }
@@ -173,8 +184,8 @@ func (s *Service) take(reader *pullerv1.Reader, lapses time.Time) *lease {
 }
 
 // leave releases l after a while.
-func (s *Service) leave(l *lease, after time.Duration, handed *pullerv1.Handed) {
-	s.noteDeparture(l.reader, handed)
+func (s *Service) leave(l *lease, after time.Duration, left departure) {
+	s.noteDeparture(l.reader, &left)
 	close(l.left)
 	time.AfterFunc(after, func() { s.release(l) })
 }
@@ -249,7 +260,9 @@ func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (
 	leases, witnessID := s.inTheWay(request)
 	occupied := !awaitEnd(ctx, leases)
 	left := s.lastDeparture(request)
-	return &pullerv1.VacateResponse{Occupied: occupied, WitnessId: int64(witnessID), LeftSession: left.session, Handed: left.handed}, nil
+	return &pullerv1.VacateResponse{
+		Occupied: occupied, WitnessId: int64(witnessID), LeftSession: left.session, Handed: left.handed, MayReturn: time.Now().Before(left.returnsBy),
+	}, nil
 }
 
 // Drain sends the Go clients to other pullers, and waits until they have gone. No

@@ -36,9 +36,9 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 	// After Drain it is the server that ends ctx.
 	wait.Sleep(ctx, partingTime)
 	if !peers.HungUp(ctx) || s.isDraining() {
-		s.leave(l, s.config.term, nil)
+		s.leave(l, s.config.term, s.cutShort(s.config.term))
 	} else {
-		s.leave(l, 0, nil)
+		s.leave(l, 0, departure{})
 	}
 	return err
 }

@@ -111,7 +111,7 @@ func witnessed(g grantor, answers map[string]*pullerv1.VacateResponse) bool {
 }
 
 // Connected reports whether any puller has a consumer of that part. It waits for one that has only just taken
-// over, and for one at a member that does not answer to bring its lease from there, or to acknowledge.
+// over, and for one that its puller has sent away, lost or not answered for, to bring its lease elsewhere, or to acknowledge.
 func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
 	session, arrives := sub.Parts[part].Session, sub.TakeoverOf(part).Learned.Add(arrivalTime)
 	ackedTS := s.config.Catalog.Progress(sub)[part].TS
@@ -130,7 +130,10 @@ func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part
 			return true
 		}
 		arriving := latestDeparture(answers).session < session && time.Now().Before(arrives)
-		moving := silent && time.Now().Before(moves)
+		returning := slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(answer *pullerv1.VacateResponse) bool {
+			return answer.GetMayReturn() && answer.GetLeftSession() == session
+		})
+		moving := (silent || returning || s.peersLeftLately(s.config.Peers())) && time.Now().Before(moves)
 		if !sub.HasHadConsumer() || !arriving && !moving || !wait.Sleep(ctx, partingTime/5) {
 			return false
 		}

@@ -581,8 +581,10 @@ type VacateResponse struct {
 	// This puller's id as a grantor, or 0 if it has told a peer under that id that it had lost etcd.
 	WitnessId int64 `protobuf:"varint,2,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
 	// The part's latest consumer that has lately left this puller, and how far that said it came.
-	LeftSession   uint64  `protobuf:"varint,3,opt,name=left_session,json=leftSession,proto3" json:"left_session,omitempty"`
-	Handed        *Handed `protobuf:"bytes,4,opt,name=handed,proto3" json:"handed,omitempty"`
+	LeftSession uint64  `protobuf:"varint,3,opt,name=left_session,json=leftSession,proto3" json:"left_session,omitempty"`
+	Handed      *Handed `protobuf:"bytes,4,opt,name=handed,proto3" json:"handed,omitempty"`
+	// That consumer did not choose to leave, and may be about to take its lease again, here or elsewhere.
+	MayReturn     bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *VacateResponse) GetHanded() *Handed {
 		return x.Handed
 	}
 	return nil
+}
+
+func (x *VacateResponse) GetMayReturn() bool {
+	if x != nil {
+		return x.MayReturn
+	}
+	return false
 }
 
 type WitnessRequest struct {
@@ -876,13 +885,15 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa2\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xc1\x01\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
 	"\boccupied\x18\x01 \x01(\bR\boccupied\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x02 \x01(\x03R\twitnessId\x12!\n" +
 	"\fleft_session\x18\x03 \x01(\x04R\vleftSession\x122\n" +
-	"\x06handed\x18\x04 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\",\n" +
+	"\x06handed\x18\x04 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\x12\x1d\n" +
+	"\n" +
+	"may_return\x18\x05 \x01(\bR\tmayReturn\",\n" +
 	"\x0eWitnessRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"n\n" +
 	"\x0fWitnessResponse\x121\n" +
