@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -33,20 +34,28 @@ type unprinted struct {
 	// from, unless 0, is the lowest timestamp that a position must not reach.
 	from      uint64
 	unscanned keys.Set
+	// pages has the snapshot's rows by their timestamps, from which on positions count them.
+	pages []pageSize
 }
+
+type pageSize struct{ ts, rows, bytes uint64 }
 
 // plus returns u with rows, which are sorted, added.
 func (u unprinted) plus(rows []client.Change) unprinted {
 	var spans []keys.Range
 	var spanTS uint64
+	u.pages = slices.Clip(u.pages)
 	for _, row := range rows {
 		from := row.CommitTS
 		if row.Op == client.Snapshot {
 			from++ // A position at a snapshot's timestamp can still owe its rows.
 			if row.CommitTS != spanTS {
 				spans, spanTS = append(spans, keys.Range{Start: string(row.Key)}), row.CommitTS
+				u.pages = append(u.pages, pageSize{ts: spanTS})
 			}
 			spans[len(spans)-1].End = keys.Next(string(row.Key))
+			page := &u.pages[len(u.pages)-1]
+			page.rows, page.bytes = page.rows+1, page.bytes+uint64(change.Size(&row))
 		}
 		u.from = min(cmp.Or(u.from, math.MaxUint64), from)
 	}
@@ -112,6 +121,11 @@ func (o *oldestRows) narrow(checkpoint client.Event) (client.Event, error) {
 	if err != nil || owed.from == 0 {
 		o.floor = checkpoint.TS
 		return checkpoint, err
+	}
+	for _, page := range owed.pages {
+		if page.ts <= at.TS {
+			at.Rows, at.Bytes = at.Rows-min(page.rows, at.Rows), at.Bytes-min(page.bytes, at.Bytes)
+		}
 	}
 	// Only a rolling snapshot's row can be from below the floor, and it is enough that its key is unscanned again.
 	at.TS, at.Unscanned = max(min(at.TS, owed.from-1), o.floor), at.Unscanned.Union(owed.unscanned)

@@ -9,6 +9,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -88,4 +89,25 @@ func TestALateRowOfARollingSnapshotTakesNoPositionBack(t *testing.T) {
 			t.Fatalf("%+v follows %+v", last, first)
 		}
 	})
+}
+
+func TestAPositionCountsOnlyTheSnapshotRowsThatWerePrinted(t *testing.T) {
+	const earlier, printed = 7, 3
+	page := func(prefix string, ts uint64) (rows []client.Change) {
+		for i := range 10 {
+			rows = append(rows, client.Change{Key: fmt.Appendf(nil, "%s%d", prefix, i), Op: client.Snapshot, CommitTS: ts})
+		}
+		return rows
+	}
+	rowBytes := uint64(change.Size(&page("a", 10)[0]))
+	var b oldestRows
+	b.hold(slices.Values(page("a", 10)), printed)
+	b.hold(slices.Values(page("b", 30)), printed) // The checkpoint has yet to count these.
+	b.hold(slices.Values(page("c", 15)[:2]), printed)
+	b.release(20, printed)
+	token, _ := position.Encode(&pullerv1.Reader{Name: "s"}, position.Position{TS: 20, Rows: earlier + 12, Bytes: (earlier + 12) * rowBytes})
+	checkpoint, _ := b.narrow(client.Event{Kind: client.Checkpoint, TS: 20, Position: token})
+	if _, at, err := position.Decode(checkpoint.Position); err != nil || at.Rows != earlier+printed || at.Bytes != at.Rows*rowBytes {
+		t.Errorf("the position is %+v, with the error %v", at, err)
+	}
 }

@@ -386,6 +386,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`consume` hung in silence if anyone held a lock on its output file](consume-hangs-under-flock.md)
 - [`consume` ignored SIGTERM while its reader was stuck](consume-ignores-sigterm-on-full-pipe.md)
 - [In a rolling snapshot, `consume --ack -n` printed the same rows again](consume-n-repeats-in-rolling-snapshot.md)
+- [After `consume --ack -n`, a snapshot's status counted rows that were not printed](consume-n-counts-unprinted-rows.md)
 - [`consume` cut another writer's acknowledged rows out of a shared file](consume-truncates-other-writers-rows.md)
 - [A memory limit of 1,5GiB meant 15 GiB](decimal-comma-in-sizes.md)
 - [`create` took a flag's value for the subscription's name, and a flag for a key](option-value-becomes-the-name.md)
