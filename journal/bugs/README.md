@@ -363,6 +363,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After one timeout, Parquet files stayed tiny for good](parquet-files-stay-tiny.md)
 - [The manual's way to move a table to another server failed](pg-dump-move-fails.md)
 - [A sink that PostgreSQL held up said "delivering"](pg-stuck-looks-healthy.md)
+- [Each stuck connection stopped a PostgreSQL sink for twice as long as the last](postgres-patience-only-doubles.md)
 - [In files, the write or delete that mends a refused row was refused too](previous-value-refuses-the-cure.md)
 - [A file that a proxy would not pass was sent again for ever](proxy-cuts-long-uploads.md)
 - [A file sink that kept restarting within its interval made no progress](restart-before-first-marker.md)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 )
@@ -75,4 +76,40 @@ func TestAConnectionThatIsStuckBesideAHealthyServerIsGivenUp(t *testing.T) {
 	network.Stall(func(from, _ proxy.Endpoint) bool { return from == first })
 	sinktest.Fails(t, awaitError(t, inBackground(func() error { return commit(w, 1, "a=1") })), "for each other")
 	sinktest.Must(t, commit(sinktest.Open(t, table, db.env, sinktest.Part(2)), 1, "a=1"))
+}
+
+func TestAStuckConnectionIsGivenUpAsSoonOnceTheSinkHasCaughtUp(t *testing.T) {
+	db := newDatabase(t)
+	network, listener := proxy.NewNetwork(), testtool.Listen(db)
+	defer network.Close()
+	writers := proxy.Endpoint{Kind: proxy.Puller}
+	var opening atomic.Bool
+	network.Forward(listener, db.server.Address, proxy.Endpoint{}, func(net.Conn) proxy.Endpoint {
+		if opening.Load() {
+			return writers
+		}
+		return proxy.Endpoint{}
+	})
+	table := db.parse(fmt.Sprintf("postgres://%s/%s?sslmode=disable&%s", listener.Addr(), db.name, asText))
+	for session := range uint64(2) {
+		var waits atomic.Int32
+		part := sinktest.Part(session + 1)
+		part.Report = func(err error) {
+			if strings.Contains(err.Error(), "no whole statement") {
+				waits.Add(1)
+			}
+		}
+		opening.Store(true)
+		w, now := sinktest.Open(t, table, db.env, part), tso.FromTime(time.Now().Add(time.Second))
+		opening.Store(false)
+		sinktest.Must(t, commit(w, now, "a=1"))
+		heal := network.Stall(func(from, _ proxy.Endpoint) bool { return from == writers })
+		sinktest.Fails(t, awaitError(t, inBackground(func() error { return commit(w, now+1, "a=2") })), "for each other")
+		w.Close()
+		heal()
+		// The first patience is over by the second inquiry that finds nothing moved.
+		if waits.Load() > 1 {
+			t.Errorf("connection %d was waited for %d times", session+1, waits.Load())
+		}
+	}
 }

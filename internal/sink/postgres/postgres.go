@@ -54,7 +54,8 @@ type postgres struct {
 	flushInterval time.Duration
 
 	// givenUp counts the connections that writers have given up as stuck. Each doubles their patience, since it may only have been slow.
-	givenUp int
+	givenUp     int
+	lastGivenUp time.Time
 }
 
 // Parse reads postgres://USER@HOST:PORT/DATABASE?table=NAME.

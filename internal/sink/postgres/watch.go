@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -18,7 +20,19 @@ const (
 	firstPatience = 2 * inquiryInterval
 	// firstBlindPatience is the same for a server behind a full pooler, which may be slow or dead.
 	firstBlindPatience = time.Minute
+	// longestDoubt is how long patience stays doubled while commits bring no watermark, as in a snapshot.
+	longestDoubt = 10 * time.Minute
 )
+
+func (p *postgres) giveUp() { p.givenUp, p.lastGivenUp = p.givenUp+1, time.Now() }
+
+// noteCommit takes back the doubled patience once the sink is past what it was writing then.
+// Not every commit shows that: a small one may come at each try, before the statement that is slow.
+func (p *postgres) noteCommit(watermark uint64) {
+	if tso.Time(watermark).After(p.lastGivenUp) || time.Since(p.lastGivenUp) > longestDoubt {
+		p.givenUp = 0
+	}
+}
 
 // watch runs work, which must end with w.ctx. It sets no deadline, since a slow server is silent
 // until it has finished a statement. It tells a slow server from a dead one by asking on another connection.
@@ -74,7 +88,7 @@ func (w *writer) inquire(ctx context.Context, began time.Time, last *sighting) e
 	conn, err := w.connect(ctx, w.env, "fairfeed inquiry")
 	queued := errors.Is(err, errNoSession)
 	if lasted := time.Since(began).Round(time.Second); queued && lasted >= firstBlindPatience<<w.givenUp {
-		w.givenUp++
+		w.giveUp()
 		return fmt.Errorf("PostgreSQL has been silent for %s, and gets twice as long at the next try: %w", lasted, errNoSession)
 	}
 	if _, answered := errors.AsType[*pgconn.PgError](err); answered || queued {
@@ -109,7 +123,7 @@ func (w *writer) judge(now activity, last *sighting) error {
 		report("waiting for a lock that is held by PostgreSQL's process %d", now.Blockers[0])
 	case moved:
 	case now.WaitType == forClient && lasted >= firstPatience<<w.givenUp:
-		w.givenUp++
+		w.giveUp()
 		return fmt.Errorf("the sink and PostgreSQL have waited %s for each other, so their connection is stuck or very slow", lasted)
 	case now.WaitType == forClient:
 		report("waiting for the connection to PostgreSQL, which has carried no whole statement for %s", lasted)

@@ -133,6 +133,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.sendChunk(); err != nil {
 		return err
 	}
+	watermark := checkpoint.Watermark
 	err := w.start(func() (err error) {
 		w.inTransaction, w.committed = false, checkpoint
 		if checkpoint.Watermark, err = w.storeGaps(checkpoint); err != nil {
@@ -140,10 +141,13 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		}
 		return w.table.commit(w.ctx, w.conn, w.part, checkpoint)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = w.sending.Wait()
 	}
-	return w.sending.Wait()
+	if err == nil {
+		w.noteCommit(watermark)
+	}
+	return err
 }
 
 func (w *writer) Close() {
