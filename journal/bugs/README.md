@@ -210,7 +210,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A hand-over sent a sink changes that it was never asked for](handover-replays-before-start.md)
 - [A sink that had yet to open its receiver was missed by a hand-over](unbound-heir-is-missed.md)
 - [A seek forgot a clear whose heir was still waiting for its rescan](seek-forgets-waiting-heir.md)
+- [A sink that had yet to open its receiver missed a clear that a seek had forgotten](unbound-heir-misses-forgotten-clear.md)
+- [An heir that had come back to its receiver repeated too few changes](returned-heir-replays-too-little.md)
 - [A later export cut a replay short, and left old changes over newer ones](later-import-cuts-replay.md)
+- [A move that was called off, or a second restore, cut a replay short](aborted-move-cuts-replay.md)
 - [The upgrade alone sent a snapshot to a sink that takes only changes](upgrade-sends-snapshot-to-changes-only-sink.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -93,21 +94,31 @@ func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry, left keys
 }
 
 // outbidLeavers is for a sink that is about to open its place for the first time. No hand-over could find it until then.
-// All that it was asked for is still to come, so a later epoch is enough.
+// A later epoch is enough, unless it has delivered under a release that stored no place.
 func (c *Catalog) outbidLeavers(ctx context.Context, name, place string) error {
 	sub, err := c.Refresh(ctx, name)
 	if err != nil || place == "" || sub.SinkIdentity() != nil || KeepsPositions(sub.head.Spec.Sink) {
 		return err
 	}
-	if left, err := c.wasLeftAfter(ctx, place, sub.Epoch); err != nil || !left {
+	left, err := c.wasLeftAfter(ctx, place, sub.Epoch)
+	if err != nil || !left && !slices.ContainsFunc(c.sinksAt(place), func(e entry) bool { return e.mayHaveCleared(sub) }) {
 		return err
 	}
+	change := Change{Name: name, newEpoch: true}
+	if sub.WantsRows() && slices.ContainsFunc(c.Progress(sub), func(p PartProgress) bool { return p.TS > sub.StartTS || p.Rows > 0 }) {
+		change.Rescan = sub.Ranges
+	}
 	once := context.WithValue(ctx, epochKey{}, sub.namedEpoch()) // Its other parts have seen the same.
-	_, err = c.Change(once, Change{Name: name, newEpoch: true}, func(context.Context, keys.Set) (admission.Census, error) { return sub.Census, nil })
+	_, err = c.Change(once, change, func(context.Context, keys.Set) (admission.Census, error) { return sub.Census, nil })
 	if now := c.Cached(name); now != nil && now.Epoch != sub.Epoch {
 		return nil
 	}
 	return err
+}
+
+// mayHaveCleared reports whether a clear that e no longer remembers may void other's keys.
+func (e entry) mayHaveCleared(other *Subscription) bool {
+	return e.sub.Epoch > other.Epoch && len(e.sub.shape.editions.former.Subtract(e.sub.Ranges).Intersect(other.Ranges)) > 0
 }
 
 // outbids returns the keys of which heir has sent, or will send, changes that lose to older rows of e's.

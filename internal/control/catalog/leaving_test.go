@@ -237,3 +237,25 @@ func TestASeekDoesNotForgetAClearWhoseHeirIsStillWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestASinkThatFirstOpensAPlaceOutbidsAClearThatASeekHasForgotten(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("heir", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "c"))
+	w.createAt("giver", span("a", "c"), span("x", "z"))
+	giver := w.change(Change{Name: "giver", Remove: keys.Set{span("a", "c")}})
+	must(w.Seek(w.ctx, w.settle("giver"), 0, false, admission.Census{}))
+	w.bindHere("heir")
+	w.wantHandedOver(giver, "a")
+}
+
+func TestAnHeirThatHasComeBackToItsPlaceRepeatsWhatItDeliveredThereBefore(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "c"))
+	w.bindHere("events")
+	w.createAt("behind", span("a", "c"))
+	reached := w.Acked(w.settle("behind"), 0).TS
+	must(w.MoveSink(w.ctx, must(w.SetSink(w.ctx, w.settle("events"), "")), hook, false, false, admission.Census{}))
+	w.bindHere("events")
+	check(t, w.Delete(w.ctx, "behind"))
+	wantPosition(t, w.Acked(w.Cached("events"), 0), reached)
+}

@@ -1,8 +1,15 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
 	"slices"
+	"sync"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 )
 
 // A replay under a later epoch puts old changes over newer ones, and only its end makes the copy right again.
@@ -16,22 +23,121 @@ func (s *Subscription) openedEpoch() uint64 {
 	return s.head.OpenedEpoch
 }
 
+// reach is a position that a subscription's streams of an epoch have reached, or begin from.
+type reach struct{ epoch, ts uint64 }
+
+// or returns the later word of two.
+func (r reach) or(other reach) reach {
+	if cmp.Or(cmp.Compare(r.epoch, other.epoch), cmp.Compare(r.ts, other.ts)) < 0 {
+		return other
+	}
+	return r
+}
+
+func (r reach) isReplay() bool { return r.ts < r.epoch }
+
+func (e entry) reach() reach {
+	if e.sub.runsSink() { // It may deliver before the witnesses hear of its takeover.
+		return reach{e.sub.Epoch, e.progress.Slowest().TS}
+	}
+	return reach{e.sub.openedEpoch(), e.progress.Slowest().TS}
+}
+
+// reaches are by subscription id. The witnesses keep them, since a replay may have run in another etcd, or be undone by a restore.
+type reaches map[uint64]reach
+
+// readReachesOnce is readReaches for all the subscriptions of an import or a mend.
+func (c *Catalog) readReachesOnce(ctx context.Context) func() (reaches, error) {
+	return sync.OnceValues(func() (reaches, error) { return c.readReaches(ctx) })
+}
+
+// readReaches returns what the witnesses have heard of any catalog of this store.
+func (c *Catalog) readReaches(ctx context.Context) (reaches, error) {
+	notes, err := c.readNotes(ctx, c.witnesses...)
+	all := reaches{}
+	for _, seen := range notes {
+		if seen.Served.GetClusterId() == c.store.ClusterID() {
+			all.add(seen.Served)
+		}
+	}
+	return all, err
+}
+
+func (r reaches) add(note *catalogv1.Served) {
+	for id, heard := range note.GetReached() {
+		r[id] = r[id].or(reach{heard.GetEpoch(), heard.GetTs()})
+	}
+}
+
+// enterReach spares the witnesses: it takes e's reach only at a new epoch, a pause, and the end of a replay.
+func (b *servedBook) enterReach(e entry) {
+	if e.sub == nil {
+		return
+	}
+	last, next := b.reached[e.sub.ID], e.reach()
+	if last.epoch == 0 && (next.epoch == 0 || e.sub.WantsRows()) {
+		return
+	}
+	if last.or(next) != last && (next.epoch > last.epoch || e.sub.Paused || last.isReplay() && !next.isReplay()) {
+		last, b.reached[e.sub.ID], b.untold[noteOf(e.sub.ID)] = next, next, true
+	}
+	if last.isReplay() {
+		b.replaying[e.sub.Name] = true
+	}
+}
+
+// noteOf returns the note that has a subscription's reach. The low bits of ids are mostly alike.
+func noteOf(id uint64) uint64 {
+	return uint64(crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, id))) % servedNotes
+}
+
+// forNote returns the latest reaches of one note, and forgets its others.
+func (r reaches) forNote(note uint64) map[uint64]*catalogv1.Reach {
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(r)), func(id uint64) bool { return noteOf(id) != note })
+	slices.SortFunc(ids, func(a, b uint64) int { return cmp.Compare(r[b].epoch, r[a].epoch) })
+	kept := map[uint64]*catalogv1.Reach{}
+	for i, id := range ids {
+		if i < copiesPerNote {
+			kept[id] = &catalogv1.Reach{Epoch: r[id].epoch, Ts: r[id].ts}
+		} else {
+			delete(r, id)
+		}
+	}
+	return kept
+}
+
+// lastReach returns the latest that is known of in's subscription.
+func (in *imported) lastReach() reach {
+	if last := in.deleted; last.Id == in.head.Id {
+		return in.witnessed.or(reach{last.OpenedEpoch, last.AckedTs})
+	}
+	return in.witnessed
+}
+
 // cutsReplay reports whether the import's positions would leave such a replay unfinished.
 func (in *imported) cutsReplay() bool {
-	last := in.deleted
-	return last.Id == in.head.Id && last.OpenedEpoch > max(in.epoch, in.head.ExportedEpoch) && !in.needsRefill() &&
-		slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > last.AckedTs })
+	last := in.lastReach()
+	return last.epoch > max(in.epoch, in.head.ExportedEpoch) && !in.needsRefill() &&
+		slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > last.ts })
 }
 
 // carryReplayOn has in finish the replay that it would cut short, or send rows if that history is gone.
-func (c *Catalog) carryReplayOn(ctx context.Context, in *imported) error {
-	if in.deleted.Id == in.head.Id {
-		in.head.OpenedEpoch = in.deleted.OpenedEpoch
+func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches func() (reaches, error)) error {
+	if !wantsRows(in.head) {
+		heard, err := readReaches()
+		if err != nil {
+			return err
+		}
+		// If it has read on past that epoch, those were other consumers, unless it is known to have been overtaken.
+		overtaken := in.mendsBefore != 0 && in.mendsBefore != c.meta.RestoredTs
+		if last := heard[in.head.Id]; overtaken || last.epoch > in.positions.Slowest().TS {
+			in.witnessed = last
+		}
 	}
-	if !in.cutsReplay() {
+	if in.head.OpenedEpoch = in.lastReach().epoch; !in.cutsReplay() {
 		return nil
 	}
-	from := in.deleted.AckedTs
+	from := in.lastReach().ts
 	safepoint, err := c.safepoint(ctx)
 	if err != nil {
 		return err
@@ -39,7 +145,7 @@ func (c *Catalog) carryReplayOn(ctx context.Context, in *imported) error {
 	if in.replayIsLost = from < safepoint; in.replayIsLost {
 		return nil
 	}
-	in.head.StartTs = min(in.head.StartTs, from)
+	in.head.StartTs, in.sharedHold = min(in.head.StartTs, from), nil // A hold that is already placed may not reach so far.
 	for part, acked := range in.positions {
 		at := acked.position(in.shape.parts[part].Ranges)
 		at.TS = min(at.TS, from)

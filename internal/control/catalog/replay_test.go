@@ -6,6 +6,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
 // exportTwice leaves the catalog with the earlier of two exports of a sink that takes only changes, and returns the later.
@@ -66,4 +67,64 @@ func TestAReplayWhoseHistoryIsGoneIsMadeUpForWithRows(t *testing.T) {
 	w.fake.Collect(replayFrom + 1)
 	sub := must(w.Import(w.ctx, later, noCensus))[0]
 	wantPosition(t, w.Acked(sub, 0), later.Subscriptions[0].Parts[0].CheckpointTs, span("a", "z"))
+}
+
+// awaitReach waits until the witness has been told how far a subscription has come.
+func (w *world) awaitReach(name string) {
+	e := w.entry(name)
+	eventually(func() bool { return must(w.readReaches(w.ctx))[e.sub.ID] == e.reach() })
+}
+
+func TestAMendGoesOnFromAReplayThatOnlyTheWitnessesKnowOf(t *testing.T) {
+	for name, test := range map[string]struct {
+		finished bool
+		// begin starts a replay in another etcd, and returns how the operator comes back from it.
+		begin func(w *world) (replaying *world, back func() *Catalog)
+	}{
+		"a move that is called off":         {false, (*world).beginMove},
+		"a move that has caught up":         {true, (*world).beginMove},
+		"a restore from too old a backup":   {false, (*world).beginRestore},
+		"such a restore that has caught up": {true, (*world).beginRestore},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			w.bindHere("orders")
+			want := w.Acked(w.settle("orders"), 0).TS
+			replaying, back := test.begin(w)
+			if test.finished {
+				want = w.entry("orders").progress[0].TS
+				replaying.settle("orders")
+			}
+			replaying.awaitServed("orders")
+			replaying.awaitReach("orders")
+
+			mended := back()
+			sub := mended.Cached("orders")
+			if wantPosition(t, mended.Acked(sub, 0), want); sub.Epoch < replaying.Cached("orders").Epoch {
+				t.Error("it was not mended")
+			}
+		})
+	}
+}
+
+func (w *world) beginMove() (*world, func() *Catalog) {
+	export, other := must(w.Export(w.ctx)), w.withNewEtcd()
+	w.settle("orders")
+	w.setPaused(true)
+	must(other.Import(w.ctx, export, noCensus))
+	return other, func() *Catalog {
+		w.setPaused(false)
+		return w.Catalog
+	}
+}
+
+func (w *world) beginRestore() (*world, func() *Catalog) {
+	older := w.backUpVolume()
+	w.settle("orders")
+	w.awaitTestimony()
+	newer, restored := w.backUpVolume(), &world{t: w.t, ctx: w.ctx, fake: w.fake}
+	restored.Catalog = w.openOn(older)
+	catalogtest.Background(w.t, restored.Run)
+	return restored, func() *Catalog { return w.openOn(newer) }
 }

@@ -186,7 +186,7 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 	return positions
 }
 
-// lastGap returns the last stretch of time whose changes s was not asked for. It is from 0 if its destination has had no earlier ones.
+// lastGap returns the last stretch of time whose changes s was not asked for. It is from 0 if that is the time before its start.
 func (s *Subscription) lastGap() (from, to uint64) {
 	switch {
 	case s.head.UnbrokenFromTs != 0:
@@ -200,10 +200,7 @@ func (s *Subscription) lastGap() (from, to uint64) {
 // lastGap is that of e's subscription after the seek.
 func (s seek) lastGap(e entry) (from, to uint64) {
 	from, to = e.sub.lastGap()
-	switch {
-	case s.move != nil:
-		from, to = 0, s.ts
-	case s.ts > e.progress.Slowest().TS:
+	if s.ts > e.progress.Slowest().TS {
 		from, to = slices.MaxFunc(e.progress, func(a, b PartProgress) int { return cmp.Compare(a.TS, b.TS) }).TS, s.ts
 	}
 	return min(from, s.ts), min(to, s.ts)

@@ -118,16 +118,25 @@ type servedBook struct {
 	// running lists, in order, the copies of each note to which a sink delivers.
 	running [servedNotes][]uint64
 	untold  map[uint64]bool
+	reached reaches
+	// replaying names the subscriptions whose reach is behind its epoch.
+	replaying map[string]bool
 }
 
 // readBook takes every witness's word, so that one with an empty disk gives no consumer's coming a later time.
 func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, error) {
-	known, err := c.readServed(ctx, true, c.witnesses...)
+	all, err := c.readNotes(ctx, c.witnesses...)
 	if err != nil {
 		return nil, err
 	}
 	notes, err := c.readNotes(ctx, witness)
-	told, book := c.servedIn(notes, true), &servedBook{untold: map[uint64]bool{}}
+	known, told := c.servedIn(all, true), c.servedIn(notes, true)
+	book := &servedBook{untold: map[uint64]bool{}, reached: reaches{}, replaying: map[string]bool{}}
+	for _, seen := range all {
+		if seen.Served.GetCatalogId() == c.meta.CatalogId {
+			book.reached.add(seen.Served)
+		}
+	}
 	for _, seen := range notes {
 		if running := seen.Served.GetRunning(); len(running) > 0 && seen.Served.CatalogId == c.meta.CatalogId {
 			book.running[running[0]%servedNotes] = running
@@ -152,6 +161,7 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 		if sub.revision <= after {
 			continue
 		}
+		book.enterReach(c.entry(sub.Name))
 		id, used := copyOf(sub.Name, sub.head), sub.servedSince()
 		note := book.notes[id%servedNotes]
 		if used > sub.Epoch && used > note[id] {
@@ -197,9 +207,17 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 		if (c.LatestHead() > looked || changed != seen) && c.enterInBook(ctx, book, looked) == nil {
 			looked, seen = complete, changed
 		}
+		for name := range book.replaying {
+			if e := c.entry(name); e.sub != nil && book.reached[e.sub.ID].isReplay() { // A full note may have forgotten it.
+				book.enterReach(e)
+			} else {
+				delete(book.replaying, name)
+			}
+		}
 		for i := range book.untold {
 			book.notes[i].forgetOldest()
 			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i], Running: book.running[i]}
+			note.Reached = book.reached.forNote(i)
 			if putNote(ctx, witness, fmt.Sprintf("%d-%02x", c.meta.CatalogId, i), &catalogv1.Testimony{Served: note}) != nil {
 				wait.Sleep(ctx, probeInterval)
 				break

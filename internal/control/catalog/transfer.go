@@ -81,6 +81,8 @@ type imported struct {
 	mendsBefore uint64
 	// saidCurrent is the operator's word that the export is.
 	saidCurrent bool
+	// witnessed is how far the witnesses have heard that it came.
+	witnessed reach
 	// replayIsLost says that its copy was left in a replay whose history is gone.
 	replayIsLost bool
 	// result is set once the subscription is known to be in the catalog.
@@ -114,7 +116,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		return nil, err
 	}
 	missing := slices.DeleteFunc(slices.Clone(all), func(in *imported) bool { return in.result != nil })
-	if err := c.restore(ctx, missing, count); err != nil {
+	if err := c.restore(ctx, missing, count, c.readReachesOnce(ctx)); err != nil {
 		// A store that is down would hold this up for long, and then the holds expire anyway.
 		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		defer cancel()
@@ -140,9 +142,14 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 }
 
 // restore publishes nothing until the history of all is held.
-func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
+func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards, reached func() (reaches, error)) error {
 	elsewhere := sync.OnceValues(func() (served, error) { return c.readServedElsewhere(ctx) })
-	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) error { return c.recallCopy(ctx, in, elsewhere) }); err != nil {
+	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) error {
+		if err := c.recallCopy(ctx, in, elsewhere); err != nil {
+			return err
+		}
+		return c.carryReplayOn(ctx, in, reached)
+	}); err != nil {
 		return err
 	}
 	added, size := len(missing), 0
@@ -197,10 +204,7 @@ func (c *Catalog) recallCopy(ctx context.Context, in *imported, elsewhere func()
 			return err
 		}
 	}
-	if err := in.doubtIfServedSince(elsewhere); err != nil {
-		return err
-	}
-	return c.carryReplayOn(ctx, in)
+	return in.doubtIfServedSince(elsewhere)
 }
 
 func (c *Catalog) publishAll(ctx context.Context, staged []*imported) error {

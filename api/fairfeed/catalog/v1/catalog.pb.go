@@ -263,7 +263,9 @@ type Served struct {
 	// By a hash of the subscription's name and place, a time at which the copy was in use, and no earlier than its epoch.
 	Epochs map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Those of them to which a sink of the catalog is still delivering.
-	Running       []uint64 `protobuf:"fixed64,4,rep,packed,name=running,proto3" json:"running,omitempty"`
+	Running []uint64 `protobuf:"fixed64,4,rep,packed,name=running,proto3" json:"running,omitempty"`
+	// By their ids, how far some subscriptions that take only changes had come.
+	Reached       map[uint64]*Reach `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,66 @@ func (x *Served) GetRunning() []uint64 {
 	return nil
 }
 
+func (x *Served) GetReached() map[uint64]*Reach {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+// A position that a subscription's streams of that epoch have reached, or begin from.
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ts            uint64                 `protobuf:"fixed64,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Reach) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Reach) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ScanCap       uint32                 `protobuf:"varint,1,opt,name=scan_cap,json=scanCap,proto3" json:"scan_cap,omitempty"`
@@ -335,7 +397,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +409,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +422,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -455,7 +517,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +529,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +542,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Head) GetId() uint64 {
@@ -812,7 +874,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +886,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +899,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -908,7 +970,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +982,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +995,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -988,7 +1050,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1062,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1075,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1112,7 +1174,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1186,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1199,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1265,7 +1327,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1339,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1352,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1345,7 +1407,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1419,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1432,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1390,7 +1452,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1464,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1477,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1444,7 +1506,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1518,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1531,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1526,17 +1588,25 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
 	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12#\n" +
 	"\rhold_revision\x18\x04 \x01(\x03R\fholdRevision\x123\n" +
-	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\"\xdc\x01\n" +
+	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\"\xf8\x02\n" +
 	"\x06Served\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x02 \x01(\x04R\tcatalogId\x12?\n" +
 	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x12\x18\n" +
-	"\arunning\x18\x04 \x03(\x06R\arunning\x1a9\n" +
+	"\arunning\x18\x04 \x03(\x06R\arunning\x12B\n" +
+	"\areached\x18\n" +
+	" \x03(\v2(.fairfeed.catalog.v1.Served.ReachedEntryR\areached\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aV\n" +
+	"\fReachedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.catalog.v1.ReachR\x05value:\x028\x01\"-\n" +
+	"\x05Reach\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
+	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
 	"\bSettings\x12\x19\n" +
 	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xcd\r\n" +
 	"\x04Head\x12\x0e\n" +
@@ -1675,63 +1745,67 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Testimony)(nil),           // 1: fairfeed.catalog.v1.Testimony
 	(*Served)(nil),              // 2: fairfeed.catalog.v1.Served
-	(*Settings)(nil),            // 3: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                // 4: fairfeed.catalog.v1.Head
-	(*Shape)(nil),               // 5: fairfeed.catalog.v1.Shape
-	(*Census)(nil),              // 6: fairfeed.catalog.v1.Census
-	(*Progress)(nil),            // 7: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),           // 8: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                // 9: fairfeed.catalog.v1.Hold
-	nil,                         // 10: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                         // 11: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),     // 12: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 13: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 14: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 15: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 16: fairfeed.v1.SubscriptionSpec
-	(*v11.EndedSessions)(nil),   // 17: fairfeed.puller.v1.EndedSessions
-	(*v1.SinkIdentity)(nil),     // 18: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 19: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 20: fairfeed.v1.SinkReceipts
-	(*v1.KeyRange)(nil),         // 21: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 22: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 23: fairfeed.v1.SinkReceipt
+	(*Reach)(nil),               // 3: fairfeed.catalog.v1.Reach
+	(*Settings)(nil),            // 4: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                // 5: fairfeed.catalog.v1.Head
+	(*Shape)(nil),               // 6: fairfeed.catalog.v1.Shape
+	(*Census)(nil),              // 7: fairfeed.catalog.v1.Census
+	(*Progress)(nil),            // 8: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),           // 9: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                // 10: fairfeed.catalog.v1.Hold
+	nil,                         // 11: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                         // 12: fairfeed.catalog.v1.Served.ReachedEntry
+	nil,                         // 13: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),     // 14: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 15: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 16: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 17: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 18: fairfeed.v1.SubscriptionSpec
+	(*v11.EndedSessions)(nil),   // 19: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),     // 20: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 21: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),     // 22: fairfeed.v1.SinkReceipts
+	(*v1.KeyRange)(nil),         // 23: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 24: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 25: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
 	2,  // 1: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
-	10, // 2: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	16, // 3: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	11, // 4: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	17, // 5: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	18, // 6: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	19, // 7: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	20, // 8: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	18, // 9: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	21, // 10: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 11: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	12, // 12: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	22, // 13: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	21, // 14: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	14, // 15: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	13, // 16: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	15, // 17: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	21, // 18: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	23, // 19: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	21, // 20: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	21, // 21: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	21, // 22: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	21, // 23: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 2: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	12, // 3: fairfeed.catalog.v1.Served.reached:type_name -> fairfeed.catalog.v1.Served.ReachedEntry
+	18, // 4: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	13, // 5: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	19, // 6: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	20, // 7: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	21, // 8: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	22, // 9: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	20, // 10: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	23, // 11: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 12: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	14, // 13: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	24, // 14: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	23, // 15: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	16, // 16: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	15, // 17: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	17, // 18: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	23, // 19: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	25, // 20: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	23, // 21: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	23, // 22: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	23, // 23: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	3,  // 24: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	23, // 25: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -1740,14 +1814,14 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 		return
 	}
 	file_fairfeed_catalog_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[4].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
