@@ -51,7 +51,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
-- [An upgraded table that began with no snapshot read as whole once keys had been added](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [If a folder is restored and the catalog has lost its numbers too, they are used again](marker-numbers-lost-with-etcd.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
@@ -367,6 +366,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The manual's way to move a table to another server failed](pg-dump-move-fails.md)
 - [A sink that PostgreSQL held up said "delivering"](pg-stuck-looks-healthy.md)
 - [Each stuck connection stopped a PostgreSQL sink for twice as long as the last](postgres-patience-only-doubles.md)
+- [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 - [In files, the write or delete that mends a refused row was refused too](previous-value-refuses-the-cure.md)
 - [A file that a proxy would not pass was sent again for ever](proxy-cuts-long-uploads.md)
 - [A file sink that kept restarting within its interval made no progress](restart-before-first-marker.md)

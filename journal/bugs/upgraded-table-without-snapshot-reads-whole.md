@@ -1,17 +1,18 @@
-# An upgraded table that began with no snapshot read as whole once keys had been added
+# An upgraded table that began with no snapshot read as whole once some keys had been scanned
 
-**Found by** an independent model-run test of the fixes to the file and PostgreSQL sinks.
+**Found by** independent model-run tests of the file and PostgreSQL sinks, and of the operator's tools.
 
 **How it showed.** `9d9df55` made a table with `--snapshot=no`, and added a prefix. After the upgrade it had 2 rows of 4, and a watermark.
 
-**Cause.** That release did not record skipped rows, so they were inferred from the lack of any snapshot. But the scan of added keys counts as a snapshot.
+**Cause.** That release did not record skipped rows, so they were inferred from the lack of any snapshot. But the scan of some keys counts as a snapshot.
 
-**Fix.** A subscription that began with no rows, and has never been sought or imported, has skipped rows whatever it has scanned. Exports carry that, and an import infers it from an earlier release's.
+**What failed.** Two fixes listed the histories that are known to lack rows, one for a catalog and one for an export, and trusted all others. They missed a rescan of some keys, an import that sent no rows, and a seek with no snapshot.
 
-**Open** if the earlier release sought or imported it, and scanned some keys afterwards. No rule can be right then. Two tables were made with `9d9df55` and `--snapshot=no`, sought, and given a second prefix. Only one's seek had a snapshot.
-One table had both rows and the other had one, and their exports differed only in names, timestamps and sessions. The table has no trace of a snapshot's extent either.
-Distrusting both would take the watermark from sound tables, whose readers work today. The changelog lists this one among the copies to rebuild.
+**Fix.** One rule judges both, and it trusts only what the record shows (`shape.mayLackRows`). A subscription that began with no rows is whole if it was sought with a snapshot and has scanned nothing since, or if its edits have scanned every key. Keys that an edit added with no scan count as lacking in any subscription. This release's own seeks, changes and imports record the answer either way.
 
-This page first had the steps in the other order, and its test built a record that the release never writes: a seek with no snapshot made it forget every earlier scan.
+**Cost.** Some sound tables lose their watermark until a seek with a snapshot: those that began with no rows, were filled by a seek, and then scanned more keys, or whose filling edit has been forgotten.
+No rule could spare them. Two tables were made with `9d9df55` and `--snapshot=no`, sought, and given a second prefix. Only one's seek had a snapshot. One table had both rows and the other had one, and their exports differed only in names, timestamps and sessions.
 
-**Test.** `catalog.TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped` and `TestAnEarlierReleasesExportLeavesRowsSkipped`. `TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped` is expected to fail.
+A table that began with its rows is trusted still. That release left no trace of a row that it left out, so any might lack one. The changelog lists the steps after which it must be rebuilt.
+
+**Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`.

@@ -299,7 +299,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	} else if head.ImportTs == e.sub.Epoch { // A rescan says nothing of them, and hides no later export.
 		head.UnseenAfter, head.UnseenBefore = e.sub.stateEpoch(), e.sub.Epoch
 	}
-	head.SkippedRows = e.sub.SkippedRows() || len(edit.unscannedAdds) > 0
+	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0)
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))
 	}

@@ -90,7 +90,7 @@ func (in *imported) mend(now uint64) {
 	if refills {
 		all := keys.Set{shape.ranges.Span()}
 		owed.scan, owed.rescan, owed.reassigns = all, all, shape.mayHoldOtherKeys(head)
-		head.Snapshot, head.Rolling, head.HasStrays, head.SkippedRows = true, true, hasDestination(head), false
+		head.Snapshot, head.Rolling, head.HasStrays, head.SkippedRows = true, true, hasDestination(head), new(false)
 	} else if len(owed.clear) == 0 {
 		return
 	}

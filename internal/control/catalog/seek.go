@@ -225,7 +225,7 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 			head.Sessions[part] = nextSession(session, head.AcceptTs)
 		}
 	}
-	head.SkippedRows = s.leavesSkipped(e)
+	head.SkippedRows = new(s.leavesSkipped(e))
 	head.SkippedFromTs, head.UnbrokenFromTs = s.lastGap(e)
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()

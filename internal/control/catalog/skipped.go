@@ -1,11 +1,19 @@
 package catalog
 
+import (
+	"slices"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
 // SkippedRows reports whether s was asked to do without some rows or changes, and has not been asked for all its rows since.
 // Its copy then differs from the store at every watermark.
 func (s *Subscription) SkippedRows() bool {
-	// An earlier release kept no record. But only a seek or an import gives all its rows to one that began with none.
-	neverFilled := !startsWithRows(s.head.Spec) && s.head.Generation == 1 && s.head.ImportTs == 0
-	return s.head.SkippedRows || !s.WantsRows() || neverFilled
+	if s.head.SkippedRows == nil {
+		return s.shape.mayLackRows(s.head)
+	}
+	return *s.head.SkippedRows || !s.WantsRows()
 }
 
 // leavesSkipped is SkippedRows after the seek.
@@ -13,8 +21,17 @@ func (s seek) leavesSkipped(e entry) bool {
 	return !s.snapshot && (e.sub.SkippedRows() || s.move != nil || s.ts > e.progress.Slowest().TS)
 }
 
-// wasNeverFilled is for an earlier release's export. That release's own import would have left a rescan among the edits.
-func (in *imported) wasNeverFilled() bool {
-	editions := in.shape.editions
-	return in.epoch == 0 && !startsWithRows(in.head.Spec) && in.head.Generation == 1 && editions.base == 0 && len(editions.rescannedAfter(0)) == 0
+// mayLackRows stands in for the record that earlier releases did not keep. One that began with no rows lacks those of
+// each key that it cannot be seen to have scanned. A snapshot is a seek's only if no change can have brought it.
+func (s *shape) mayLackRows(head *catalogv1.Head) bool {
+	mayHaveScanned := s.editions.base != 0 || slices.ContainsFunc(s.editions.edits, func(e edit) bool { return len(e.scan) > 0 })
+	soughtWithRows := head.Generation > 1 && head.Snapshot && !mayHaveScanned
+	var lacking keys.Set
+	if !startsWithRows(head.Spec) && !soughtWithRows {
+		lacking = keys.Set{keys.Everything}
+	}
+	for _, edit := range s.editions.edits {
+		lacking = lacking.Union(edit.unscannedAdds).Subtract(edit.scan)
+	}
+	return len(lacking.Intersect(s.ranges)) > 0
 }

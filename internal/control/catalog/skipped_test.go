@@ -1,15 +1,14 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -48,52 +47,67 @@ func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesScanOfAddedKeysLeavesRowsSkipped(t *testing.T) {
-	w := newWorld(t)
-	request := spec("s", 1, span("a", "b"))
-	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
-	must(w.Create(w.ctx, request, admission.Census{}))
-	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}}).head)
-	head.SkippedRows = false // which that release did not record
-	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
-
-	upgraded := w.openOn(w.etcd)
-	sub := upgraded.Cached("s")
-	if !sub.SkippedRows() || !must(upgraded.Export(w.ctx)).Subscriptions[0].SkippedRows {
-		t.Error("the first keys' rows count as delivered, here or in an export")
+// Each case is judged from an earlier release's catalog, and from its export.
+func TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat(t *testing.T) {
+	var none admission.Census
+	first, second, third := keys.Set{span("a", "b")}, keys.Set{span("c", "d")}, keys.Set{span("e", "f")}
+	add := func(w *world) { w.change(Change{Name: "s", Add: third}) }
+	seek := func(snapshot bool) func(*world) {
+		return func(w *world) { must(w.Seek(w.ctx, w.Cached("s"), 0, snapshot, none)) }
 	}
-	if must(upgraded.SeekRolling(w.ctx, sub, 0, admission.Census{})).SkippedRows() {
-		t.Error("rows are skipped after a snapshot")
+	rescan := func(set keys.Set) func(*world) {
+		return func(w *world) { w.change(Change{Name: "s", Rescan: set}) }
 	}
-}
-
-func TestAnEarlierReleasesExportLeavesRowsSkipped(t *testing.T) {
-	w := newWorld(t)
-	request := spec("s", 1, span("a", "b"))
-	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
-	must(w.Create(w.ctx, request, admission.Census{}))
-	w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}})
-	export := must(w.Export(w.ctx))
-	export.FormatVersion, export.Subscriptions[0].Epoch, export.Subscriptions[0].SkippedRows = 2, 0, false
-	for _, export.Current = range []bool{true, false} {
-		if skipped := must(w.withNewEtcd().Import(w.ctx, export, noCensus))[0].SkippedRows(); skipped != export.Current {
-			t.Errorf("rows are skipped: %t, and sent again: %t", skipped, !export.Current)
-		}
+	undelete := func(w *world) {
+		export := must(w.Export(w.ctx))
+		check(w.t, w.Delete(w.ctx, "s"))
+		must(w.Import(w.ctx, export, noCensus))
 	}
-}
+	addForChanges := func(w *world) { w.change(Change{Name: "s", Add: third, ChangesOnly: true}) }
+	type steps = []func(*world)
+	for name, c := range map[string]struct {
+		steps
+		beginsWithRows, whole bool
+	}{
+		"keys added":                   {steps: steps{add}},
+		"keys added, and an import":    {steps: steps{add, undelete}},
+		"some keys scanned again":      {steps: steps{rescan(first)}},
+		"a bare seek, and keys added":  {steps: steps{seek(false), add}},
+		"a snapshot, and bare keys":    {steps: steps{seek(true), addForChanges}},
+		"first rows, and bare keys":    {steps: steps{addForChanges}, beginsWithRows: true},
+		"first rows, and keys added":   {steps: steps{add}, beginsWithRows: true, whole: true},
+		"a snapshot":                   {steps: steps{seek(true)}, whole: true},
+		"all keys scanned, then added": {steps: steps{rescan(first.Union(second)), add}, whole: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, request := newWorld(t), spec("s", 1, first[0], second[0])
+			if request.Options.Start = fairfeedv1.SubscriptionSpec_NOW; c.beginsWithRows {
+				request.Options.Start = fairfeedv1.SubscriptionSpec_ROLLING
+			}
+			must(w.Create(w.ctx, request, none))
+			for _, step := range c.steps {
+				step(w)
+			}
+			export := must(w.Export(w.ctx))
+			export.FormatVersion, export.Subscriptions[0].Epoch, export.Subscriptions[0].SkippedRows = 2, 0, false
+			head := proto.CloneOf(w.Cached("s").head)
+			head.SkippedRows = nil
+			must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
 
-func TestAnEarlierReleasesSeekWithNoSnapshotLeavesRowsSkipped(t *testing.T) {
-	w := newWorld(t)
-	request := spec("s", 1, span("a", "b"))
-	request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
-	must(w.Seek(w.ctx, must(w.Create(w.ctx, request, admission.Census{})), 0, false, admission.Census{}))
-	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("c", "d")}}).head)
-	head.SkippedRows = false // which that release did not record
-	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
-
-	var wrong error
-	if !w.openOn(w.etcd).Cached("s").SkippedRows() {
-		wrong = errors.New("the first keys' rows count as delivered")
+			upgraded := &world{t: t, ctx: w.ctx, fake: w.fake, Catalog: w.openOn(w.etcd)}
+			catalogtest.Background(t, upgraded.Run)
+			if upgraded.Cached("s").SkippedRows() == c.whole || must(upgraded.Export(w.ctx)).Subscriptions[0].SkippedRows == c.whole {
+				t.Errorf("after an upgrade, it or its export is whole: %t", !c.whole)
+			}
+			must(upgraded.SeekRolling(w.ctx, upgraded.Cached("s"), 0, none))
+			if upgraded.change(Change{Name: "s", Add: keys.Set{span("g", "h")}}).SkippedRows() {
+				t.Error("rows are skipped after a snapshot")
+			}
+			for _, export.Current = range []bool{true, false} {
+				if whole := !must(w.withNewEtcd().Import(w.ctx, export, noCensus))[0].SkippedRows(); whole != (c.whole || !export.Current) {
+					t.Errorf("after an import it is whole: %t, and was sent again: %t", whole, !export.Current)
+				}
+			}
+		})
 	}
-	testtool.KnownIssue(t, "upgraded-table-without-snapshot-reads-whole", wrong)
 }

@@ -336,7 +336,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	}}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
-	in.head.SkippedRows, in.head.UpdateUnixMs = exported.SkippedRows, exported.UpdateUnixMs
+	in.head.UpdateUnixMs = exported.UpdateUnixMs
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {
 		in.head.Spec.ScanRowsPerSecond = *exported.CreatedScanRowsPerSecond
@@ -345,7 +345,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, err
 	}
 	in.shape.summarizeIn(in.head)
-	in.head.SkippedRows = in.head.SkippedRows || in.wasNeverFilled()
+	in.head.SkippedRows = new(exported.SkippedRows || in.epoch == 0 && in.shape.mayLackRows(in.head))
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
 	for i, part := range exported.Parts {

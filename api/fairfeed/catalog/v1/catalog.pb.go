@@ -475,7 +475,8 @@ type Head struct {
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
 	// Whether it was asked to do without some rows or changes, and has not been asked for all its rows since.
-	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
+	// Unset if only a create, or an earlier release, has had a say.
+	SkippedRows *bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3,oneof" json:"skipped_rows,omitempty"`
 	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// The epoch of the export, if import_ts is of any other import.
@@ -714,8 +715,8 @@ func (x *Head) GetHadSnapshot() bool {
 }
 
 func (x *Head) GetSkippedRows() bool {
-	if x != nil {
-		return x.SkippedRows
+	if x != nil && x.SkippedRows != nil {
+		return *x.SkippedRows
 	}
 	return false
 }
@@ -1608,7 +1609,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xcd\r\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe3\r\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1637,14 +1638,14 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
-	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12!\n" +
-	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x12%\n" +
+	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12&\n" +
+	"\fskipped_rows\x18F \x01(\bH\x00R\vskippedRows\x88\x01\x01\x12%\n" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
 	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12!\n" +
 	"\funseen_after\x18  \x01(\x04R\vunseenAfter\x12#\n" +
 	"\runseen_before\x18! \x01(\x04R\funseenBefore\x12!\n" +
 	"\fovertaken_ts\x18\" \x01(\x04R\vovertakenTs\x12(\n" +
-	"\rheard_edition\x18# \x01(\x04H\x00R\fheardEdition\x88\x01\x01\x12&\n" +
+	"\rheard_edition\x18# \x01(\x04H\x01R\fheardEdition\x88\x01\x01\x12&\n" +
 	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x12'\n" +
 	"\x0fheirs_unscanned\x18% \x01(\bR\x0eheirsUnscanned\x12!\n" +
 	"\fopened_epoch\x18P \x01(\x04R\vopenedEpoch\x12(\n" +
@@ -1664,7 +1665,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"leftTopics\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
+	"\r_skipped_rowsB\x10\n" +
 	"\x0e_heard_edition\"\xb4\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
