@@ -54,6 +54,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [If a folder is restored and the catalog has lost its numbers too, they are used again](marker-numbers-lost-with-etcd.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
+- [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
 ### Statuses and alerts
 
@@ -181,7 +182,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A second cluster with a paused subscription was still taken for a backup](second-cluster-still-taken-for-backup.md)
 - [The upgrade of a cluster that had imported another's oldest subscription was taken for a restore](moved-eldest-makes-false-restore.md)
 - [After a restore of etcd with 12,000 subscriptions, no puller started for many minutes](restore-of-thousands-takes-minutes.md)
-- [The manual's remedy for an export that is too old was refused for folders and tables](create-afresh-refused.md)
 - [After a restore of etcd, an import did not always let the store's collection go on](restore-hold-outlives-import.md)
 - [After two restores of etcd, a GC hold stayed](second-restore-leaves-hold.md)
 - [After a restore of a backup from before the upgrade, the upgraded cluster's GC hold stayed](restore-from-before-upgrade-leaves-hold.md)

@@ -1,11 +1,20 @@
-# The manual's remedy for an export that is too old was refused for folders and tables
+# A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export
 
 **Found by** an independent model-run test of the operator's tools.
 
-**How it showed.** The manual said to create such a subscription afresh, "which clears its copy". A file or PostgreSQL sink refused that. The import's own hint was to try a later time.
+**How it shows.** The manual says to create a subscription afresh if its export is too old. A file or PostgreSQL sink refuses that until its place is emptied. The import's own hint was to try a later time.
 
-**Cause.** A folder or a table belongs to one subscription, and nothing can tell a new one from a stranger that would destroy it. The refusal is right, and the manual had left it out.
+**Cause.** A folder or a table belongs to one subscription's id, and the new one has another.
 
-**Fix.** The manual says to empty the place first, and the import's hint names its own remedies.
+**Open,** because to take the place unasked is unsafe. Nothing is lost by the refusal, which names the remedy.
 
-**Test.** `cli.TestAnImportThatIsTooOldIsGivenItsOwnRemedy`.
+- The new subscription would clear the copy, so it must know that the owner is gone for good. The name does not show that: a staging cluster with the same names and a copied URI has it too.
+- The step follows the loss of etcd, which leaves no tombstone. The witnesses then say only that another catalog was running that sink, just as they do of a cluster that is alive.
+- A tombstone shows a delete here, which is also the last step of a move to another cluster.
+- The place may hold what the store no longer has, which is why the export is too old: a folder's past changes, or the rows of keys that the new subscription does not follow. A chain that simply went on would also hide its gap from readers who keep every change.
+- `9d9df55` refused too, and its manual promised that: "The table belongs to another subscription, even a deleted one of the same name", with `TRUNCATE` as the remedy, and "A place takes one subscription's files".
+
+An option that gives the operator's word would be no shorter than emptying the place, which gives it already.
+The manual's step now says so, and the import's hint names its own remedies.
+
+**Test.** `cli.TestAnImportThatIsTooOldIsGivenItsOwnRemedy`. `sinks.TestASubscriptionThatIsCreatedAfreshTakesItsFormerPlace` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/pgserver"
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
@@ -190,6 +191,23 @@ func TestARestoredFolderListsNothingUnderNumbersThatAReaderHasPassed(t *testing.
 		if got, want := follow(files.deliveries(name)[passed:]), (table{name + "/kept": "new"}); !maps.Equal(got, want) {
 			t.Errorf("%s: the later markers give %v, want %v", name, got, want)
 		}
+	}
+}
+
+// The manual prescribes that for an export which is too old. Nothing shows the sink that the former subscription is gone.
+func TestASubscriptionThatIsCreatedAfreshTakesItsFormerPlace(t *testing.T) {
+	t.Parallel()
+	r := startQuietRig(t)
+	for name, to := range map[string]restorable{"folder": directory{r.fileDir}, "ledger": needPostgres(r, "fsync=off")} {
+		s, uri := &restoring{rig: r, to: to, name: name}, to.uri(name, restoreParams(to))
+		s.put(name+"/kept", "new")
+		s.create(name, uri, "--wait")
+		s.do("delete", "--force")
+		out, err := r.try("subscription", "create", name, "--prefix", name+"/", "--sink", uri)
+		if err != nil && !strings.Contains(out, "another subscription") {
+			t.Errorf("it failed for another reason: %s", out)
+		}
+		testtool.KnownIssue(t, "create-afresh-refused", err)
 	}
 }
 
