@@ -207,6 +207,21 @@ func TestAReceiverThatRejectsEverythingHasNoRowBlamed(t *testing.T) {
 	}), part, "k=1"))
 }
 
+func TestNoRowIsBlamedWhenAReceiverRecoversOrBreaksAgain(t *testing.T) {
+	// Each says which requests are refused, whatever they hold.
+	for _, refusals := range []string{"x", "xxx", "x.xx", "x.xxx"} {
+		t.Run(refusals, func(t *testing.T) {
+			t.Parallel()
+			var requests atomic.Int32
+			must(t, deliver(t, serve(t, "", func(w http.ResponseWriter, _ *http.Request) {
+				if n := int(requests.Add(1)); n <= len(refusals) && refusals[n-1] == 'x' {
+					w.WriteHeader(http.StatusBadRequest)
+				}
+			}), sinktest.Part(1), "k=1"))
+		})
+	}
+}
+
 func TestRedirectsAreNotFollowed(t *testing.T) {
 	d := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/hook" {

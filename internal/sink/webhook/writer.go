@@ -134,19 +134,18 @@ func (w *writer) drain() error {
 func (w *writer) send(b *batch) error {
 	firstTry := time.Now()
 	for failures := 0; wait.Sleep(w.ctx, max(destination.Backoff.Delay(failures), time.Until(*w.quietUntil.Load()))); failures++ {
-		began := time.Now()
-		retryAfter, err := w.endpoint.post(w.ctx, b)
+		retryAfter, err := w.try(b)
+		// The receiver may only have recovered between the two requests, so rows must be blamed twice running.
+		suspected := w.blamesRows(b, err)
+		if suspected {
+			retryAfter, err = w.try(b)
+		}
 		switch {
 		case err == nil:
-			if b.rows > 0 {
-				w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
-				w.bulk.succeeded(b.rows, time.Since(began))
-				w.tookRowsAt.Store(new(time.Now()))
-			}
 			return nil
 		case w.ctx.Err() != nil:
 			continue
-		case destination.IsPermanent(err), b.rows > 0 && w.blamesRows(err):
+		case destination.IsPermanent(err), suspected && w.blamesRows(b, err):
 			return err
 		}
 		if until := time.Now().Add(retryAfter); until.After(*w.quietUntil.Load()) {
@@ -164,11 +163,21 @@ func (w *writer) send(b *batch) error {
 	return context.Cause(w.ctx)
 }
 
+func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
+	began := time.Now()
+	if retryAfter, err = w.endpoint.post(w.ctx, b); err == nil && b.rows > 0 {
+		w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
+		w.bulk.succeeded(b.rows, time.Since(began))
+		w.tookRowsAt.Store(new(time.Now()))
+	}
+	return retryAfter, err
+}
+
 // blamesRows reports whether the receiver has refused a body and yet takes one without rows.
 // A receiver that is broken, and refuses everything, thus sends no row to the dead letters.
-func (w *writer) blamesRows(err error) bool {
+func (w *writer) blamesRows(b *batch, err error) bool {
 	_, refused := errors.AsType[refusal](err)
-	return refused && w.takesEmptyBatch()
+	return refused && b.rows > 0 && w.takesEmptyBatch()
 }
 
 func (w *writer) takesEmptyBatch() bool {
