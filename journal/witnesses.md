@@ -14,7 +14,7 @@ Further notes list the copies that the catalog has served, by name and place, ea
 |---|---|
 | This catalog, at a later revision or after a later restore | etcd was restored |
 | A catalog that was upgraded, at a later revision, and this one has no id, nor [shows itself to be another](bugs/second-cluster-taken-for-backup.md) | A backup from before the upgrade was restored |
-| Another catalog that has served a subscription's copy since this one created, imported or mended it | That subscription alone is mended as after a restore, when it is resumed, or a puller starts while it is not paused. A sink that has kept running is mended once the other has stopped. Its tombstone vouches for no export |
+| Another catalog that has served a subscription's copy since this one created, imported or mended it | That subscription alone is mended as after a restore, when it is resumed, or a puller starts while it is not paused. A sink that has kept running is mended once the other has stopped, and a consumer that has read an import of it, when it takes over. Its tombstone vouches for no export |
 | A restore of an export's catalog, or an import of it that began a refill, after the export | `--current` is not believed |
 | A subscription that takes only changes, at an earlier position under a later epoch | An import or a mend [goes on from there](bugs/aborted-move-cuts-replay.md) |
 | Another catalog of this store | Any copy may have rows, so every first snapshot begins with `Clear` |
@@ -33,7 +33,7 @@ A testimony is read before the catalog is, and was itself read from etcd. So an 
 
 ## What it costs
 
-- A puller reads three small keys every 2 s. It also writes a file and a key of PD's: every 5 s while positions advance, and at most five times a second while subscriptions are being written. The copies take up to 256 more of each, of 1 to 3 KB, which a start and a resume read.
+- A puller reads three small keys every 2 s. It also writes a file and a key of PD's: every 5 s while positions advance, and at most five times a second while subscriptions are being written. The copies take up to 256 more of each, of 1 to 6 KB, which a start, a resume and a takeover read.
 - After a move to another etcd, or a restore, first snapshots clear for good. So do those of two clusters on the same store.
 - Three false alarms are possible, and each costs one refill. A puller runs against a restored clone of etcd, and the original goes on; a second cluster is given a subscription of the same name, and the first one's consumers have not read past that time when a puller starts or it is resumed; or a cluster of an earlier release is upgraded after another on the same store that had no subscription, or none since it last stored anything.
 

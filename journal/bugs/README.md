@@ -198,6 +198,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A consumer's second return froze its copy](second-return-freezes-consumer.md)
 - [A return went unnoticed if the consumer had acknowledged between the import and its move](ack-after-import-hides-return.md)
 - [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
+- [A consumer that returned to a cluster where it was never paused froze its copy](unpaused-return-freezes-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [A tombstone vouched for a copy that its sink had left before the delete](tombstone-vouches-after-sink-removed.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)

@@ -9,4 +9,11 @@ The same holds if only `9d9df55` ever ran on the lost etcd, since it left no tes
 
 **Open.** No rule can tell those cases apart. What is left is to take every start for the worst: clear at every first snapshot, and refill every copy whenever all pullers have stopped. That empties copies that are right, at every such restart, and was rejected. Seek each subscription with a snapshot.
 
+No further witness closes it:
+
+- A GC hold is in PD's etcd, and is lost or put back with it. The hold that `9d9df55` left beside a lost etcd expires.
+- The store's clock shows only that time has passed, as it does after any stop.
+- A key in TiKV would outlast PD. But fairfeed writes no key there, and subscriptions may follow any.
+- A destination or a consumer's position speaks for one subscription. A webhook has neither, nor has a consumer that only acknowledges. For those, a cluster that was put back and one that was stopped at the backup are the same in every byte that a puller can read.
+
 **Test.** `catalog.TestTheLossOfEtcdAndOfEveryWitnessIsNoticed`, expected to fail.

@@ -67,6 +67,7 @@ type Catalog struct {
 	logger   *slog.Logger
 	writes   *writeQueue
 	returns  returns
+	lately   latelyServed
 	health   etcdHealth
 	etcdTLS  *tls.Config
 	smallest func() (puller string, room int64)

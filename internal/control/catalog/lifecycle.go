@@ -143,6 +143,9 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
+	if err := c.mendBeforeTakeover(ctx, name); err != nil {
+		return nil, err
+	}
 	return c.takeOver(ctx, name, part, func(sub *Subscription) error {
 		if session != nil && *session != sub.Parts[part].Session {
 			return &OtherSessionError{Current: sub.Parts[part].Session}

@@ -20,7 +20,7 @@ import (
 // The copies are spread over several notes, so that news of one is a small write. A full note forgets its oldest.
 const (
 	servedNotes   = 256
-	copiesPerNote = 64
+	copiesPerNote = 128 // A consumer's copy takes two.
 )
 
 // served has a time for each copy, at which it was in use. That is no earlier than any epoch that it was given.
@@ -173,6 +173,7 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 		if note.add(id, used) {
 			book.untold[id%servedNotes] = true
 		}
+		book.enterConsumers(sub, note[id])
 	}
 	return nil
 }
