@@ -336,6 +336,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a live backup was restored, a file sink deleted its only marker and stopped](live-backup-loses-sound-marker.md)
 - [A file sink deleted the files of a restore that was still under way](sink-eats-restore-in-progress.md)
 - [A file sink removed a marker that a restore had just brought](restore-races-markers-removal.md)
+- [A proxy's brief 404 made the S3 sink remove a good marker](proxy-404-withdraws-marker.md)
 - [After a bucket had been full, the sink wrote one file for each row, and never caught up](full-bucket-leaves-one-row-files.md)
 - [Loading a filled PostgreSQL table again took 15 to 25 times as long as the first load](table-reloads-slowly.md)
 - [After a restore, new changes came under marker numbers that a reader had passed](restore-reuses-marker-numbers.md)

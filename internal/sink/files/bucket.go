@@ -125,6 +125,9 @@ func (b *bucket) explain(ctx context.Context, verb, key string, err error) error
 		err = fs.ErrExist
 	case response.StatusCode == http.StatusRequestEntityTooLarge || response.Code == minio.EntityTooLarge:
 		err = errTooLarge
+	case response.StatusCode == http.StatusNotFound && response.XMLName.Local == "" && response.RequestID == "":
+		// The client takes any 404 for a missing key, and markers are removed on the word of what is missing.
+		err = fmt.Errorf("%w: a 404 that is not S3's, as from a proxy with no route to it", errUnavailable)
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case err != nil && ctx.Err() != nil:

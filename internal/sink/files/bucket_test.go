@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"strconv"
 	"strings"
@@ -45,4 +46,28 @@ func TestEachPageOfAListingHasItsOwnTimeout(t *testing.T) {
 			t.Errorf("a page that never comes gives %v and %v", names, err)
 		}
 	})
+}
+
+// notFound answers every request with 404 and itself as the body.
+type notFound string
+
+func (body notFound) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
+}
+
+func TestOnlyTheBucketCanSayThatAFileIsMissing(t *testing.T) {
+	const noSuchKey = `<?xml version="1.0" encoding="UTF-8"?><Error><Code>NoSuchKey</Code><Key>1.json</Key></Error>`
+	for body, want := range map[notFound]error{
+		noSuchKey:                             fs.ErrNotExist,
+		"":                                    errUnavailable,
+		"404 page not found\n":                errUnavailable,
+		"<html><body>Not Found</body></html>": errUnavailable,
+	} {
+		client, err := minio.New("bucket.invalid", &minio.Options{Region: "us-east-1", Transport: body, MaxRetries: 1})
+		must(t, err)
+		_, err = (&bucket{bucketConfig: &bucketConfig{name: "lake"}, client: client}).Read(t.Context(), "1.json")
+		if !errors.Is(err, want) || errors.Is(err, fs.ErrNotExist) != (body == noSuchKey) {
+			t.Errorf("a 404 with the body %q gives %v", body, err)
+		}
+	}
 }
