@@ -26,7 +26,7 @@ What is shared is either never held across one of those waits, or is taken back 
 | The disk itself, if it hangs | No | [Every call is given up after 10 s](bugs/hung-data-disk-stops-consumers.md) |
 | The feed's memory and its registrations | No | The feed never waits for a leg |
 | What merged streams remember having delivered | Yes | A stream that is refused sends `Rewind` at its next change of leg |
-| Claims for messages that are being made | Yes | The call is ended. Its own pieces [wait only briefly for each other](bugs/pieces-in-step-hold-memory.md) while one of them waits for memory |
+| Claims for messages that are being made | Yes | The call is ended, and [ordinary messages pass the line](bugs/slow-readers-of-large-rows-starve-others.md). Its own pieces [wait only briefly for each other](bugs/pieces-in-step-hold-memory.md) while one of them waits for memory |
 | The budget for messages in transit | Yes | Connections that stall are closed, and so are [those whose streams do](bugs/stalled-readers-block-other-pullers-sends.md). A stream that is reset [gives back all that it has](bugs/closed-streams-leak-send-budget.md) |
 | Promises of the heap | No | They end with a call's first message |
 | A subscription's scan rate | Yes, among its own legs | A booking lapses by itself |

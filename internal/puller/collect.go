@@ -25,7 +25,7 @@ func (p *Puller) collectGarbage(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	var lastLive uint64
 	for wait.Sleep(ctx, collectPoll) {
-		debug.SetMemoryLimit(max(p.memoryShare(heapShare), leastMemoryLimit()))
+		debug.SetMemoryLimit(max(p.HeapBytes(), leastMemoryLimit()))
 		metrics.Read(heap)
 		if live := heap[0].Value.Uint64(); live != lastLive { // A collection has ended.
 			lastLive = live

@@ -10,7 +10,7 @@ import (
 const statusElements = 12
 
 // HeapBytes returns the limit that the puller has set for the runtime.
-func (p *Puller) HeapBytes() int64 { return p.memoryShare(heapShare) }
+func (p *Puller) HeapBytes() int64 { return heapOf(p.config.MemoryLimit) }
 
 // Copies returns how much of the catalog the answer to request repeats.
 func (p *Puller) Copies(request any) (size memory.Size) {

@@ -27,7 +27,7 @@ type gateway struct {
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
-		Service: service, consumers: p.consumers, memory: budget.New(p.memoryShare(gatewayShare)),
+		Service: service, consumers: p.consumers, memory: budget.New(p.bufferShare(gatewayShare)),
 		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
 }

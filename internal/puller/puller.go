@@ -130,7 +130,7 @@ type Puller struct {
 // Start connects to the store and joins the cluster. The caller then serves the
 // services of Register and calls Run.
 func Start(ctx context.Context, config Config) (*Puller, error) {
-	debug.SetMemoryLimit(shareOf(config.MemoryLimit, heapShare)) // before the catalog is loaded
+	debug.SetMemoryLimit(heapOf(config.MemoryLimit)) // before the catalog is loaded
 	var now uint64
 	p, err := keepConnecting(ctx, config, func(p *Puller) (err error) {
 		now, err = p.connect(ctx)
@@ -139,7 +139,7 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.hugePages = preferHugePages(min(p.memoryShare(heapShare), maxHugePageBytes))
+	p.hugePages = preferHugePages(min(p.HeapBytes(), maxHugePageBytes))
 	debug.SetGCPercent(gcPercent)
 	p.assemble(now)
 	return p, nil
@@ -166,7 +166,7 @@ func keepConnecting(ctx context.Context, config Config, connect func(*Puller) er
 
 func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
-	room := duplex.NewRoom(p.memoryShare(feedShare)/2, memory.Sweeper(p.memoryShare(heapShare)))
+	room := duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes()))
 	store := tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial, Room: room}
 	if p.store, err = tikv.Connect(ctx, store); err != nil {
 		return err
@@ -213,15 +213,15 @@ func (p *Puller) assemble(now uint64) {
 	disk := scratch.Open(config.DataDir, config.DiskLimit/64*63) // the file system's own records take some
 	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Probe: p.store.Probe, Logger: config.Logger, Metrics: config.Metrics})
 	p.log = changelog.New(changelog.Config{
-		Disk: disk, MemoryBytes: min(p.memoryShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
+		Disk: disk, MemoryBytes: min(p.bufferShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.feed = feed.New(feed.Config{
-		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.memoryShare(feedShare), Now: now, Lost: p.failLost,
+		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.bufferShare(feedShare), Now: now, Lost: p.failLost,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Subscribed: p.subscribed.Load}
 	p.headroom = headroom.New(headroom.Config{
-		Self: config.Advertise, Memory: p.memoryShare(backfillShare), Echo: p.store.Echo,
+		Self: config.Advertise, Memory: p.bufferShare(backfillShare), Echo: p.store.Echo,
 		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: p.alarm, LinkQueue: p.setWires,
 	})
 	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}

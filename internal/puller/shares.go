@@ -6,15 +6,25 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// programBytes is the program's own code, which is resident but outside the runtime's limit.
-const programBytes = 32 << 20
+// The program's own code is resident, but outside the runtime's limit. It takes programBytes, and up to coldCodeBytes more.
+const programBytes, coldCodeBytes = 32 << 20, 16 << 20
+
+// sparedBytes is kept from the buffers, for what a puller takes whatever its limit: the runtime's
+// own memory, and the one row of any size that each stage lets in when its share is full.
+const sparedBytes = 128 << 20
 
 func shareOf(memoryLimit, sixteenths int64) int64 {
 	return (memoryLimit - programBytes) / 16 * sixteenths
 }
 
+func heapOf(memoryLimit int64) int64 { return shareOf(memoryLimit-coldCodeBytes, heapShare) }
+
 func (p *Puller) memoryShare(sixteenths int64) int64 {
 	return shareOf(p.config.MemoryLimit, sixteenths)
+}
+
+func (p *Puller) bufferShare(sixteenths int64) int64 {
+	return shareOf(p.config.MemoryLimit-sparedBytes, sixteenths)
 }
 
 // smallestMember returns the puller with the least memory, and how much of that the subscriptions may take. A member of an earlier release names no limit.
@@ -33,7 +43,7 @@ func (p *Puller) smallestMember() (address string, room int64) {
 // checkCatalogFits keeps a process from starting with a limit that the subscriptions alone would pass.
 func (p *Puller) checkCatalogFits() error {
 	need := p.catalog.PeakBytes()
-	if need <= p.memoryShare(heapShare) {
+	if need <= p.HeapBytes() {
 		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "the cluster's subscriptions do not fit in this --memory-limit; raise it to %s or more",

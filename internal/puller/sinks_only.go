@@ -18,7 +18,7 @@ type SinkProcess struct{ p *Puller }
 
 // StartSinks is Start for a process that runs only sinks.
 func StartSinks(ctx context.Context, config Config) (SinkProcess, error) {
-	debug.SetMemoryLimit(shareOf(config.MemoryLimit, heapShare))
+	debug.SetMemoryLimit(heapOf(config.MemoryLimit))
 	p, err := keepConnecting(ctx, config, func(p *Puller) error { return p.openCatalog(ctx) })
 	if err != nil {
 		return SinkProcess{}, err

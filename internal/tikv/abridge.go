@@ -23,8 +23,9 @@ const (
 )
 
 // abridge copies a cdcpb.ChangeDataEvent, less the rows of the events that do not fit in keptRowBytes.
-func abridge(message io.Reader) ([]byte, error) {
-	a := abridger{reader: bufio.NewReader(message), copied: make([]byte, 0, keptRowBytes+keptRowBytes/8)}
+// It makes room for the last row and its old value at once, since growing would hold the others twice.
+func abridge(message io.Reader, mostBytes int) ([]byte, error) {
+	a := abridger{reader: bufio.NewReader(message), copied: make([]byte, 0, min(mostBytes, 3*keptRowBytes))}
 	err := a.copyFields(math.MaxInt, a.copyMessageField)
 	return a.copied, err
 }

@@ -66,7 +66,7 @@ func TestOnlyTheEventThatIsTooLargeLosesItsRows(t *testing.T) {
 func TestAbridgingRefusesAMessageThatIsCutShort(t *testing.T) {
 	whole := encode(t, &cdcpb.ChangeDataEvent{Events: []*cdcpb.Event{deletes(1, 10, 200)}})
 	for size := 1; size <= len(whole); size++ {
-		copied, err := abridge(bytes.NewReader(whole[:size]))
+		copied, err := abridge(bytes.NewReader(whole[:size]), size)
 		if (err == nil) != (size == len(whole)) || err == nil && !bytes.Equal(copied, whole) {
 			t.Fatalf("%d bytes of %d gave %d, and the error %v", size, len(whole), len(copied), err)
 		}

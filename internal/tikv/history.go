@@ -56,6 +56,8 @@ type historyRead struct {
 	HistoryRequest
 	stream *feedStream
 	visit  func(*Row) bool
+	// sweep follows each message, with its size.
+	sweep func(bytes int)
 	// group is new for each registration, so that one's last rows cannot pass for the next one's.
 	group uint64
 	// The last of the rows that were visited.
@@ -71,7 +73,7 @@ type historyRead struct {
 func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(*Row) bool) error {
 	limit := cmp.Or(request.Messages, &MessageLimit{MaxBytes: MaxHistoryMessageBytes})
 	request.Messages = limit
-	read := historyRead{HistoryRequest: request, visit: visit}
+	read := historyRead{HistoryRequest: request, visit: visit, sweep: func(bytes int) { s.config.Room.Sweep(ctx, bytes) }}
 	if !request.Long {
 		err := s.readHistory(ctx, &read, func(ctx context.Context, node uint64) (*feedStream, error) {
 			return s.openReadStream(ctx, node, limit.MaxBytes)
@@ -154,6 +156,7 @@ func (r *historyRead) receive() (*Batch, error) {
 	batch, err := r.stream.Recv()
 	if err == nil {
 		r.Messages.note(batch.bytes)
+		r.sweep(batch.bytes)
 	}
 	return batch, err
 }

@@ -107,6 +107,7 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	if slices.ContainsFunc(pairs, isLocked) {
 		return lockedPage(r.Span, pairs)
 	}
+	s.config.Room.Sweep(ctx, len(codec.space.encoded))
 	page := Page{Rows: pairs, End: r.Span.End, space: codec.space}
 	if len(pairs) >= r.MaxRows {
 		page.End = keys.Next(string(pairs[len(pairs)-1].Key))

@@ -2,13 +2,16 @@ package tikv
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv/duplex"
 )
 
 func TestReadPage(t *testing.T) {
@@ -105,5 +108,28 @@ func TestPageNeverEndsPastItsShardsBoundary(t *testing.T) {
 		if err != nil || page.End != wanted.End {
 			t.Errorf("a page of %v ends at %q, with error %v", wanted, page.End, err)
 		}
+	}
+}
+
+func TestALargePageOrMessageOfHistoryWaitsForASweep(t *testing.T) {
+	value := make([]byte, 1<<20)
+	store := connect(t, &fakeStore{
+		scan: func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+			return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b"), Value: value}}}
+		},
+		feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+			request, err := stream.Recv()
+			message := rowsMessage(&cdcpb.Event_Row{Type: Committed, Key: []byte("order/1"), CommitTs: 120, Value: value}, &cdcpb.Event_Row{Type: Initialized})
+			message.Events[0].RequestId = request.GetRequestId()
+			_ = stream.Send(message)
+			<-stream.Context().Done()
+			return err
+		},
+	})
+	sweeps := 0
+	store.config.Room = duplex.NewRoom(int64(len(value)), func(context.Context, int64) { sweeps++ })
+	_, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 1, MaxBytes: 2 * len(value)})
+	if err := errors.Join(err, store.History(t.Context(), someHistory, func(*Row) bool { return true })); err != nil || sweeps != 2 {
+		t.Errorf("%d sweeps, and error %v", sweeps, err)
 	}
 }

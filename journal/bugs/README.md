@@ -27,7 +27,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Memory
 
-- [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md)
+- [A row of a third of its limit takes a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 
 ### What a copy is owed
@@ -129,6 +129,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A consumer whose runs were over 30 s apart never gained on a debt that outgrew the disk](restarts-far-apart-never-gain.md)
 - [A plain consumer that owed large rows never got past them](pieces-in-step-hold-memory.md)
 - [A consumer that stopped reading kept the memory of all reads](stopped-reader-holds-read-memory.md)
+- [A few slow consumers of large rows made a healthy subscription fall ever further behind](slow-readers-of-large-rows-starve-others.md)
 
 ### Memory
 
@@ -146,6 +147,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Limits under 128 MiB were accepted and not kept](small-memory-limit-not-kept.md)
 - [The project's own test of the memory limit now and then passed it](stalled-readers-pass-memory-limit.md)
 - [Reading a compressed topic back took a puller to over twice its memory limit](sweep-passes-memory-limit.md)
+- [A plain consumer that took a second over each large row never caught up](steady-reader-evicted-for-its-own-claims.md)
 
 ### GC holds
 

@@ -1,21 +1,38 @@
-# Rows that are large for its limit take a puller past it
+# A row of a third of its limit takes a puller past it
 
 **Found by** an independent model-run test with random faults, and then by sampling the pullers of the history check.
 
-**How it showed** With rows of 5 MiB and forty consumers, pullers of 128 MiB peaked at up to 171 MiB (seeds 2036, 4056 and 5026); 16 of their 21 processes stayed within it. One row of 43 MiB takes such a puller to 177 MiB or more.
+**How it showed** With rows of 5 MiB and forty consumers, pullers of 128 MiB peaked at up to 189 MiB (seed 4056), and with values of 8 KB at 143. In `scenarios/cases/large-rows-in-little-memory.yaml` pullers of 256 MiB peaked at 366.
+That is fixed for rows that TiKV allows by default, which are under 8 MiB.
 
-**Cause** Every stage lets in one row whatever its size, or nothing could ever pass: the store's stream, the open transaction, the log, a page, a claim and a send. Some hold it two or three times. At the peaks about 90 MiB were live, of which no stage had over 25. The code takes another 40, the runtime about 20, and the collector 16.
+**Causes,** from heap profiles:
 
-**Open** Claims bound the copies that grow with the consumers, and these are what is left. A trial took 24 MiB more off every share, cut the budget for sends from 16 MiB to 6, and halved the collector's slack. Seed 5026 then peaked at 129 MiB, but took 67 s to be fresh where it had taken 13, on a busier machine; seed 4056 still peaked at 170 MiB, and was not fresh after 107 s. So it was dropped.
-A cure needs one turn for a large row that all the stages share, without letting a consumer hold up the feed.
-No such turn would fit the row of 43 MiB. gRPC holds a message twice while it receives it, and 86 MiB with the code and the runtime are over 128 already. Refusing it would stop its shard for every subscription. TiKV's default limit for a row is 8 MiB.
+1. Encoded messages held 143 MB, where their budget was 30. Closing a stalled connection gave its budget back. But gRPC never frees what such a connection had queued, and any context of one of its calls keeps that alive. We did not find out which contexts outlived their calls, since any may.
+2. The shares left nothing for what does not shrink with the limit: about 30 MiB of the runtime's, and the one row of any size that each stage lets in. The code takes 37 to 46 MiB, where they allowed for 32.
+3. Reads of history and of pages made garbage faster than a collector that was short of CPU removed it. Only feeds and sends waited for it.
+4. A message of over 8 MiB was copied into a buffer that was too small, and then into another.
 
-Two other causes grew with the number of nodes, and are fixed: [the feed kept each node's last message](each-node-keeps-a-large-message.md), and [reads of history did not count theirs](history-reads-hold-uncounted-messages.md).
-They do not mend seed 4056, which has three nodes. With `--extras all` on four cores its processes peaked at up to 208 to 257 MiB in four runs, hosts of sinks included.
-Pullers' heap profiles then had 30 to 70 MB of encoded messages, whose budget is 16 MiB. That is not traced: they may be garbage that a slow collection counts as live, or queued on closed connections.
+**Fix**
 
-The code takes 37 to 46 MiB, where the shares allow for 32. That alone passes no limit, since the heap gets only 13/16 of the rest. Giving its pages back after the start saved 10 MiB, or nothing if the kernel had cached the file in large pages. A container can reclaim them anyway, so that was dropped.
-Refusing limits under 256 MiB would stop the pullers of 128 that the last release's changelog advises, and that hold with ordinary rows.
+| Change | Peak of 256 MiB, in that scenario on four busy cores |
+|---|---|
+| A closed connection takes the memory out of its queued messages | 267 |
+| The buffers' shares are of 128 MiB less | 252 |
+| The runtime's limit allows for 48 MiB of code, large reads wait for a collection, and cause 4 | 211 to 224 |
+
+Seed 4056 now peaks at 211 MiB of 256, with the buffers that it had at 128.
+
+A limit of under 256 MiB is refused, since it cannot be kept. In that seed the code, stacks, the runtime and half-empty spans took about 95 MiB before any row, and a row passes through six stages. A gateway of 128 MiB peaked at 146 with rows of 6 MB.
+An earlier trial took 24 MiB more off every share and cut the budget for sends to 6 MiB, and that seed still peaked at 170. Giving the code's pages back saved 10 MiB, or nothing if the kernel had cached the file in large pages.
+
+**Cost** A limit of 128 MiB, which the last release's changelog allowed, must be raised. Buffers are 6% smaller at the default limit, and less than half as large at 256 MiB.
+
+**Open** Some stages hold a row two or three times. At 256 MiB one of 43 MiB peaks at 187, and one of 85 MiB at 307. Only a store whose own limit has been raised takes such rows, and a snapshot refuses those of over 64 MiB.
+The feed could refuse them too, but that would stop their shard for every subscription, where today it is served. That was not built.
+
+**Tests** `memory.TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas`, `tikv.TestALargePageOrMessageOfHistoryWaitsForASweep` and `TestNoPullerIsGivenMoreRangesThanItsMemoryLimitHolds`. The scenario judges the peak itself, and is too slow for every build. `TestARowOfAThirdOfTheMemoryLimitFits` is expected to fail.
+
+Two other causes grew with the number of nodes: [the feed kept each node's last message](each-node-keeps-a-large-message.md), and [reads of history did not count theirs](history-reads-hold-uncounted-messages.md).
 
 ## Many consumers of a large row, on a puller that is short of CPU
 
@@ -27,4 +44,4 @@ This part is fixed. `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` failed 
 
 Now a large message also waits for a collection before it is encoded, and a closed connection keeps its budget until its requests have ended. The same three copies peaked at 211 to 220 MiB, which is the runtime's own limit and the code, and took as long as before.
 
-**Tests** `memory.TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds`, `TestLargeClaimsGoOneAtATimeInACrowdedHeap` and `TestAClosedConnectionKeepsItsBudgetWhileJSONIsMadeForIt`. For what is left, `TestARowOfAThirdOfTheMemoryLimitFits` is expected to fail.
+**Tests** `memory.TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds`, `TestLargeClaimsGoOneAtATimeInACrowdedHeap` and `TestAClosedConnectionKeepsItsBudgetWhileJSONIsMadeForIt`.

@@ -18,12 +18,16 @@ const largeClaimBytes = 4 << 20
 
 // workroom is the memory for messages that are being made, or received from other pullers, and have yet to be sent.
 // Those that wait for the transit budget count against it too, so no more are made than can wait.
+//
+// A call sends one message at a time, so it needs one claim. Only a call that has none stands in line, and
+// makes memory short. Its further claims get what nobody is in line for.
 type workroom struct {
 	// limit follows what the heap has free. asked is the sum of the claims in line.
 	limit, asked atomic.Int64
 
-	mu   sync.Mutex
-	used int64
+	mu sync.Mutex
+	// overdraft is the part of used that ordinary messages have taken out of turn.
+	used, overdraft int64
 	// holders has each call's part of used.
 	holders map[*call]int64
 	line    []*claim
@@ -34,10 +38,11 @@ type claim struct {
 	call *call
 	// active is false while it has nothing and asks for nothing, which spares small messages the mutex.
 	active bool
-	// These are under the workroom's mutex. granted is nil unless it is in line.
-	bytes   int64
-	granted chan struct{}
-	askedAt moment
+	// These are under the workroom's mutex. granted is nil unless it waits.
+	bytes, overdraft int64
+	granted          chan struct{}
+	inLine           bool
+	askedAt          moment
 }
 
 func (c *call) newClaim() budget.Claim { return &claim{call: c} }
@@ -57,13 +62,26 @@ func (c *claim) Cover(bytes int) bool {
 	g.room.mu.Lock()
 	defer g.room.mu.Unlock()
 	more := c.charge(bytes) - c.bytes
-	if more > 0 && (len(g.room.line) > 0 || !g.fitsLocked(more)) {
+	if more > 0 && (!c.active && len(c.call.waiting) > 0 || !c.takeAtOnceLocked(more)) {
 		return false
 	}
 	if more > 0 {
 		c.active, c.bytes = true, c.bytes+more
-		g.room.addLocked(c.call, more)
 	}
+	return true
+}
+
+// takeAtOnceLocked takes what nobody is in line for, or else an overdraft if the call has little.
+func (c *claim) takeAtOnceLocked(bytes int64) bool {
+	g, r := c.call.guard, &c.call.guard.room
+	switch {
+	case len(r.line) == 0 && g.fitsLocked(bytes):
+	case r.holders[c.call]+bytes <= c.charge(ordinaryBytes) && r.overdraft+bytes <= g.transitBytes/overdraftDivisor:
+		c.overdraft, r.overdraft = c.overdraft+bytes, r.overdraft+bytes
+	default:
+		return false
+	}
+	r.addLocked(c.call, bytes)
 	return true
 }
 
@@ -73,10 +91,9 @@ func (c *claim) Ask(bytes int) <-chan struct{} {
 	g.room.mu.Lock()
 	defer g.room.mu.Unlock()
 	c.active, c.bytes, c.granted = true, c.charge(bytes), granted
-	c.askedAt.set()
 	c.call.waits.Begin()
-	g.room.line = append(g.room.line, c)
-	g.room.asked.Add(c.bytes)
+	c.call.waiting = append(c.call.waiting, c)
+	c.call.advanceLocked()
 	g.grantLocked()
 	return granted
 }
@@ -88,20 +105,44 @@ func (c *claim) Release() {
 	g := c.call.guard
 	g.room.mu.Lock()
 	defer g.room.mu.Unlock()
-	if c.granted != nil {
+	if c.inLine {
 		g.room.line = slices.DeleteFunc(g.room.line, func(other *claim) bool { return other == c })
-		c.leaveLineLocked()
+	}
+	if c.granted != nil {
+		c.endWaitLocked()
 	} else {
 		g.room.addLocked(c.call, -c.bytes)
 	}
-	c.active, c.bytes = false, 0
+	g.room.overdraft -= c.overdraft
+	c.active, c.bytes, c.overdraft = false, 0, 0
+	c.call.advanceLocked()
 	g.grantLocked()
 }
 
-func (c *claim) leaveLineLocked() {
-	c.granted = nil
+// advanceLocked grants the call's claims that need no turn, and puts the next in line if the call has nothing.
+func (c *call) advanceLocked() {
+	for r := &c.guard.room; len(c.waiting) > 0 && !c.waiting[0].inLine; {
+		switch first := c.waiting[0]; {
+		case first.takeAtOnceLocked(first.bytes):
+			close(first.granted)
+			first.endWaitLocked()
+		case r.holders[c] == 0:
+			first.inLine, r.line = true, append(r.line, first)
+			first.askedAt.set()
+			r.asked.Add(first.bytes)
+		default:
+			return
+		}
+	}
+}
+
+func (c *claim) endWaitLocked() {
+	if c.inLine {
+		c.call.guard.room.asked.Add(-c.bytes)
+	}
+	c.granted, c.inLine = nil, false
+	c.call.waiting = slices.DeleteFunc(c.call.waiting, func(other *claim) bool { return other == c })
 	c.call.waits.End()
-	c.call.guard.room.asked.Add(-c.bytes)
 }
 
 func (r *workroom) addLocked(to *call, bytes int64) {
@@ -116,7 +157,7 @@ func (r *workroom) addLocked(to *call, bytes int64) {
 
 // fitsLocked lets in a message of any size once the room is nearly empty.
 func (g *Guard) fitsLocked(bytes int64) bool {
-	used, limit := g.room.used+g.wanted.Load(), g.room.limit.Load()
+	used, limit := g.room.used-g.room.overdraft+g.wanted.Load(), g.room.limit.Load()
 	if used > limit/8 && used+bytes > limit {
 		return false
 	}
@@ -134,7 +175,7 @@ func (g *Guard) grantLocked() {
 		r.line[0] = nil
 		r.addLocked(first.call, first.bytes)
 		close(first.granted)
-		first.leaveLineLocked()
+		first.endWaitLocked()
 	}
 }
 
@@ -154,7 +195,12 @@ func (g *Guard) resizeRoom() {
 		}
 	}
 	g.room.limit.Store(max(g.transitBytes, (g.heap.unused()-g.transitBytes)/2))
-	g.grant()
+	g.room.mu.Lock()
+	defer g.room.mu.Unlock()
+	g.grantLocked()
+	for c := range g.room.holders {
+		c.advanceLocked()
+	}
 }
 
 // endStalledHolders takes the room back from calls that have made no use of it for maxPatience, whatever they wait
@@ -164,7 +210,7 @@ func (g *Guard) endStalledHolders() {
 	g.room.mu.Lock()
 	if len(g.room.line) > 0 && g.room.line[0].askedAt.age() > minPatience {
 		for c, bytes := range g.room.holders {
-			if c.excused.Load() == 0 && c.progressedAt.age() > maxPatience {
+			if c.excused.Load() == 0 && c.progressedAt.age() > c.conn.patience(maxPatience) {
 				stalled[c] = bytes
 			}
 		}

@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
@@ -62,7 +64,7 @@ func TestARelayReceivesALargeMessageOnlyOnceItHasRoom(t *testing.T) {
 		<-other.Ask(heapBytes)
 		go func() {
 			defer other.Release()
-			for relay.room.asked.Load() == 0 && wait.Sleep(ctx, time.Millisecond) {
+			for !budget.WaitsOf(ctx).Any() && wait.Sleep(ctx, time.Millisecond) {
 			}
 		}()
 		message, err := readLeg(ctx, client, messageBytes)
@@ -85,4 +87,65 @@ func TestARelayReceivesALargeMessageOnlyOnceItHasRoom(t *testing.T) {
 	if message, err := readLeg(t.Context(), client, messageBytes); len(message.GetChanges()) != messageBytes {
 		t.Errorf("a reader that relays for nobody first got %d bytes: %v", len(message.GetChanges()), err)
 	}
+}
+
+func TestAReaderIsNotEndedForItsOwnClaims(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, conn, stream := newQueueingStream(t.Context(), 0)
+		go guard.Run(t.Context())
+		err := stream.serve(guard, func(stream grpc.ServerStream) error {
+			held, next := budget.NewClaim(stream.Context()), budget.NewClaim(stream.Context())
+			defer next.Release()
+			<-held.Ask(heapBytes)
+			granted := next.Ask(heapBytes)
+			err := stream.SendMsg(large)
+			time.Sleep(time.Minute)
+			held.Release()
+			<-granted
+			return err
+		})
+		if err != nil || conn.open.Err() != nil {
+			t.Errorf("it got %v, and its connection %v", err, conn.open.Err())
+		}
+	})
+}
+
+func TestAnOrdinaryMessageDoesNotWaitBehindLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		guard, _, slow := newQueueingStream(ctx, 0)
+		guard.transit.TryAcquire(guard.transitBytes)
+		for range 2 {
+			go func() {
+				_ = slow.serve(guard, func(stream grpc.ServerStream) error {
+					claim := budget.NewClaim(stream.Context())
+					defer claim.Release()
+					claim.Ask(heapBytes)
+					return stream.SendMsg(large)
+				})
+			}()
+		}
+		synctest.Wait()
+		ordinary := &fairfeedv1.Heartbeat{WaitingFor: strings.Repeat("x", ordinaryBytes/2)}
+		soon, giveUp := context.WithTimeout(slow.ctx, time.Minute)
+		defer giveUp()
+		healthy := &queueingStream{ctx: soon}
+		err := healthy.serve(guard, func(stream grpc.ServerStream) (err error) {
+			claim := budget.NewClaim(stream.Context())
+			for i := 0; i < 100 && err == nil; i++ {
+				if !claim.Cover(ordinaryBytes/2) || claim.Cover(2*ordinaryBytes) {
+					return errors.New("only an ordinary message should pass the line")
+				}
+				err = stream.SendMsg(ordinary)
+				claim.Release()
+				healthy.queued.Free()
+				healthy.queued = nil
+			}
+			return err
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

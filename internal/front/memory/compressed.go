@@ -8,7 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/mem"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 )
 
 // compressor returns the one with which the stream is answered, or nil.
@@ -26,9 +27,8 @@ func (s rationedStream) sendCompressed(m *outgoing, compressor encoding.Compress
 	if err != nil {
 		return err
 	}
-	defer mem.DefaultBufferPool().Put(m.buffer)
-	m.buffer = m.Get(m.size)
-	out := bytes.NewBuffer((*m.buffer)[:0])
+	defer bufpool.Put(encoded)
+	out := bytes.NewBuffer(bufpool.Get(m.size))
 	w, err := compressor.Compress(out)
 	if err == nil {
 		_, err = w.Write(encoded)

@@ -65,6 +65,7 @@ func (g *Guard) enrol(accepted net.Conn) *conn {
 	}
 	g.lastID++
 	c := &conn{Conn: accepted, guard: g, id: g.lastID, holders: make(map[*call]struct{}), streams: make(map[*call]struct{})}
+	c.queued = make(map[*outgoing]struct{})
 	c.open, c.markClosed = context.WithCancel(context.Background())
 	c.usedAt.set()
 	g.conns[c.id] = c
@@ -94,6 +95,11 @@ type conn struct {
 	held int64
 	// holders is the calls whose messages have some of held.
 	holders map[*call]struct{}
+	// seat is that of its last plain consumer, and earned how long that may take over a large row.
+	seat   seat
+	earned time.Duration
+	// queued is the messages that gRPC has yet to write to it.
+	queued map[*outgoing]struct{}
 	// streams is all its streaming calls.
 	streams map[*call]struct{}
 	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
@@ -115,14 +121,14 @@ func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error) {
 	g := c.guard
 	bytes = min(bytes, g.transitBytes)
-	if !g.transit.TryAcquire(bytes) {
+	if !g.transit.TryAcquire(bytes) && !g.transit.overdraw(bytes) {
 		defer g.grant()
 		defer g.wanted.Add(-bytes)
 		if g.wanted.Add(bytes)-bytes > queueBytes {
 			g.refusals.WithLabelValues(endedStream).Inc()
 			return 0, errCrowded
 		}
-		if err := g.transit.Acquire(ctx, bytes); err != nil {
+		if err := g.transit.await(ctx, bytes); err != nil {
 			return 0, status.FromContextError(err).Err()
 		}
 	}
@@ -180,7 +186,7 @@ func (c *conn) heldByStalledStreams() (bytes int64) {
 	defer c.mu.Unlock()
 	now := c.clock()
 	for call := range c.holders {
-		if now-call.movedAt > maxPatience {
+		if now-call.movedAt > c.patienceLocked(maxPatience) {
 			bytes += call.held
 		}
 	}
@@ -225,11 +231,16 @@ func (c *conn) Close() error {
 	c.guard.mu.Lock()
 	delete(c.guard.conns, c.id)
 	c.guard.mu.Unlock()
+	err := c.Conn.Close() // first, so that nothing is written in the place of an abandoned message
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.markClosed()
+	for m := range c.queued {
+		m.encoded.Store(nil)
+	}
+	clear(c.queued)
 	c.settleIfClosedLocked()
-	c.mu.Unlock()
-	return c.Conn.Close()
+	return err
 }
 
 // settleIfClosedLocked gives back all that a closed connection held, once the JSON API has stopped making copies for it.

@@ -161,6 +161,9 @@ type call struct {
 	progressedAt moment
 	excused      atomic.Int32
 
+	// waiting, which is under the workroom's mutex, is its claims that have yet to be granted, oldest first.
+	waiting []*claim
+
 	// These are under conn.mu. held is what its messages have of conn.held, and movedAt the connection's clock when they last moved.
 	held    int64
 	movedAt time.Duration
@@ -227,6 +230,7 @@ func (c *call) receive(request any) error {
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		return status.Errorf(codes.InvalidArgument, "the request is not a %s: %v", message.ProtoReflect().Descriptor().Name(), err)
 	}
+	c.conn.recognize(request)
 	return c.promise(c.guard.config.Copies(request), copyCost)
 }
 

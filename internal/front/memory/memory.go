@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -61,7 +60,7 @@ type Guard struct {
 	config Config
 	heap   *heap
 
-	transit      *semaphore.Weighted
+	transit      *transit
 	transitBytes int64
 	// wanted is the bytes that wait for the transit budget.
 	wanted atomic.Int64
@@ -76,6 +75,7 @@ type Guard struct {
 	mu      sync.Mutex
 	conns   map[uint64]*conn
 	callers map[string]*caller
+	evicted map[seat]eviction
 	lastID  uint64
 }
 
@@ -92,11 +92,12 @@ func New(config Config) *Guard {
 	transitBytes := max(config.HeapBytes/transitDivisor, minTransitBytes)
 	g := &Guard{
 		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{}, callers: map[string]*caller{},
-		transit: semaphore.NewWeighted(transitBytes), transitBytes: transitBytes, uploads: budget.New(transitBytes),
+		transit: newTransit(transitBytes), transitBytes: transitBytes, uploads: budget.New(transitBytes),
 		refusals: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
 		}, []string{"reason"}),
 	}
+	g.evicted = make(map[seat]eviction)
 	g.room.holders = make(map[*call]int64)
 	g.resizeRoom()
 	for _, reason := range []string{refusedConnection, refusedRequest, endedStream, closedStalled} {
@@ -113,6 +114,7 @@ func (g *Guard) Run(ctx context.Context) {
 	for reviews := 1; wait.Sleep(ctx, reviewInterval); reviews++ {
 		if reviews%int(maxPatience/reviewInterval) == 0 {
 			g.closeUnused()
+			g.forgetEvictions()
 		}
 		if patience, short := g.patience(); short {
 			g.closeStalled(patience)
@@ -138,7 +140,7 @@ func (g *Guard) closeStalled(patience time.Duration) {
 	var stalled []*conn
 	g.mu.Lock()
 	for _, c := range g.conns {
-		if c.stalledFor() > patience {
+		if c.stalledFor() > c.patience(patience) {
 			stalled = append(stalled, c)
 		}
 	}
@@ -175,6 +177,7 @@ func (g *Guard) closeStalledStreams() {
 func (g *Guard) evict(c *conn, why string) {
 	g.refusals.WithLabelValues(closedStalled).Inc()
 	g.config.Logger.Warn(why, "remote", c.RemoteAddr().String())
+	g.noteEviction(c)
 	c.endStreams(errCrowded)
 	_ = c.Close() // It is of no further use either way.
 }

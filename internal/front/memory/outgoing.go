@@ -2,25 +2,28 @@ package memory
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 )
 
 // pieceBytes is the least that gRPC is given of a message in one buffer. Each that it frees shows that the stream moves.
 const pieceBytes = 64 << 10
 
-// outgoing is a message that holds some of the transit budget. It is
-// the pool of its own pieces, which tell it when gRPC is done with them.
+// outgoing is a message that holds some of the transit budget, until gRPC is done with all of its pieces.
 type outgoing struct {
 	message proto.Message
 	size    int
 	call    *call
 	held    int64
 
-	buffer *[]byte
-	unsent atomic.Int32
+	// encoded is nil once it has been sent or abandoned.
+	encoded atomic.Pointer[[]byte]
+	unsent  atomic.Int32
 }
 
 func (m *outgoing) encode() (mem.BufferSlice, error) {
@@ -32,8 +35,7 @@ func (m *outgoing) encode() (mem.BufferSlice, error) {
 }
 
 func (m *outgoing) marshal() ([]byte, error) {
-	m.buffer = m.Get(m.size)
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*m.buffer)[:0], m.message)
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(bufpool.Get(m.size), m.message)
 	m.message = nil
 	if err != nil {
 		m.call.moved(m.held)
@@ -41,24 +43,80 @@ func (m *outgoing) marshal() ([]byte, error) {
 	return encoded, err
 }
 
+// cut takes over encoded, which is from bufpool.
 func (m *outgoing) cut(encoded []byte) (pieces mem.BufferSlice) {
-	for ; len(encoded) >= 2*pieceBytes; encoded = encoded[pieceBytes:] {
-		pieces = append(pieces, mem.NewBuffer(new(encoded[:pieceBytes]), m))
+	m.encoded.Store(&encoded)
+	for from, to := 0, 0; to < len(encoded); from = to {
+		if to += pieceBytes; len(encoded)-to < pieceBytes {
+			to = len(encoded)
+		}
+		p := &piece{of: m, from: from, to: to}
+		p.refs.Store(1)
+		pieces = append(pieces, p)
 	}
-	pieces = append(pieces, mem.NewBuffer(&encoded, m))
 	m.unsent.Store(int32(len(pieces)))
+	m.call.queue(m)
 	return pieces
 }
 
-func (m *outgoing) Get(length int) *[]byte { return mem.DefaultBufferPool().Get(length) }
-
-func (m *outgoing) Put(*[]byte) {
+func (m *outgoing) pieceSent() {
 	if m.unsent.Add(-1) > 0 {
 		m.call.moved(0)
 		return
 	}
-	mem.DefaultBufferPool().Put(m.buffer)
+	if encoded := m.encoded.Swap(nil); encoded != nil {
+		bufpool.Put(*encoded)
+	}
+	m.call.unqueue(m)
 	m.call.moved(m.held)
+}
+
+// piece is a buffer whose memory can be taken away. gRPC never frees what a closed connection had queued,
+// and the context of any of its calls keeps that alive, in a timer or a read that is winding down.
+type piece struct {
+	// Buffer is nil. Its other methods are for buffers that are received.
+	mem.Buffer
+	of       *outgoing
+	from, to int
+	refs     atomic.Int32
+}
+
+// abandoned stands in for what can no longer be written anywhere.
+var abandoned [2 * pieceBytes]byte
+
+func (p *piece) ReadOnlyData() []byte {
+	if encoded := p.of.encoded.Load(); encoded != nil {
+		return (*encoded)[p.from:p.to]
+	}
+	return abandoned[:p.Len()]
+}
+
+func (p *piece) Len() int { return p.to - p.from }
+func (p *piece) Ref()     { p.refs.Add(1) }
+
+func (p *piece) Free() {
+	if p.refs.Add(-1) == 0 {
+		p.of.pieceSent()
+	}
+}
+
+// queue notes a message that only its connection's Close may be left to free. The JSON API's go through a pipe, which stays open.
+func (c *call) queue(m *outgoing) {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	switch {
+	case c.relayed:
+	case c.conn.open.Err() != nil:
+		m.encoded.Store(nil)
+	default:
+		c.conn.queued[m] = struct{}{}
+	}
+}
+
+func (c *call) unqueue(m *outgoing) {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	delete(c.conn.queued, m)
 }
 
 // hold notes bytes that the call has taken through its connection.
@@ -93,6 +151,7 @@ func (c *call) releaseIfReset(stream context.Context) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	c.conn.giveBackLocked(c.dropLocked(c.held))
+	maps.DeleteFunc(c.conn.queued, func(m *outgoing, _ struct{}) bool { return m.call == c })
 }
 
 // dropLocked takes up to so many bytes off the call's account, and returns how many.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -164,4 +166,21 @@ func TestAStreamOnAnEvictedConnectionHasNotHungUp(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas(t *testing.T) {
+	guard, conn, stream := newQueueingStream(t.Context(), 0)
+	if err := stream.serve(guard, func(stream grpc.ServerStream) error { return stream.SendMsg(large) }); err != nil {
+		t.Fatal(err)
+	}
+	encoded := weak.Make(&stream.queued[0].ReadOnlyData()[0])
+	_ = conn.Close()
+	runtime.GC()
+	if encoded.Value() != nil {
+		t.Error("its budget is free, and its message is still in memory")
+	}
+	stream.queued.Free()
+	if !guard.transit.TryAcquire(guard.transitBytes) {
+		t.Error("some of the budget is lost")
+	}
 }

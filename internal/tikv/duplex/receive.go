@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"os"
 	"strconv"
@@ -69,7 +70,7 @@ func (s *Stream) Recv() ([]byte, error) {
 		return nil, err
 	}
 	if size > s.call.MaxMessageBytes {
-		return s.abridge(&messageReader{s, size})
+		return s.abridge(&messageReader{s, size}, size)
 	}
 	return s.take(size)
 }
@@ -94,18 +95,18 @@ func (s *Stream) decompress(message *messageReader) ([]byte, error) {
 	case err != nil:
 		return nil, s.fail(fmt.Errorf("decompressing a message: %w", err))
 	case whole.Len() > s.call.MaxMessageBytes:
-		return s.abridge(io.MultiReader(whole, reader))
+		return s.abridge(io.MultiReader(whole, reader), math.MaxInt32)
 	}
 	bufpool.Put(s.in.joined)
 	s.in.joined = whole.Bytes()
 	return s.in.joined, nil
 }
 
-func (s *Stream) abridge(message io.Reader) ([]byte, error) {
+func (s *Stream) abridge(message io.Reader, mostBytes int) ([]byte, error) {
 	if s.call.Abridge == nil {
 		return nil, s.fail(status.Errorf(codes.ResourceExhausted, "a message is over the limit of %d bytes", s.call.MaxMessageBytes))
 	}
-	abridged, err := s.call.Abridge(message)
+	abridged, err := s.call.Abridge(message, mostBytes)
 	if err != nil {
 		return nil, s.fail(err)
 	}

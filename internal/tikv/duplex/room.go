@@ -34,10 +34,17 @@ func (r *Room) take(ctx context.Context, size int) (giveBack func(), _ error) {
 	}
 	turn, giveBack := context.WithTimeout(ctx, roomLastsFor)
 	context.AfterFunc(turn, func() { r.free.Release(bytes) })
-	if bytes > r.bytes/8 {
-		r.sweep(turn, 2*int64(size)) // Its rows are copied once more.
-	}
+	r.Sweep(turn, size)
 	return giveBack, nil
+}
+
+// Sweep keeps large messages from making garbage faster than it is collected. A nil Room does nothing.
+func (r *Room) Sweep(ctx context.Context, size int) {
+	if r != nil && int64(size) > r.bytes/8 {
+		ctx, cancel := context.WithTimeout(ctx, roomLastsFor)
+		defer cancel()
+		r.sweep(ctx, 2*int64(size)) // Its rows are copied once more.
+	}
 }
 
 // awaitRoom takes room for a message until the next Recv, or the stream's end.

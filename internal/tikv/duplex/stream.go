@@ -42,7 +42,7 @@ type Call struct {
 	Metadata          map[string]string
 	// A message of over MaxMessageBytes is never held whole. Abridge reads it and returns what takes its place; without it the call fails.
 	MaxMessageBytes int
-	Abridge         func(io.Reader) ([]byte, error)
+	Abridge         func(message io.Reader, mostBytes int) ([]byte, error)
 	// Pacer is shared by the streams whose packets count together.
 	Pacer *Pacer
 	// Room, if set, is shared by the streams whose large messages count together.
