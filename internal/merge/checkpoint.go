@@ -75,6 +75,9 @@ func (m *merger) checkpoint() error {
 	if m.Plain {
 		at.Unscanned = m.ranges.EventCover(at.Unscanned)
 	}
+	// A peek has no acknowledged position to disagree with.
+	at.Widened = (at.Widened || len(at.Unscanned) < len(m.at.Unscanned)) && len(at.Unscanned) > 0 && m.Plan.Reader.GetSession() != 0
+	at.Cleared = at.Widened && m.Plan.ReplanTs == 0
 	token, err := position.Encode(m.Plan.Reader, at)
 	if err != nil {
 		return err

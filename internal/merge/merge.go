@@ -91,6 +91,8 @@ func Run(ctx context.Context, config Config) error {
 		Config: config, reports: make(chan report), heartbeat: time.NewTimer(HeartbeatAfter),
 		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
+	_, from, _ := position.Decode(plan.Position) // A plan with none owes nothing that was widened.
+	m.at.Widened = from.Widened
 	if config.Ranges != nil {
 		m.ranges = config.Ranges(plan)
 	}

@@ -197,3 +197,39 @@ func TestASliceThatListsOnePullerIsReadElsewhereWhenThatIsLost(t *testing.T) {
 		newConsumer(cluster, plenty).catchUp(t, writeFor)
 	})
 }
+
+func TestAPositionSaysThatItIsWidenedAndWhetherItsKeysWereCleared(t *testing.T) {
+	var ranges, scattered keys.Set
+	for i := range 2000 {
+		k := fmt.Sprintf("%02000d", i)
+		if ranges = append(ranges, keys.Range{Start: k, End: keys.Next(k)}); i%2 == 0 {
+			scattered = append(scattered, ranges[i])
+		}
+	}
+	reader := &pullerv1.Reader{Session: 1}
+	for name, test := range map[string]struct {
+		unscanned                   keys.Set
+		replanTS                    uint64
+		inherited, widened, cleared bool
+	}{
+		"small":               {unscanned: scattered[:2]},
+		"large":               {unscanned: scattered, widened: true, cleared: true},
+		"before its clear":    {unscanned: scattered, replanTS: 9, widened: true},
+		"after a widened one": {unscanned: scattered[:2], inherited: true, widened: true, cleared: true},
+	} {
+		legs := scriptedLegs{newFakeCluster(1), func(_ bool, _ uint64, send deliver) error {
+			return cmp.Or(send(&pullerv1.ReadResponse{ResolvedTs: 5}), errScriptEnded)
+		}}
+		legs.cut(nil, []string{"a"})
+		plan := &pullerv1.Plan{Reader: reader, Ranges: ranges.Proto(), Unscanned: test.unscanned.Proto(), Rolling: true, ReplanTs: test.replanTS, Layout: legs.layout}
+		plan.Position, _ = position.Encode(reader, position.Position{Widened: test.inherited})
+		var token []byte
+		_ = Run(t.Context(), Config{Plan: plan, Cluster: legs, Memory: budget.New(plenty), Plain: true, Event: func(event *fairfeedv1.SubscribeResponse) error {
+			token = append(token, event.GetCheckpoint().GetPosition()...)
+			return nil
+		}})
+		if _, at, err := position.Decode(token); err != nil || at.Widened != test.widened || at.Cleared != test.cleared {
+			t.Errorf("%s: widened %t, cleared %t, error %v", name, at.Widened, at.Cleared, err)
+		}
+	}
+}

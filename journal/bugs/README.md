@@ -177,6 +177,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A seek dropped the keys that were added while PostgreSQL was down](seek-drops-pending-change.md)
 - [A sink that was deleted in a rolling snapshot left a shared copy nearly empty](leaver-in-snapshot-leaves-copy-empty.md)
 - [The second of two sinks that left a receiver took its unsent changes with it](second-leaver-loses-changes.md)
+- [A plain consumer's large position cleared keys that the acknowledged one did not owe](wide-position-clears-keys-not-owed.md)
 
 ### Exports, imports and etcd
 

@@ -19,7 +19,7 @@ import (
 //  1. It owes what the position owed, and what the edits since have asked for (editions.advance).
 //  2. It clears the keys that those edits removed or moved.
 //  3. It clears the keys that it owes, if its copy may have older rows of them (Subscription.staleKeys).
-//     That is always safe, since their rows are still to come.
+//     That is always safe, since their rows are still to come. A widened position is the exception (surelyOwed).
 //
 // test/editions checks these rules against a model.
 type Resumption struct {
@@ -48,19 +48,23 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 		return Resumption{}, status.Errorf(codes.Aborted,
 			"subscription %q no longer knows the keys that the position stands for; seek with a snapshot", sub.Name)
 	}
-	if from == nil {
+	var acked PartProgress
+	if from == nil || from.Widened {
 		e := c.entry(sub.Name)
 		if e.sub == nil || !e.sub.sameAcceptance(sub) {
 			return Resumption{}, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
 		}
-		from, edition = new(e.progress[part].position(share.Ranges)), e.progress[part].edition
+		acked = e.progress[part]
+	}
+	if from == nil {
+		from, edition = new(acked.position(share.Ranges)), acked.edition
 	}
 	start := Resumption{From: *from, Edition: edition, At: editions.advance(*from, edition), MinPageTS: sub.Edition}
 	// A position that is past the start can owe rows only after a change in place.
 	start.Rolling = sub.Rolling || from.TS > sub.StartTS
 
 	cleared, reassigned := editions.since(edition)
-	stale, staleUntil := sub.staleKeys(start.At.Unscanned.Intersect(share.Ranges))
+	stale, staleUntil := sub.staleKeys(start.surelyOwed(editions, acked).Intersect(share.Ranges))
 	if start.At.TS < staleUntil {
 		// A change from before staleUntil would bring a stale row back, so the stream replays those first.
 		start.ReplanTS, start.MinPageTS = staleUntil, math.MaxUint64
@@ -69,6 +73,18 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	}
 	start.Clear, start.Reassigned = share.Territory.Intersect(cleared), reassigned
 	return start, nil
+}
+
+// surelyOwed returns the owed keys that may be cleared. Those that only a widened position owes are whole, and
+// if they were cleared, a consumer that then began from its acknowledged position would never get them again.
+func (r Resumption) surelyOwed(editions editions, acked PartProgress) keys.Set {
+	switch {
+	case r.From.Cleared:
+		return editions.advance(position.Position{TS: r.From.TS}, r.Edition).Unscanned
+	case r.From.Widened && acked.TS <= r.From.TS:
+		return r.At.Unscanned.Intersect(acked.Owed)
+	}
+	return r.At.Unscanned
 }
 
 // staleKeys returns the owed keys of which a copy may have rows that the store no longer has, and

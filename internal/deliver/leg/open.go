@@ -186,9 +186,9 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		floor = max(floor, now)
 	}
 	reader.Edition, reader.Epoch = start.Edition, sub.Epoch
-	token, err := position.Encode(reader, position.Position{
-		TS: start.From.TS, Unscanned: sub.Ranges.Outline(start.From.Unscanned), Rows: start.From.Rows, Bytes: start.From.Bytes,
-	})
+	from := start.From
+	from.Unscanned = sub.Ranges.Outline(from.Unscanned)
+	token, err := position.Encode(reader, from)
 	if err != nil {
 		return nil, err
 	}

@@ -30,11 +30,15 @@ type Position struct {
 	Unscanned keys.Set
 	// Rows and Bytes count the snapshot delivered so far.
 	Rows, Bytes uint64
+	// Widened says that Unscanned also has keys that are not owed. If Cleared too, its stream had cleared those that are.
+	Widened, Cleared bool
 }
 
 // Encode returns the token for reader at p.
 func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
-	return encodeBody(&pullerv1.Token{Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes})
+	return encodeBody(&pullerv1.Token{
+		Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Widened: p.Widened, Cleared: p.Cleared,
+	})
 }
 
 // WithTS returns token as it would be at another timestamp.
@@ -63,7 +67,10 @@ func Decode(token []byte) (*pullerv1.Reader, Position, error) {
 	if err != nil {
 		return nil, Position{}, err
 	}
-	return body.Reader, Position{TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes}, nil
+	return body.Reader, Position{
+		TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes,
+		Widened: body.Widened, Cleared: body.Cleared,
+	}, nil
 }
 
 func decodeBody(token []byte) (*pullerv1.Token, error) {

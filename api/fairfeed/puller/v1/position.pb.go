@@ -32,6 +32,9 @@ type Token struct {
 	SnapshotBytes uint64                 `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// Added by Batches, while the changes that it has handed over go beyond ts for some keys.
 	Ahead *Timeline `protobuf:"bytes,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// unscanned also has keys that are not owed, to keep it small. If cleared, its stream had cleared those that are.
+	Widened bool `protobuf:"varint,20,opt,name=widened,proto3" json:"widened,omitempty"`
+	Cleared bool `protobuf:"varint,21,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// Added by a sink that stores the position with its rows.
 	Receipt       *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -110,6 +113,20 @@ func (x *Token) GetAhead() *Timeline {
 	return nil
 }
 
+func (x *Token) GetWidened() bool {
+	if x != nil {
+		return x.Widened
+	}
+	return false
+}
+
+func (x *Token) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
 func (x *Token) GetReceipt() *v1.SinkReceipt {
 	if x != nil {
 		return x.Receipt
@@ -121,14 +138,16 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xb4\x02\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xe8\x02\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
 	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12#\n" +
 	"\rsnapshot_rows\x18\x04 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x122\n" +
-	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x122\n" +
+	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x18\n" +
+	"\awidened\x18\x14 \x01(\bR\awidened\x12\x18\n" +
+	"\acleared\x18\x15 \x01(\bR\acleared\x122\n" +
 	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceiptB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
