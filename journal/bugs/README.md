@@ -98,6 +98,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A long transaction that followed another in its shard was never pushed](second-transaction-is-never-pushed.md)
 - [One transaction that could not be pushed stopped the other held shards too](unpushable-transaction-stops-other-shard.md)
 - [One large commit beside an open transaction stopped a polled shard's changes](large-commit-stops-held-polled-shard.md)
+- [A shard on an unreachable node kept another shard's transaction from being pushed](absent-node-keeps-held-shard-unpushed.md)
 
 ### Lag and the scan cap
 

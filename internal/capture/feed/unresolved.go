@@ -22,37 +22,38 @@ func (f *Feed) Unresolved(set keys.Set, ts uint64) keys.Set {
 	return set.Intersect(keys.NewSet(spans...))
 }
 
-// Settle returns the keys of set whose history in the store is final up to ts, or none if anything but open transactions keeps
-// a shard from being resolved that far. It has those commit later. That changes nothing in the feed, whose log may yet lack some changes.
+// Settle has the open transactions that keep shards of set from being resolved up to ts commit later. If there are any, it returns the keys
+// whose history in the store is then final up to ts. That changes nothing in the feed, whose log may yet lack some changes.
 func (f *Feed) Settle(ctx context.Context, set keys.Set, ts uint64) keys.Set {
-	routes, onlyLocks := f.heldByLocks(set, ts)
-	if !onlyLocks {
+	routes, unsettled := f.heldByLocks(set, ts)
+	if len(routes) == 0 {
 		return nil
 	}
-	var unyielding []keys.Range
 	for _, route := range routes {
 		if !f.resolver.Push(ctx, route, ts) {
-			unyielding = append(unyielding, route.Range)
+			unsettled = append(unsettled, route.Range)
 		}
 	}
-	return set.Subtract(keys.NewSet(unyielding...))
+	return set.Subtract(keys.NewSet(unsettled...))
 }
 
-// heldByLocks returns the shards of set that are not resolved up to ts, if each is in a transaction's group or has caught up behind a lock.
-func (f *Feed) heldByLocks(set keys.Set, ts uint64) (routes []tikv.Route, onlyLocks bool) {
+// heldByLocks returns the shards of set that are not resolved up to ts, and are in a transaction's group or have caught up
+// behind a lock. others is the keys that are not resolved that far for any other reason.
+func (f *Feed) heldByLocks(set keys.Set, ts uint64) (routes []tikv.Route, others []keys.Range) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if ts > f.Now() || len(f.unfollowedLocked(set)) > 0 {
-		return nil, false
+	if ts > f.Now() {
+		return nil, set
 	}
+	others = f.unfollowedLocked(set)
 	for _, s := range f.table.Find(set, nil) {
-		if s.Published() >= ts {
-			continue
+		switch {
+		case s.Published() >= ts:
+		case s.State() < live || s.caughtUpTS <= s.Published() && (s.State() != live || s.group == sharedGroup):
+			others = append(others, s.Span())
+		default:
+			routes = append(routes, s.route)
 		}
-		if s.State() < live || s.caughtUpTS <= s.Published() && (s.State() != live || s.group == sharedGroup) {
-			return nil, false
-		}
-		routes = append(routes, s.route)
 	}
-	return routes, true
+	return routes, others
 }

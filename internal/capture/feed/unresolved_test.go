@@ -79,3 +79,19 @@ func TestAShardIsSettledBehindATransactionThatBeganAfterItsRegistration(t *testi
 		}
 	})
 }
+
+func TestAShardIsSettledBesideOneWhoseNodeIsAway(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		followed, startTS := keys.NewSet(left.Range, right.Range), r.Now()
+		r.pass(time.Minute)
+		r.directory = []tikv.Route{left, right}
+		r.Follow(followed, r.Now())
+		r.routerTurn(tikv.MaxLookup)
+		r.send(left, prewrite(left.Range.Start, "1", startTS), tikv.Row{Kind: tikv.Initialized})
+		r.readSafepoint(0)
+		r.resolve(startTS, left)
+		if got := r.Settle(r.t.Context(), followed, r.Now()); !slices.Equal(got, keys.Set{left.Range}) {
+			r.t.Errorf("%v is settled", got)
+		}
+	})
+}

@@ -213,3 +213,13 @@ func TestAnOpenTransactionKeepsNoLaterChangeOfItsOwnShardFromALogThatBeganAfterI
 		r.readUntil(t, now())
 	})
 }
+
+func TestARepairLeavesToTheNextTheKeysThatWereNotSettled(t *testing.T) {
+	r := &repair{ranges: keys.NewSet(shard('b'), shard('f')), upTo: 100}
+	if r.takeSettled(new(keys.Set)); len(r.ranges) != 2 || r.highestResolved != 0 {
+		t.Errorf("with none settled, it reads %v up to %d", r.ranges, r.highestResolved)
+	}
+	if r.takeSettled(&keys.Set{shard('f')}); len(r.ranges) != 1 || r.ranges[0] != shard('f') || r.highestResolved <= r.upTo {
+		t.Errorf("with one settled, it reads %v up to %d", r.ranges, r.highestResolved)
+	}
+}
