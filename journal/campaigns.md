@@ -89,3 +89,22 @@ In 82001, a puller that got about a tenth of the CPU that it asked for blamed a 
 
 Four late seeds were played with every page logged. The busiest node's first pages took 23 to 29 s, its later, empty and repeated ones 1.3 to 1.9 s, and up to 4.5 s passed before pages began.
 In 61144 those first seconds went to restarts, and to established streams that had 28 s of changes to fetch.
+
+## After the fixes
+
+`e3ce2b2` played 50 new seeds of each, two at a time on four cores of a busy machine. Each campaign had about 1,100 faults and 13 million rows. No row was wrong, and no check of a status failed.
+
+The plain campaign passed all of 94001 to 94050. The overload campaign passed 42 of 95001 to 95050. The other eight are late newcomers of the kind above:
+
+| Seed | Fresh after, s | The busiest node led | It owed, s |
+|---|---|---|---|
+| 95005 | 31.5 | 44% | 25.7 |
+| 95014 | 34.0 | 49% | 28.7 |
+| 95026 | 31.6 | 47% | 26.2 |
+| 95029 | 33.5 | 43% | 30.6 |
+| 95034 | 31.0 | 43% | 22.0 |
+| 95035 | 35.1 | 49% | 27.9 |
+| 95036 | 40.3 | 48% | 33.5 |
+| 95040 | 32.9 | 45% | 27.4 |
+
+Two owed more than the 30 s. In all eight the newcomer was live 3 to 9 s after that node's slots could have read one page of each shard. Their pages were not logged.

@@ -11,7 +11,7 @@ Six seeds of the history check were traced on seven cores, with a status every 8
 - **The puller's, now fixed.** A poll or a read of history that the node lost [was awaited for up to eight minutes](lost-catch-up-after-refusals.md). That was seed 22018.
 - **The store's slots.** The faults leave nearly every shard on one or two nodes, and twenty or thirty snapshots unfinished. [The arithmetic](small-pullers-slow-snapshots.md) is for seeds with two slots a node. Seed 3 has four: it took 8 s here, and up to 33 s on four shared cores.
 
-**Open.** No order of tasks does that work in 30 s, and the status says "waiting for scan slots". The hundred seeds and the lab's campaigns have not been played again as a set.
+**Open.** No order of tasks does that work in 30 s, and the status says "waiting for scan slots". In [the latest campaigns](../campaigns.md#after-the-fixes), none of 50 plain seeds was late, and 8 of 50 overload seeds were.
 Left to try: up to 4.5 s pass before a late newcomer's pages begin, and those eight missed by 0.1 to 7.6 s.
 
 **Test.** No test asserts a speed. These show it. The first reports the time, and does not judge it:

@@ -4,9 +4,21 @@
 
 **How it showed.** On four cores, streams of `9d9df55` never catch up. On eight, the longest lag is 13 s. No row was wrong.
 
-**Cause.** Not fully traced. Recoveries, the scan and live changes share links that have little to spare, and on four cores the lab's own packet carrier and consumers take over half of the machine.
+**Cause.** Four cores cannot do that work, and the lab takes most of them. These are cores in use, by `/proc`, in single runs of `a9af0cd` and `51877ea` on four cores of a busy machine:
 
-**Open.** It has not been worked on, nor measured again since `9d9df55`. [Earlier designs](../registration-window.md#bound-the-pages-not-the-window) were tried on four cores, and the best still fell 60 s behind. Left to try: give the lab cores of its own, to tell its share from the puller's, and stop the scan altogether while a recovery loses ground. Until then, leave links and processors the room that the manual asks for.
+| | The lab's links and consumers | The stand-in | All three pullers | Sum | Longest lag |
+|---|---|---|---|---|---|
+| With no fault and no scan | 1.4 | 1.0 | 1.0 | **3.5** | 1.1 s |
+| The scenario | 1.3 | 1.3 | 1.2 | **3.8** | 260 s |
+
+So live changes alone take 87% of the processors, where [the sizing rule](../../docs/operating.md#sizing) allows 70%. The pullers get 1.2 cores of the six that the scenario gives them.
+In each minute two kills and a freeze move a third of the 100,000 shards each, and each puller that returns takes its third back. At 115 s into a second run, 77,000 registrations were queued, and at 165 s 70,000.
+
+We had guessed that the scan took the room. It had 2.5 million of the 120 million rows that were sent, so stopping it would not help.
+
+**What the status says.** Twice in mid-run, `cluster status` said "Sizing: Too small", and the subscriptions named the shards that were queued or the link that was full. [One figure was far off](false-statuses-under-overload.md).
+
+**Open.** No puller catches up without room to do it in. [Earlier designs](../registration-window.md#bound-the-pages-not-the-window) were tried on four cores, and the best still fell 60 s behind. Leave links and processors the room that the manual asks for.
 
 **Test.** No test asserts a speed. This shows it:
 
