@@ -52,7 +52,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### PostgreSQL, files and their readers
 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
-- [If a folder is restored and the catalog has lost its numbers too, they are used again](marker-numbers-lost-with-etcd.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
@@ -345,6 +344,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Loading a filled PostgreSQL table again took 15 to 25 times as long as the first load](table-reloads-slowly.md)
 - [After a restore, new changes came under marker numbers that a reader had passed](restore-reuses-marker-numbers.md)
 - [After a restore, markers' numbers were used again by an import, or by a part that had ended](marker-numbers-still-reused.md)
+- [If a folder was restored and etcd had lost its numbers too, they were used again](marker-numbers-lost-with-etcd.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)

@@ -7,7 +7,7 @@
 **Cause.** The highest number was only a field of the part's receipt, and went whenever that was replaced: by an export's, by the other parts' once its own had ended, or by that of a consumer who stood in for the sink.
 
 **Fix.** The numbers are now the highest that the catalog has seen for each part number, whatever is due (`entry.markerNumbers`). A delete leaves them in its tombstone, and an import takes the higher of those and the export's.
-If the catalog has lost them too, [the bug remains](marker-numbers-lost-with-etcd.md).
+If the catalog has lost them too, [the witnesses know](marker-numbers-lost-with-etcd.md).
 
 **Cost.** A head keeps a few bytes for each part that has ended, until the sink moves.
 

@@ -142,6 +142,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	group.Go(func() { c.keepWitnessing(ctx) })
 	for _, witness := range c.witnesses {
 		group.Go(func() { c.keepTellingOfCopies(ctx, witness) })
+		group.Go(func() { c.keepTellingOfCeilings(ctx, witness) })
 	}
 	group.Go(func() { c.storeReturns(ctx) })
 	c.commitWrites(ctx)

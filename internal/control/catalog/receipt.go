@@ -72,7 +72,8 @@ func (c *Catalog) Dues(ctx context.Context, sub *Subscription) ([]position.Due, 
 	if !e.sub.sameAcceptance(sub) {
 		return nil, status.Errorf(codes.Aborted, "subscription %q has just changed", sub.Name)
 	}
-	return e.dues(), nil
+	dues := e.dues()
+	return dues, c.raiseToCeilings(ctx, e, dues)
 }
 
 func (e entry) dues() []position.Due {

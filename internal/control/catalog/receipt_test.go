@@ -1,13 +1,14 @@
 package catalog
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -152,15 +153,40 @@ func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
 	}
 }
 
-func TestAnImportIntoANewEtcdKnowsTheMarkersNumbers(t *testing.T) {
-	w := newSinkWorld(t)
-	w.useNumbers(1, 7)
-	export := must(w.Export(w.ctx))
-	w.useNumbers(1, 15)
-	successor := w.withNewEtcd()
-	var wrong error
-	if must(successor.Dues(w.ctx, must(successor.Import(w.ctx, export, noCensus))[0]))[1].Sequence < 15 {
-		wrong = errors.New("after a restore of the folder it would use them again")
+func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
+	for name, recoverFrom := range map[string]func(sinkWorld, *fairfeedv1.Export, *clientv3.Client) *Catalog{
+		"an import into a new etcd": func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
+			successor := w.withNewEtcd()
+			must(successor.Import(w.ctx, export, noCensus))
+			return successor.Catalog
+		},
+		"a restore of etcd": func(w sinkWorld, _ *fairfeedv1.Export, backup *clientv3.Client) *Catalog { return w.openOn(backup) },
+		"an import with no tombstone": func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
+			check(w.t, w.Delete(w.ctx, "orders"))
+			must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+			must(w.Import(w.ctx, export, noCensus))
+			return w.Catalog
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSinkWorld(t)
+			must(w.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: "a folder"}, func(*Subscription) error { return nil }))
+			w.useNumbers(1, 7)
+			export, backup := must(w.Export(w.ctx)), w.backUpEtcd()
+			w.useNumbers(1, 500)
+			eventually(func() bool {
+				return slices.ContainsFunc(must(w.readNotes(w.ctx, w.fake)), func(seen *catalogv1.Testimony) bool {
+					return slices.ContainsFunc(seen.Ceilings.GetChains(), func(ceiling *catalogv1.Ceiling) bool { return ceiling.Number > 500 })
+				})
+			})
+			if must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{})); w.usedNumbers()[1] != 500 {
+				t.Errorf("with nothing lost, the parts are said to have used %d", w.usedNumbers())
+			}
+			w.awaitTestimony()
+			c := recoverFrom(w, export, backup)
+			if dues := must(c.Dues(w.ctx, c.Cached("orders"))); dues[0].Sequence != 0 || dues[1].Sequence < 500 || dues[1].Sequence > 500+2*ceilingStep {
+				t.Errorf("the dues are %+v", dues)
+			}
+		})
 	}
-	testtool.KnownIssue(t, "marker-numbers-lost-with-etcd", wrong)
 }

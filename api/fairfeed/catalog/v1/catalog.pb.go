@@ -184,8 +184,9 @@ type Testimony struct {
 	Holds []uint64 `protobuf:"varint,3,rep,packed,name=holds,proto3" json:"holds,omitempty"`
 	// The revision at which the record of that hold was last written. It follows the positions.
 	HoldRevision int64 `protobuf:"varint,4,opt,name=hold_revision,json=holdRevision,proto3" json:"hold_revision,omitempty"`
-	// A testimony has either the fields above or this one.
-	Served        *Served `protobuf:"bytes,5,opt,name=served,proto3" json:"served,omitempty"`
+	// A testimony has either the fields above or one of these.
+	Served        *Served   `protobuf:"bytes,5,opt,name=served,proto3" json:"served,omitempty"`
+	Ceilings      *Ceilings `protobuf:"bytes,6,opt,name=ceilings,proto3" json:"ceilings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +256,129 @@ func (x *Testimony) GetServed() *Served {
 	return nil
 }
 
+func (x *Testimony) GetCeilings() *Ceilings {
+	if x != nil {
+		return x.Ceilings
+	}
+	return nil
+}
+
+// Some of the chains of markers that a catalog's file sinks have written, in the order in which they were last raised.
+type Ceilings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CatalogId     uint64                 `protobuf:"varint,1,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	Chains        []*Ceiling             `protobuf:"bytes,2,rep,name=chains,proto3" json:"chains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ceilings) Reset() {
+	*x = Ceilings{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ceilings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ceilings) ProtoMessage() {}
+
+func (x *Ceilings) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
+func (*Ceilings) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ceilings) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
+}
+
+func (x *Ceilings) GetChains() []*Ceiling {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+// A number that a chain had yet to reach.
+type Ceiling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the place and the part's number.
+	Chain  uint64 `protobuf:"fixed64,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The subscription's, when it was told.
+	Epoch         uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ceiling) Reset() {
+	*x = Ceiling{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ceiling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ceiling) ProtoMessage() {}
+
+func (x *Ceiling) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
+func (*Ceiling) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Ceiling) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Ceiling) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Ceiling) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Some of the copies that a catalog has served.
 type Served struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -272,7 +396,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +408,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +421,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Served) GetClusterId() uint64 {
@@ -346,7 +470,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +482,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +495,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reach) GetEpoch() uint64 {
@@ -397,7 +521,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +533,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +546,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -518,7 +642,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +654,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +667,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Head) GetId() uint64 {
@@ -875,7 +999,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1011,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1024,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -971,7 +1095,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1107,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1120,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1051,7 +1175,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1187,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1200,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1175,7 +1299,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1311,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1324,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1328,7 +1452,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1464,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1477,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1408,7 +1532,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1544,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1557,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1453,7 +1577,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1589,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1602,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1507,7 +1631,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1643,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1656,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1583,13 +1707,22 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0feldest_since_ts\x18\x0e \x01(\x04R\reldestSinceTsB\f\n" +
 	"\n" +
 	"_etcd_leadJ\x04\b\t\x10\n" +
-	"\"\xcf\x01\n" +
+	"\"\x8a\x02\n" +
 	"\tTestimony\x12-\n" +
 	"\x04meta\x18\x01 \x01(\v2\x19.fairfeed.catalog.v1.MetaR\x04meta\x12#\n" +
 	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
 	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12#\n" +
 	"\rhold_revision\x18\x04 \x01(\x03R\fholdRevision\x123\n" +
-	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\"\xf8\x02\n" +
+	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\x129\n" +
+	"\bceilings\x18\x06 \x01(\v2\x1d.fairfeed.catalog.v1.CeilingsR\bceilings\"_\n" +
+	"\bCeilings\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x124\n" +
+	"\x06chains\x18\x02 \x03(\v2\x1c.fairfeed.catalog.v1.CeilingR\x06chains\"M\n" +
+	"\aCeiling\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"\xf8\x02\n" +
 	"\x06Served\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
@@ -1747,67 +1880,71 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Testimony)(nil),           // 1: fairfeed.catalog.v1.Testimony
-	(*Served)(nil),              // 2: fairfeed.catalog.v1.Served
-	(*Reach)(nil),               // 3: fairfeed.catalog.v1.Reach
-	(*Settings)(nil),            // 4: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                // 5: fairfeed.catalog.v1.Head
-	(*Shape)(nil),               // 6: fairfeed.catalog.v1.Shape
-	(*Census)(nil),              // 7: fairfeed.catalog.v1.Census
-	(*Progress)(nil),            // 8: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),           // 9: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                // 10: fairfeed.catalog.v1.Hold
-	nil,                         // 11: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                         // 12: fairfeed.catalog.v1.Served.ReachedEntry
-	nil,                         // 13: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),     // 14: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 15: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 16: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 17: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 18: fairfeed.v1.SubscriptionSpec
-	(*v11.EndedSessions)(nil),   // 19: fairfeed.puller.v1.EndedSessions
-	(*v1.SinkIdentity)(nil),     // 20: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 21: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 22: fairfeed.v1.SinkReceipts
-	(*v1.KeyRange)(nil),         // 23: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 24: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 25: fairfeed.v1.SinkReceipt
+	(*Ceilings)(nil),            // 2: fairfeed.catalog.v1.Ceilings
+	(*Ceiling)(nil),             // 3: fairfeed.catalog.v1.Ceiling
+	(*Served)(nil),              // 4: fairfeed.catalog.v1.Served
+	(*Reach)(nil),               // 5: fairfeed.catalog.v1.Reach
+	(*Settings)(nil),            // 6: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                // 7: fairfeed.catalog.v1.Head
+	(*Shape)(nil),               // 8: fairfeed.catalog.v1.Shape
+	(*Census)(nil),              // 9: fairfeed.catalog.v1.Census
+	(*Progress)(nil),            // 10: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),           // 11: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                // 12: fairfeed.catalog.v1.Hold
+	nil,                         // 13: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                         // 14: fairfeed.catalog.v1.Served.ReachedEntry
+	nil,                         // 15: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),     // 16: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 17: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 18: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 19: fairfeed.catalog.v1.Census.Section
+	(*v1.SubscriptionSpec)(nil), // 20: fairfeed.v1.SubscriptionSpec
+	(*v11.EndedSessions)(nil),   // 21: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),     // 22: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 23: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),     // 24: fairfeed.v1.SinkReceipts
+	(*v1.KeyRange)(nil),         // 25: fairfeed.v1.KeyRange
+	(*v1.Edit)(nil),             // 26: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 27: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
-	2,  // 1: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
-	11, // 2: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	12, // 3: fairfeed.catalog.v1.Served.reached:type_name -> fairfeed.catalog.v1.Served.ReachedEntry
-	18, // 4: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	13, // 5: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	19, // 6: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	20, // 7: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	21, // 8: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	22, // 9: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	20, // 10: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	23, // 11: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 12: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	14, // 13: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	24, // 14: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	23, // 15: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	16, // 16: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	15, // 17: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	17, // 18: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	23, // 19: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	25, // 20: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	23, // 21: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	23, // 22: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	23, // 23: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	3,  // 24: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	23, // 25: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 1: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
+	2,  // 2: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
+	3,  // 3: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
+	13, // 4: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	14, // 5: fairfeed.catalog.v1.Served.reached:type_name -> fairfeed.catalog.v1.Served.ReachedEntry
+	20, // 6: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	15, // 7: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	21, // 8: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	22, // 9: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	23, // 10: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	24, // 11: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	22, // 12: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	25, // 13: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	9,  // 14: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	16, // 15: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	26, // 16: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	25, // 17: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	18, // 18: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	17, // 19: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	19, // 20: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	25, // 21: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	27, // 22: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	25, // 23: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	25, // 24: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	25, // 25: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	5,  // 26: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	25, // 27: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -1816,14 +1953,14 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 		return
 	}
 	file_fairfeed_catalog_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[5].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
