@@ -46,7 +46,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: `describe` gave the old generation just after a seek.
 - A restored `Batches` position may be dropped in silence after `change --parts --changes-only`.
 - Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
-- `replica -print` may stop early when `now_ts` falls back to the puller's clock.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - `Options.Gateway` gives no heartbeats while no puller answers.

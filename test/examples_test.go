@@ -50,6 +50,41 @@ func TestReplicaIsExactAfterAnySeek(t *testing.T) {
 	sh.equals(replica, `"moved-on/ann" "100"`)
 }
 
+func TestReplicaFollowsASubscriptionThatIsCreatedAgain(t *testing.T) {
+	sh := newShell(t)
+	const create, replica = `fairfeed subscription create reborn --prefix reborn/`, `replica -subscription reborn -file replica.db -print`
+	sh.ok(`put reborn/ann 70; put reborn/bob 30; ` + create)
+	sh.equals(replica, `"reborn/ann" "70"`, `"reborn/bob" "30"`)
+	sh.ok(`fairfeed subscription delete reborn --force; delete reborn/bob`)
+	sh.fails(replica, `no subscription is named "reborn"`)
+	if rows, _ := readReplica(t, filepath.Join(sh.dir, "replica.db")); len(rows) != 2 {
+		t.Errorf("with no subscription to load from, the file is left with %q", rows)
+	}
+	sh.ok(create)
+	sh.equals(replica, `"reborn/ann" "70"`)
+}
+
+// A puller that cannot reach the store knows the time only by its own clock, which is behind.
+func TestReplicaPrintsNothingOlderThanItsStart(t *testing.T) {
+	t.Parallel()
+	network := proxy.NewNetwork()
+	t.Cleanup(network.Close)
+	pd, frontedPD := startStoreBehind(t, time.Minute, func(front net.Listener, back string) {
+		network.Forward(front, back, proxy.Endpoint{}, func(net.Conn) proxy.Endpoint { return proxy.Endpoint{} })
+	})
+	sh := (&lab{bin: demo.bin, pd: pd}).shell(t)
+	_, server := startServer(sh, `fairfeed serve --listen 127.0.0.1:0 --data-dir data --pd `+frontedPD+` --etcd `+catalogtest.Etcd(t).Endpoints()[0])
+	replica := `replica -server ` + server + ` -subscription late -file replica.db -print`
+	sh.ok(`put late/ann 70; fairfeed subscription create late --prefix late/ --server ` + server)
+	sh.equals(replica, `"late/ann" "70"`)
+	sh.ok(`fairfeed consume late --until now --server ` + server) // The puller now has a later watermark than the file.
+
+	heal := network.Stall(func(_, _ proxy.Endpoint) bool { return true })
+	sh.ok(`put late/ann 100`)
+	time.AfterFunc(4*time.Second, heal)
+	sh.equals(replica, `"late/ann" "100"`)
+}
+
 // storeRows returns a script that prints the store's rows as of ts, as readReplica does.
 func storeRows(name string, ts uint64, keys string) string {
 	return fmt.Sprintf(`fairfeed subscription create %s --snapshot --start %d %s > /dev/null

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/proc"
@@ -144,10 +145,15 @@ func checkMetricsAreDocumented(t *testing.T, metrics string) {
 // the second needs a certificate, and learns only of addresses that need one too.
 func startStoreBehindTLS(t *testing.T, credentials string) (plain, secure string) {
 	config := mutualTLS(t, credentials)
+	return startStoreBehind(t, 0, func(front net.Listener, back string) { go relay(tls.NewListener(front, config), back) })
+}
+
+// startStoreBehind returns two addresses of its placement server. A client of the second reaches all of the store through forward.
+func startStoreBehind(t *testing.T, clockOffset time.Duration, forward func(front net.Listener, back string)) (plain, fronted string) {
 	small, err := scenario.Parse([]byte(smallStore))
 	check(t, err)
-	launch := func(run func(context.Context, store.Config) error, c store.Config) (plain, secure string) {
-		front, err := tls.Listen("tcp", "127.0.0.1:0", config)
+	launch := func(run func(context.Context, store.Config) error, c store.Config) (plain, fronted string) {
+		front, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
 		t.Cleanup(func() { _ = front.Close() })
 		ready, done := make(chan []string, 1), make(chan struct{})
@@ -155,7 +161,7 @@ func startStoreBehindTLS(t *testing.T, credentials string) (plain, secure string
 		// The front's port is free on the rest of loopback too.
 		back := strings.Replace(front.Addr().String(), "127.0.0.1", "127.0.0.2", 1)
 		c.Endpoints = []store.Endpoint{{Listen: "127.0.0.1:0"}, {Listen: back, Advertise: front.Addr().String()}}
-		go relay(front, back)
+		forward(front, back)
 		go func() {
 			defer close(done)
 			if err := run(t.Context(), c); err != nil {
@@ -171,7 +177,7 @@ func startStoreBehindTLS(t *testing.T, credentials string) (plain, secure string
 			return "", ""
 		}
 	}
-	plain, secure = launch(placement.Run, store.Config{Dir: t.TempDir()})
+	plain, fronted = launch(placement.Run, store.Config{Dir: t.TempDir(), ClockOffset: clockOffset})
 	for i := range small.Store.Nodes {
 		launch(node.Run, store.Config{Node: i, Placement: plain, Dir: t.TempDir()})
 	}
@@ -180,7 +186,7 @@ func startStoreBehindTLS(t *testing.T, credentials string) (plain, secure string
 	defer client.Close()
 	_, err = client.WaitReady(t.Context())
 	check(t, err)
-	return plain, secure
+	return plain, fronted
 }
 
 func mutualTLS(t *testing.T, dir string) *tls.Config {

@@ -66,11 +66,18 @@ func replicate(ctx context.Context, name, file string, once bool) error {
 				return err
 			}
 		}
-		stream, err := api.Subscribe(ctx, name, client.Options{Load: func(context.Context) ([]byte, uint64, error) { return load(db) }})
+		stream, err := api.Subscribe(ctx, name, client.Options{Load: func(context.Context) ([]byte, uint64, error) {
+			position, watermark, err := load(db)
+			if once {
+				watermark = 0 // Without it, the stream's first watermark is at the present.
+			}
+			return position, watermark, err
+		}})
 		// From Subscribe, ABORTED follows a seek or an import. Later it may mean that another consumer has taken over.
-		void := status.Code(err) == codes.Aborted
+		// NOT_FOUND follows a delete. Unless the name has been given to a new subscription, the seek fails and the file is kept.
+		void := status.Code(err) == codes.Aborted || status.Code(err) == codes.NotFound
 		if err == nil {
-			err = follow(ctx, api, name, stream, db, once)
+			err = follow(ctx, stream, db, once)
 		}
 		// OUT_OF_RANGE says that the store has forgotten the changes since the position. It may come at any time.
 		if !void && status.Code(err) != codes.OutOfRange {
@@ -81,13 +88,8 @@ func replicate(ctx context.Context, name, file string, once bool) error {
 }
 
 // follow saves the stream's batches, and closes it.
-func follow(ctx context.Context, api *client.Client, name string, stream *client.Stream, db *bbolt.DB, once bool) error {
+func follow(ctx context.Context, stream *client.Stream, db *bbolt.DB, once bool) error {
 	defer stream.Close()
-	sub, err := api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, WithoutKeys: true})
-	if err != nil {
-		return err
-	}
-
 	batches := stream.Batches(client.BatchOptions{})
 	defer batches.Close()
 	for {
@@ -100,7 +102,7 @@ func follow(ctx context.Context, api *client.Client, name string, stream *client
 		}
 		// Only now, with the rows on disk, may the store forget them.
 		stream.Ack(batch.Position)
-		if once && batch.Watermark >= sub.GetNowTs() {
+		if once && batch.Watermark != 0 {
 			return errors.Join(db.View(printRows), stream.Flush(ctx))
 		}
 	}

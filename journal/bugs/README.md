@@ -270,6 +270,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The Python example exited when etcd was nearly full](python-example-dies-when-etcd-is-full.md)
 - [Changes came again, out of order, with no `Rewind`](replay-without-rewind.md)
 - [The recipes' replica exited at every start once its history was gone](replica-never-recovers-from-lost-history.md)
+- [The recipes' replica exited at every start once its subscription had been created again](replica-stops-at-a-reused-name.md)
+- [`replica -print` could print rows from before its start](replica-prints-old-rows.md)
 - [A reset connection freed a live consumer's lease](reset-frees-go-clients-lease.md)
 - [After a change of parts, a restart brought watermarks before the copy was exact](restart-after-change-of-parts-gives-false-watermark.md)
 - [A message that took over 3 s to cross a link was sent again for ever](slow-link-stops-stream-for-good.md)
