@@ -255,7 +255,12 @@ func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
 		acked       uint64
 		stepsBefore int
 		refusal     error
-	}{{5, 0, nil}, {5, 1, fs.ErrExist}, {5, 2, fs.ErrExist}, {2, 0, nil}, {2, 1, nil}, {2, 2, nil}} {
+		// diesFilling has a successor add one filler and die, which leaves the chain behind.
+		diesFilling bool
+	}{
+		{acked: 5}, {acked: 5, stepsBefore: 1, refusal: fs.ErrExist}, {acked: 5, stepsBefore: 2, refusal: fs.ErrExist}, {acked: 5, diesFilling: true},
+		{acked: 2}, {acked: 2, stepsBefore: 1}, {acked: 2, stepsBefore: 2},
+	} {
 		c := &counter{fixture: newFixture(t, "")}
 		must(t, c.step())
 		restore := c.backUp()
@@ -264,6 +269,11 @@ func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
 			dead := c.w
 			c.w, c.acked = nil, late.acked
 			restore()
+			if late.diesFilling {
+				must(t, c.takeOver())
+				c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error { return errors.Join(create(), context.Canceled) }}
+				sinktest.Fails(t, c.step(), "canceled")
+			}
 			for range late.stepsBefore {
 				must(t, c.step())
 			}
