@@ -22,7 +22,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: history seed 77008 broke `delivered` on a build with the race detector and a tiny overlay. It was not traced.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
 - Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
-- Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller.
+- Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller. Three later ones, with faults of etcd, waited about 60 s. [A restart of etcd begins that minute again](bugs/leases-wait-without-etcd.md), but only while a puller's address stays empty, and nobody checked that in those runs.
 - By reading: `FirstConsumerWait` takes a store's time from a puller's, so a snapshot's `seconds_waiting_for_consumer` is off by as much as their clocks differ.
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.

@@ -7,10 +7,14 @@
 - Rows stop once no puller has reached etcd for a minute.
 - They stop within 5 s at a puller that has lost both etcd and its peers, or that lost etcd and a peer together.
 - After a lone puller was killed and came back at another address, `consume --take-over` took 60.1 s.
+- A puller died for good while etcd was down, and etcd was restarted again 40 s after its return. A takeover 25 s later took 37.6 s. It took 0.2 s without that restart, or once a puller had started at the dead one's address.
 
 **Cause.** Take a partition with a consumer and its puller on one side, and etcd and a successor on the other. Neither side can tell whether the other is dead. If both consumers get rows, the old one can overwrite the new one's. So one of them must wait, with any puller.
 But which one waits, and for how long, is [our choice](../takeover-lease.md#pullers-that-go-on-without-etcd). A puller that stopped 5 s after losing etcd would never keep a successor for a minute. One that never stopped would keep a successor until the partition healed.
 
-**Open.** Each of the three can be removed, but only by making another worse. Left to try: go on past the minute while every puller that may give leases hears all the others, and have successors wait for one of those.
+The minute is that of the silent puller's entry in etcd, and etcd gives every lease its whole lifetime again when it restarts. So a wait ends a minute after the takeover or after etcd's last restart, whichever comes first.
+The others cannot count from the death in its place: an entry that etcd has renewed looks just like one that a hidden puller has. Watching its remaining time would miss a renewal just before the restart.
+
+**Open.** Each of the first three can be removed, but only by making another worse. Left to try: go on past the minute while every puller that may give leases hears all the others, and have successors wait for one of those.
 
 **Test.** No test asserts a speed. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` holds the rule that makes them wait.
