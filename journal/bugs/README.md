@@ -217,6 +217,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An heir that had come back to its receiver repeated too few changes](returned-heir-replays-too-little.md)
 - [A later export cut a replay short, and left old changes over newer ones](later-import-cuts-replay.md)
 - [A move that was called off, or a second restore, cut a replay short](aborted-move-cuts-replay.md)
+- [A sink that takes only changes got all its rows when a rival cluster's was deleted](stale-reach-sends-snapshot.md)
 - [The upgrade alone sent a snapshot to a sink that takes only changes](upgrade-sends-snapshot-to-changes-only-sink.md)
 - [A tombstone from a backup of etcd vouched for an outdated export](restored-tombstone-is-trusted.md)
 - [Once an export had been imported, a later one changed nothing](later-export-ignored-after-import.md)

@@ -7,7 +7,7 @@
 **Cause.** The mend went on from its own position. The replay had run in an etcd that it could not see.
 
 **Fix.** The [witnesses](../witnesses.md) also hear how far each such subscription has come, under which epoch. Every import and mend that brings no rows goes back to that, by the same rule as for its own records.
-They are told at a new epoch, at a pause and at the end of a replay. So their word may be too early, which only repeats more changes, or brings the rows if that history is gone.
+They are told at a new epoch, at a pause and at the end of a replay, and [of a sink more often](stale-reach-sends-snapshot.md). So their word may be too early, which only repeats more changes, or brings the rows if that history is gone.
 It is ignored if the subscription has read on past that epoch and was not overtaken, since those were other consumers.
 
 **Cost.** The notes are up to 1.7 KB larger, and one or two more are written for each epoch of such a subscription.

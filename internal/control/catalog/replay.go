@@ -8,8 +8,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // A replay under a later epoch puts old changes over newer ones, and only its end makes the copy right again.
@@ -69,20 +71,54 @@ func (r reaches) add(note *catalogv1.Served) {
 	}
 }
 
-// enterReach spares the witnesses: it takes e's reach only at a new epoch, a pause, and the end of a replay.
+// reachRenewal keeps a sink's reach well within the store's history, in case its cluster dies.
+const reachRenewal = 2 * time.Minute
+
+// watchedReach is the latest reach of a subscription, of which the witnesses may not have heard.
+type watchedReach struct {
+	name   string
+	latest reach
+}
+
+// enterReach spares the witnesses: it takes e's reach only at a new epoch, a pause and the end of a replay, and now and then a sink's.
 func (b *servedBook) enterReach(e entry) {
 	if e.sub == nil {
 		return
 	}
-	last, next := b.reached[e.sub.ID], e.reach()
+	id := e.sub.ID
+	last, next := b.reached[id], e.reach()
 	if last.epoch == 0 && (next.epoch == 0 || e.sub.WantsRows()) {
 		return
 	}
-	if last.or(next) != last && (next.epoch > last.epoch || e.sub.Paused || last.isReplay() && !next.isReplay()) {
-		last, b.reached[e.sub.ID], b.untold[noteOf(e.sub.ID)] = next, next, true
+	if next.epoch > last.epoch || e.sub.Paused || last.isReplay() && !next.isReplay() || e.sub.runsSink() && next.ts >= tso.Add(last.ts, reachRenewal) {
+		b.tellReach(id, next)
 	}
-	if last.isReplay() {
-		b.replaying[e.sub.Name] = true
+	if b.reached[id].isReplay() || e.sub.runsSink() {
+		b.watched[id] = watchedReach{e.sub.Name, next}
+	} else if _, was := b.watched[id]; was {
+		b.tellReach(id, next)
+		delete(b.watched, id)
+	}
+}
+
+func (b *servedBook) tellReach(id uint64, next reach) {
+	if last := b.reached[id]; last.or(next) != last {
+		b.reached[id], b.untold[noteOf(id)] = next, true
+	}
+}
+
+// renewReaches follows the positions, and the deletes, which write no head.
+func (b *servedBook) renewReaches(find func(name string) entry) {
+	for id, watched := range b.watched {
+		switch e := find(watched.name); {
+		case b.reached[id].epoch == 0: // A full note has forgotten it.
+			delete(b.watched, id)
+		case e.sub == nil || e.sub.ID != id:
+			b.tellReach(id, watched.latest)
+			delete(b.watched, id)
+		default:
+			b.enterReach(e)
+		}
 	}
 }
 

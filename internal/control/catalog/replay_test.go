@@ -128,3 +128,29 @@ func (w *world) beginRestore() (*world, func() *Catalog) {
 	catalogtest.Background(w.t, restored.Run)
 	return restored, func() *Catalog { return w.openOn(newer) }
 }
+
+func TestTheReachOfARunningSinkIsRenewed(t *testing.T) {
+	w := newWorld(t)
+	id := w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z")).ID
+	w.bindHere("orders")
+	book := must(w.readBook(w.ctx, w.fake))
+	readOn := func(d time.Duration) uint64 {
+		w.fake.Advance(d)
+		ts := w.Acked(w.settle("orders"), 0).TS
+		book.renewReaches(w.entry)
+		return ts
+	}
+	want := func(when string, ts uint64) {
+		if told := book.reached[id].ts; told != ts {
+			t.Errorf("%s it is %d, want %d", when, told, ts)
+		}
+	}
+	book.enterReach(w.entry("orders"))
+	renewed := readOn(reachRenewal)
+	want("after a while", renewed)
+	last := readOn(time.Second)
+	want("soon after that", renewed)
+	check(t, w.Delete(w.ctx, "orders"))
+	book.renewReaches(w.entry)
+	want("after a delete", last)
+}

@@ -119,8 +119,8 @@ type servedBook struct {
 	running [servedNotes][]uint64
 	untold  map[uint64]bool
 	reached reaches
-	// replaying names the subscriptions whose reach is behind its epoch.
-	replaying map[string]bool
+	// watched has, by id, the running sinks among those, and the subscriptions whose reach is behind its epoch.
+	watched map[uint64]watchedReach
 }
 
 // readBook takes every witness's word, so that one with an empty disk gives no consumer's coming a later time.
@@ -131,7 +131,7 @@ func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, e
 	}
 	notes, err := c.readNotes(ctx, witness)
 	known, told := c.servedIn(all, true), c.servedIn(notes, true)
-	book := &servedBook{untold: map[uint64]bool{}, reached: reaches{}, replaying: map[string]bool{}}
+	book := &servedBook{untold: map[uint64]bool{}, reached: reaches{}, watched: map[uint64]watchedReach{}}
 	for _, seen := range all {
 		if seen.Served.GetCatalogId() == c.meta.CatalogId {
 			book.reached.add(seen.Served)
@@ -208,13 +208,7 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 		if (c.LatestHead() > looked || changed != seen) && c.enterInBook(ctx, book, looked) == nil {
 			looked, seen = complete, changed
 		}
-		for name := range book.replaying {
-			if e := c.entry(name); e.sub != nil && book.reached[e.sub.ID].isReplay() { // A full note may have forgotten it.
-				book.enterReach(e)
-			} else {
-				delete(book.replaying, name)
-			}
-		}
+		book.renewReaches(c.entry)
 		for i := range book.untold {
 			book.notes[i].forgetOldest()
 			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i], Running: book.running[i]}
