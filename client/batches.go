@@ -56,6 +56,8 @@ type Batches struct {
 	preface  Batch
 	maySplit bool
 	split    split
+	// replanTS is that of the last Opened.
+	replanTS uint64
 	err      error
 }
 
@@ -132,7 +134,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		switch event.Kind {
 		case Opened:
 			b.held.dropAll()
-			b.preface = Batch{}
+			b.preface, b.replanTS = Batch{}, event.replanTS
 		case Clear:
 			b.preface.Clear, b.preface.ClearTS = append(b.preface.Clear, *event.Keys), event.TS
 		case Reassigned:
@@ -143,7 +145,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		case Rows:
 			err := b.held.add(event)
 			if b.maySplit && err != nil {
-				b.split.overflow(b.held.newest())
+				b.split.overflow(b.held.newest(), b.replanTS)
 				b.preface.SplitCause = err
 				return b.hand(ctx, Event{TS: b.split.endTS, Epoch: event.Epoch})
 			}

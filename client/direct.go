@@ -14,20 +14,30 @@ import (
 
 // readDirect merges the pullers' legs itself.
 func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
+	open := func(ctx context.Context, request *fairfeedv1.SubscribeRequest) (_ *pullerv1.Plan, err error) {
+		plan, err = c.open(ctx, request)
+		return plan, err
+	}
+	push := func(response *fairfeedv1.SubscribeResponse) error {
+		event := newEvent(response)
+		if event.Kind == Opened {
+			event.replanTS = plan.ReplanTs
+		}
+		return s.push(ctx, event)
+	}
 	for {
 		plan.Layout = c.conn.learn(plan.Layout)
 		err := merge.Follow(ctx, merge.Config{
 			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
 			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
-			Event:   func(response *fairfeedv1.SubscribeResponse) error { return s.push(ctx, newEvent(response)) },
-		}, s.request, c.open)
+			Event:   push,
+		}, s.request, open)
 		if status.Code(err) != codes.Unavailable || !retries.Sleep(ctx, 1) {
 			return err
 		}
 		address, _ := c.conn.pick()
 		c.conn.failed(address)
-		plan, err = c.open(ctx, s.request)
-		if err != nil {
+		if _, err := open(ctx, s.request); err != nil {
 			return err
 		}
 	}

@@ -54,6 +54,8 @@ type Event struct {
 
 	encoded []byte
 	handout *handout
+	// replanTS, on Opened and unless 0, says that another Opened follows the first checkpoint at or above it.
+	replanTS uint64
 }
 
 // Keys is some keys of one part. Its method Contains tests a key. It has all that are

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -22,10 +23,13 @@ type split struct {
 	shed  bool
 }
 
-// overflow is told the newest change of a full disk.
-func (s *split) overflow(newest uint64) {
-	if s.shed = s.short != nil; s.shed {
+// overflow is told the newest change of a full disk. The end stays at replanTS too, unless that is 0, since the stream opens again there.
+func (s *split) overflow(newest, replanTS uint64) {
+	if s.shed = s.shed || s.short != nil; s.shed {
 		return
+	}
+	if s.shed = replanTS != 0 && newest > replanTS; s.shed {
+		newest = replanTS
 	}
 	if s.endTS = max(s.endTS, newest); s.firstEndTS == 0 {
 		s.firstEndTS = s.endTS
@@ -41,8 +45,9 @@ func (s *split) fallShort(checkpoint Event) {
 
 // atEnd returns the checkpoint at the end, given one at or above it, which shows that every change up to there has come.
 // That one may count snapshot rows that were shed, or whose stand-ins were. So the result counts those of the last below the end.
+// There may be none if the end is a replanTS, but no snapshot rows come before that.
 func (s *split) atEnd(passed Event) (_ Event, ok bool) {
-	end := *s.short
+	end := *cmp.Or(s.short, &passed)
 	token, err := position.WithTS(end.Position, s.endTS)
 	if end.Position, end.TS = token, s.endTS; end.Watermark != 0 {
 		end.Watermark = s.endTS

@@ -114,3 +114,26 @@ func TestAnExactSnapshotThatFillsTheDiskEndsWhole(t *testing.T) {
 		t.Errorf("%v are stored with the watermark %d", stored, batch.Watermark)
 	}
 }
+
+// One shard is far ahead of the rescan, at which the stream opens again.
+func TestASplitBatchEndsAtARescan(t *testing.T) {
+	const rescanTS = 10
+	checkpoint := func(ts uint64) Event {
+		token, _ := position.Encode(&pullerv1.Reader{}, position.Position{TS: ts, Unscanned: keys.Set{keys.Everything}})
+		return Event{Kind: Checkpoint, TS: ts, Position: token}
+	}
+	for name, before := range map[string][]Event{
+		"at once":              {rowsEvent(putAt("slow", 2), putAt("fast", 50))},
+		"after an earlier end": {rowsEvent(putAt("slow", 2)), rowsEvent(putAt("fast", 50)), checkpoint(3)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			batch, stored := storeUntilAPosition(t, slices.Concat([]Event{{Kind: Opened, replanTS: rescanTS}}, before, []Event{
+				rowsEvent(putAt("slow", 9), putAt("slow", 11)), rowsEvent(putAt("fast", 60)), checkpoint(12), {Kind: Opened, TS: 12},
+			}))
+			_, at, err := position.Decode(batch.Position)
+			if err != nil || at.TS != rescanTS || batch.TS != rescanTS || len(at.Unscanned) == 0 || !slices.Equal(stored, []string{"slow@002", "slow@009"}) {
+				t.Errorf("%v are stored with the position %+v: %v", stored, at, err)
+			}
+		})
+	}
+}

@@ -339,6 +339,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [A file or PostgreSQL sink rolled back again and again at a rescan inside a large debt](split-batch-passes-rescan.md)
 - [After a live backup was restored, a file sink deleted its only marker and stopped](live-backup-loses-sound-marker.md)
 - [A file sink deleted the files of a restore that was still under way](sink-eats-restore-in-progress.md)
 - [A file sink removed a marker that a restore had just brought](restore-races-markers-removal.md)
