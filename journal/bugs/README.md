@@ -336,6 +336,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With `schemas=true`, a new sink with no snapshot stops at rows that were deleted long ago](heir-stops-at-deleted-rows.md)
 - [A webhook whose answers took 40% of the timeout stayed at one row for each request](slow-webhook-stays-at-one-row.md)
 - [A webhook's good rows were refused as a receiver that answered 400 to everything recovered](good-row-refused-as-receiver-recovers.md)
+- [At a webhook that limits its rate, a bad row was never refused](rate-limited-receiver-never-refuses.md)
 
 ### PostgreSQL, files and their readers
 

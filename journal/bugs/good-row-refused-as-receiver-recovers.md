@@ -8,6 +8,7 @@
 
 **Fix.** The pair is sent twice, and must end that way both times. The row's second failure then lies between two requests that passed. The same goes for a 413, which lowers the size of batches for good, and for leaving out a previous value.
 A receiver that answers 400 at random can still pass for one that refuses a row, since that answer is all that the sink has to go by.
+The first version wanted the four requests back to back, [which a limit on rate never allowed](rate-limited-receiver-never-refuses.md).
 
 **Cost.** Finding a refused row takes twice the requests.
 

@@ -2,6 +2,8 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -60,5 +62,44 @@ func TestAReceiverThatTakesFewRowsInTimeIsSeldomSentMore(t *testing.T) {
 		if r.take(t, 1000); r.timeouts > 25 {
 			t.Errorf("at %s a row, %d requests timed out and %d did not", perRow, r.timeouts, r.answered)
 		}
+	}
+}
+
+// limitedReceiver takes so many requests in each second, and refuses the key "bad".
+type limitedReceiver struct {
+	perSecond, code int
+	second          int64
+	taken           int
+}
+
+func (r *limitedReceiver) RoundTrip(request *http.Request) (*http.Response, error) {
+	if now := time.Now().Unix(); now != r.second {
+		r.second, r.taken = now, 0
+	}
+	response := &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
+	body, _ := io.ReadAll(request.Body)
+	if r.taken++; r.taken > r.perSecond {
+		response.StatusCode = r.code
+	} else if bytes.Contains(body, []byte(`"bad"`)) {
+		response.StatusCode = http.StatusBadRequest
+	}
+	return response, nil
+}
+
+func TestABadRowIsFoundAtAReceiverThatLimitsItsRate(t *testing.T) {
+	const tooMany, unavailable = http.StatusTooManyRequests, http.StatusServiceUnavailable
+	for _, r := range []limitedReceiver{{perSecond: 1, code: tooMany}, {perSecond: 3, code: tooMany}, {perSecond: 2, code: unavailable}} {
+		d := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&key-format=text")
+		synctest.Test(t, func(t *testing.T) {
+			part := sinktest.Part(1)
+			refused := sinktest.PassRefused(&part)
+			w := sinktest.Open(t, d, destination.Environment{}, part).(*writer)
+			w.endpoint.transport.RegisterProtocol("http", &r)
+			defer time.AfterFunc(time.Hour, func() { w.fail(errors.New("an hour has passed")) }).Stop()
+			err := cmp.Or(w.Write(sinktest.Changes("a=1", "bad=1", "b=1")), w.Flush(destination.Checkpoint{}))
+			if err != nil || !slices.Equal(refused(), []string{"bad"}) {
+				t.Errorf("at %d a second and then %d, %q were refused: %v", r.perSecond, r.code, refused(), err)
+			}
+		})
 	}
 }

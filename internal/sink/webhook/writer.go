@@ -132,35 +132,43 @@ func (w *writer) drain() error {
 // send tries until the receiver takes a batch, or until another batch would be better. It then returns
 // errTimeout if the batch is larger than the pace allows, or a refusal if its rows are to blame.
 func (w *writer) send(b *batch) error {
-	firstTry := time.Now()
-	for failures := 0; wait.Sleep(w.ctx, max(destination.Backoff.Delay(failures), time.Until(*w.quietUntil.Load()))); failures++ {
+	firstTry, blames := time.Now(), 0
+	for failures := 0; w.awaitTry(failures); failures++ {
 		retryAfter, err := w.try(b)
-		// The receiver may only have recovered between the two requests, so rows must be blamed twice running.
-		suspected := w.blamesRows(b, err)
-		if suspected {
-			retryAfter, err = w.try(b)
-		}
 		switch {
 		case err == nil:
 			return nil
 		case w.ctx.Err() != nil:
 			continue
-		case destination.IsPermanent(err), suspected && w.blamesRows(b, err):
+		case destination.IsPermanent(err):
 			return err
-		}
-		if until := time.Now().Add(retryAfter); until.After(*w.quietUntil.Load()) {
-			w.quietUntil.Store(&until)
+		case b.rows > 0 && errors.As(err, new(refusal)):
+			// A receiver that refuses everything blames no row. Nor does one that has only recovered between the two requests.
+			switch emptyErr := w.tryEmptyBatch(); {
+			case emptyErr == nil && blames > 0:
+				return err
+			case emptyErr == nil:
+				blames, failures = 1, failures-1
+				continue
+			case errors.As(emptyErr, new(refusal)):
+				blames = 0
+			}
 		}
 		w.part.Report(err)
 		// A receiver with a time limit of its own fails a long request in any way that it likes. One that is only busy takes other lanes' rows.
 		stuck := min(time.Since(firstTry), time.Since(*w.tookRowsAt.Load())) >= stuckAfter
 		mayBeTooLong := failures > 0 && stuck && retryAfter == 0 && !errors.As(err, new(throttled))
-		if b.rows > 1 && (errors.Is(err, errTimeout) || mayBeTooLong && w.takesEmptyBatch()) {
+		if b.rows > 1 && (errors.Is(err, errTimeout) || mayBeTooLong && w.tryEmptyBatch() == nil) {
 			w.part.Pace.TimedOut(len(b.body))
 			return errTimeout
 		}
 	}
 	return context.Cause(w.ctx)
+}
+
+// awaitTry reports whether the writer is still open.
+func (w *writer) awaitTry(failures int) bool {
+	return wait.Sleep(w.ctx, max(destination.Backoff.Delay(failures), time.Until(*w.quietUntil.Load())))
 }
 
 func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
@@ -170,19 +178,22 @@ func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
 		w.bulk.succeeded(b.rows, time.Since(began))
 		w.tookRowsAt.Store(new(time.Now()))
 	}
+	if until := time.Now().Add(retryAfter); err != nil && until.After(*w.quietUntil.Load()) {
+		w.quietUntil.Store(&until)
+	}
 	return retryAfter, err
 }
 
-// blamesRows reports whether the receiver has refused a body and yet takes one without rows.
-// A receiver that is broken, and refuses everything, thus sends no row to the dead letters.
-func (w *writer) blamesRows(b *batch, err error) bool {
-	_, refused := errors.AsType[refusal](err)
-	return refused && b.rows > 0 && w.takesEmptyBatch()
-}
-
-func (w *writer) takesEmptyBatch() bool {
-	_, err := w.endpoint.post(w.ctx, emptyBatch(w.notice))
-	return err == nil
+// tryEmptyBatch goes on while the receiver only asks for fewer requests, since one that follows another at once might never pass.
+func (w *writer) tryEmptyBatch() error {
+	for failures := 0; w.awaitTry(failures); failures++ {
+		_, err := w.try(emptyBatch(w.notice))
+		if !errors.As(err, new(throttled)) {
+			return err
+		}
+		w.part.Report(err)
+	}
+	return context.Cause(w.ctx)
 }
 
 func (w *writer) Close() {

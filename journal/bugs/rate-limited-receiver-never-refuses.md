@@ -1,0 +1,11 @@
+# At a webhook that limits its rate, a bad row was never refused
+
+**Found by** an independent model-run test of [the fix that widened it](good-row-refused-as-receiver-recovers.md).
+
+**How it showed.** A receiver took two or three requests a second, and answered 429 to the others. One bad row was retried for ever, and nothing later came.
+
+**Cause.** Blaming a row took four requests back to back, and any other answer began that again. Before that fix it took two, so a limit of one did the same.
+
+**Fix.** The first blame is kept until the receiver refuses an empty batch too. An empty batch that is throttled is sent again once the receiver allows.
+
+**Test.** `webhook.TestABadRowIsFoundAtAReceiverThatLimitsItsRate`.
