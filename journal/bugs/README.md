@@ -202,6 +202,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A return went unnoticed if the consumer had acknowledged between the import and its move](ack-after-import-hides-return.md)
 - [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
 - [A consumer that returned to a cluster where it was never paused froze its copy](unpaused-return-freezes-consumer.md)
+- [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)
+- [A return went unnoticed if PD was slow at that moment](slow-pd-hides-return.md)
+- [Upgrading a cluster refilled a consumer that had moved away from it](upgrade-of-first-cluster-refills-moved-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [A tombstone vouched for a copy that its sink had left before the delete](tombstone-vouches-after-sink-removed.md)
 - [One sink's clear voided the keys that it had handed to another](clear-voids-heirs-rows.md)

@@ -3,8 +3,12 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // A consumer may come back to a cluster in which its subscription was never paused, and where no puller has started since. So a takeover
@@ -20,7 +24,8 @@ func consumersOf(sub *Subscription) uint64 {
 
 // enterConsumers takes the time that the book has for sub's copy.
 func (b *servedBook) enterConsumers(sub *Subscription, used uint64) {
-	if sub.head.Spec.Sink != "" || !sub.HasHadConsumer() {
+	// A consumer that stays connected through a change goes on under its epoch with no takeover.
+	if sub.head.Spec.Sink != "" || sub.openedEpoch() < max(sub.ID, sub.ImportTS()) {
 		return
 	}
 	if id := consumersOf(sub); b.notes[id%servedNotes].add(id, used) {
@@ -33,41 +38,88 @@ type latelyServed struct {
 	mu        sync.Mutex
 	elsewhere served
 	askAfter  time.Time
+	// failed says that the last read did, and unasked has the subscriptions as they were when a takeover went on without one.
+	failed  bool
+	unasked map[string]entry
 }
 
 // readLatelyServed lets a crowd of takeovers share each read.
-func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness) served {
+func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness, e entry) served {
 	lately, came := &c.lately, time.Now()
 	lately.mu.Lock()
 	defer lately.mu.Unlock()
-	if came.Before(lately.askAfter) {
-		return lately.elsewhere
+	if !came.Before(lately.askAfter) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), arrivalPatience)
+		defer cancel()
+		lately.askAfter = time.Now()
+		elsewhere, err := c.readServed(ctx, false, witness)
+		if lately.failed = err != nil; lately.failed {
+			lately.askAfter = time.Now().Add(restAfterFailure)
+		} else {
+			lately.elsewhere = elsewhere
+		}
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), arrivalPatience)
-	defer cancel()
-	lately.askAfter = time.Now()
-	if elsewhere, err := c.readServed(ctx, false, witness); err == nil {
-		lately.elsewhere = elsewhere
-	} else {
-		lately.askAfter = time.Now().Add(restAfterFailure)
+	if lately.unasked == nil {
+		lately.unasked = map[string]entry{}
+	}
+	if _, known := lately.unasked[e.sub.Name]; lately.failed && !known {
+		lately.unasked[e.sub.Name] = e
 	}
 	return lately.elsewhere
+}
+
+// mendUnasked asks for the takeovers that could not. It judges by their positions as of then, since a later acknowledgement hides a return.
+func (c *Catalog) mendUnasked(ctx context.Context, witness Witness) {
+	lately := &c.lately
+	lately.mu.Lock()
+	unasked := maps.Clone(lately.unasked)
+	lately.mu.Unlock()
+	if len(unasked) == 0 {
+		return
+	}
+	elsewhere, err := c.readServed(ctx, false, witness)
+	if err != nil {
+		return
+	}
+	for name, then := range unasked {
+		if err := c.mendReturned(ctx, then.sub, elsewhere, then.progress); err != nil && status.Code(err) != codes.NotFound {
+			delete(unasked, name)
+		}
+	}
+	lately.mu.Lock()
+	defer lately.mu.Unlock()
+	for name := range unasked {
+		delete(lately.unasked, name)
+	}
 }
 
 // mendBeforeTakeover leaves a paused subscription to its resume.
 func (c *Catalog) mendBeforeTakeover(ctx context.Context, name string) error {
 	witness, isWitness := c.store.(Witness)
-	sub := c.Cached(name)
-	if !isWitness || sub == nil || sub.Paused || sub.head.Spec.Sink != "" {
+	e := c.entry(name)
+	if !isWitness || e.sub == nil || e.sub.Paused || e.sub.head.Spec.Sink != "" {
 		return nil
 	}
-	used := c.readLatelyServed(ctx, witness)[consumersOf(sub)]
+	return c.mendReturned(ctx, e.sub, c.readLatelyServed(ctx, witness, e), nil)
+}
+
+// mendReturned judges by the present positions, unless it is given earlier ones.
+func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, elsewhere served, earlier Progress) error {
+	used := elsewhere[consumersOf(sub)]
 	if used <= sub.ImportTS() {
 		return nil
 	}
-	e, err := c.refreshEntry(ctx, name)
+	e, err := c.refreshEntry(ctx, sub.Name)
 	if err != nil {
 		return err
 	}
-	return c.mendAll(ctx, c.overtaken(served{copyOf(name, sub.head): used}, e))
+	judged := e
+	if earlier != nil {
+		judged.progress = earlier
+	}
+	mends := c.overtaken(served{copyOf(sub.Name, sub.head): used}, judged)
+	for i := range mends {
+		mends[i].entry = e
+	}
+	return c.mendAll(ctx, mends)
 }

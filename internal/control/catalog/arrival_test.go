@@ -3,6 +3,9 @@ package catalog
 import (
 	"testing"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // arrive has a consumer take over and acknowledge, and waits until the witness knows. It returns the epoch that the consumer got.
@@ -61,5 +64,59 @@ func TestATakeoverGoesOnWithoutTheStoresNotes(t *testing.T) {
 	store.silent = true
 	if must(c.TakeOver(w.ctx, "orders", 0, nil)).Parts[0].Session == 0 {
 		t.Error("it has no session")
+	}
+}
+
+func TestAReturnIsMendedAfterAChangeThatItsConsumerStayedConnectedFor(t *testing.T) {
+	here := newWorld(t)
+	here.create("orders", 1, span("a", "m"))
+	here.arrive()
+	there := here.withNewEtcd()
+	there.importOrders(here)
+	there.arrive()
+	mended := here.openOn(here.etcd)
+	there.fake.Advance(time.Second)
+	changed := there.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
+	eventually(func() bool { return there.toldThrough.Load() >= changed.revision })
+	if sub := must(mended.TakeOver(here.ctx, "orders", 0, nil)); sub.Epoch < changed.Epoch {
+		t.Errorf("it reads under epoch %d, after %d", sub.Epoch, changed.Epoch)
+	}
+}
+
+func TestAReturnIsMendedOnceTheStoresNotesCanBeRead(t *testing.T) {
+	here := newWorld(t)
+	here.create("orders", 1, span("a", "z"))
+	here.arrive()
+	there := here.withNewEtcd()
+	store := &silentStore{Store: here.fake}
+	c := must(Open(here.ctx, Config{Etcd: here.etcd, Store: store, Witnesses: []Witness{store}, Logger: here.logger}))
+	there.importOrders(here)
+	there.arrive()
+
+	store.silent = true
+	sub := must(c.TakeOver(here.ctx, "orders", 0, nil))
+	check(t, here.Ack(here.ctx, "orders", token(sub, 0, here.fake.Advance(time.Second))))
+	c.mendUnasked(here.ctx, store)
+	store.silent = false
+	c.mendUnasked(here.ctx, store)
+	wantMended(t, c, there)
+}
+
+func TestAPausedLeftoverOfAnEarlierReleaseIsNotTakenForInUse(t *testing.T) {
+	old := newStillWorld(t) // which tells no witness
+	old.consume("orders")
+	old.setPaused(true)
+	w := old.withNewEtcd()
+	w.importOrders(old)
+	w.setPaused(false)
+	epoch := w.arrive()
+
+	w.fake.Advance(time.Hour)
+	catalogtest.Background(t, old.Run)
+	eventually(func() bool {
+		return must(old.readServed(old.ctx, true, old.fake))[consumersOf(old.Cached("orders"))] != 0
+	})
+	if w.arrive() != epoch {
+		t.Error("it was mended")
 	}
 }

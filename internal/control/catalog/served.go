@@ -164,7 +164,13 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 		book.enterReach(c.entry(sub.Name))
 		id, used := copyOf(sub.Name, sub.head), sub.servedSince()
 		note := book.notes[id%servedNotes]
-		if used > sub.Epoch && used > note[id] {
+		switch {
+		case used <= sub.Epoch || used <= note[id]:
+		case sub.Paused && after == 0: // It was left so before this puller started, perhaps long before.
+			for _, p := range c.Progress(sub) {
+				used = max(used, p.advanceTS)
+			}
+		default:
 			var err error
 			if used, err = now(); err != nil {
 				return err
@@ -221,6 +227,7 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 		}
 		if len(book.untold) == 0 && c.isStore(witness) {
 			c.toldThrough.Store(max(looked, 1))
+			c.mendUnasked(ctx, witness)
 		}
 	}
 }
