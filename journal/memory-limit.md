@@ -56,4 +56,4 @@ In the second row the healthy consumer got all 100 rows. Forty uploads that stop
 ## What is still open
 
 The costs for each range and byte are round figures that kept these runs under the limit, and are not derived. So are [the weights of subscriptions](bugs/ranges-pass-smaller-pullers-limit.md).
-[A row of a third of the limit](bugs/large-rows-pass-small-memory-limit.md) can still pass it.
+[Rows that are large for the limit](bugs/large-rows-pass-small-memory-limit.md) can still pass it.

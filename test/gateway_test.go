@@ -144,7 +144,7 @@ func TestGatewayRefusesBadSettings(t *testing.T) {
 	testtool.Find(t, "curl")
 	sh.fails(`FAIRFEED_SERVER= fairfeed gateway --listen 127.0.0.1:0`, "missing --server")
 	sh.fails(`fairfeed gateway --listen 127.0.0.1:0 --server feed1`, "not HOST:PORT")
-	sh.fails(`fairfeed gateway --listen 127.0.0.1:0 --memory-limit 512`, "at least 256 MiB")
+	sh.fails(`fairfeed gateway --listen 127.0.0.1:0 --memory-limit 512`, "at least 128 MiB")
 	sh.fails(`fairfeed gateway --listen :0`, "needs TLS (--tls-cert, --tls-key) and tokens (--access-file)")
 
 	own := proc.NewAddress()

@@ -73,7 +73,7 @@ func TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers(t *testing.T) {
 
 // awaitRows peeks over plain gRPC until it has seen so many keys, and reconnects when it is told to.
 func awaitRows(ctx context.Context, address string, keys int, atCheckpoint func()) error {
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(128<<20)))
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)))
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func awaitRows(ctx context.Context, address string, keys int, atCheckpoint func(
 }
 
 func TestARowOfAThirdOfTheMemoryLimitFits(t *testing.T) {
-	const limitMiB = 256
+	const limitMiB = 128
 	store := newLab(t)
 	sh := store.shell(t)
 	puller := sh.start(fmt.Sprintf(`exec fairfeed serve --pd %s --listen 127.0.0.1:0 --data-dir data --memory-limit %dMiB`, store.pd, limitMiB))

@@ -13,8 +13,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/front/server"
 )
 
-// With less than minMemoryLimit, the program, the runtime and a few rows of the size that TiKV allows would pass the limit.
-const minMemoryLimit = 256 << 20
+// With less than minMemoryLimit, the program and the runtime would leave too little for ordinary rows.
+const minMemoryLimit = 128 << 20
 
 // portOptions is what a puller and a gateway have in common: a guarded port, and a log.
 type portOptions struct {

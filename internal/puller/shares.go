@@ -6,25 +6,29 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// The program's own code is resident, but outside the runtime's limit. It takes programBytes, and up to coldCodeBytes more.
-const programBytes, coldCodeBytes = 32 << 20, 16 << 20
+// programBytes is the program's own code, which is resident but outside the runtime's limit.
+const programBytes = 32 << 20
 
-// sparedBytes is kept from the buffers, for what a puller takes whatever its limit: the runtime's
-// own memory, and the one row of any size that each stage lets in when its share is full.
-const sparedBytes = 128 << 20
+// spared is kept from the buffers, for the runtime's own memory and the one row of any size that
+// each stage lets in when its share is full. The smallest limits have nothing to spare.
+func spared(memoryLimit int64) int64 {
+	const unspared, most = 128 << 20, 128 << 20
+	return min(max(memoryLimit-unspared, 0), most)
+}
 
 func shareOf(memoryLimit, sixteenths int64) int64 {
 	return (memoryLimit - programBytes) / 16 * sixteenths
 }
 
-func heapOf(memoryLimit int64) int64 { return shareOf(memoryLimit-coldCodeBytes, heapShare) }
+// heapOf leaves an eighth of what is spared to code that is rarely run.
+func heapOf(memoryLimit int64) int64 { return shareOf(memoryLimit-spared(memoryLimit)/8, heapShare) }
 
 func (p *Puller) memoryShare(sixteenths int64) int64 {
 	return shareOf(p.config.MemoryLimit, sixteenths)
 }
 
 func (p *Puller) bufferShare(sixteenths int64) int64 {
-	return shareOf(p.config.MemoryLimit-sparedBytes, sixteenths)
+	return shareOf(p.config.MemoryLimit-spared(p.config.MemoryLimit), sixteenths)
 }
 
 // smallestMember returns the puller with the least memory, and how much of that the subscriptions may take. A member of an earlier release names no limit.

@@ -27,7 +27,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Memory
 
-- [A row of a third of its limit takes a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
+- [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 
 ### What a copy is owed

@@ -1,9 +1,9 @@
-# A row of a third of its limit takes a puller past it
+# Rows that are large for its limit take a puller past it
 
 **Found by** an independent model-run test with random faults, and then by sampling the pullers of the history check.
 
 **How it showed** With rows of 5 MiB and forty consumers, pullers of 128 MiB peaked at up to 189 MiB (seed 4056), and with values of 8 KB at 143. In `scenarios/cases/large-rows-in-little-memory.yaml` pullers of 256 MiB peaked at 366.
-That is fixed for rows that TiKV allows by default, which are under 8 MiB.
+At 256 MiB and more, that is fixed for rows that TiKV allows by default, which are under 8 MiB.
 
 **Causes,** from heap profiles:
 
@@ -22,15 +22,17 @@ That is fixed for rows that TiKV allows by default, which are under 8 MiB.
 
 Seed 4056 now peaks at 211 MiB of 256, with the buffers that it had at 128.
 
-A limit of under 256 MiB is refused, since it cannot be kept. In that seed the code, stacks, the runtime and half-empty spans took about 95 MiB before any row, and a row passes through six stages. A gateway of 128 MiB peaked at 146 with rows of 6 MB.
+A smaller limit cannot be kept with such rows. In that seed the code, stacks, the runtime and half-empty spans took about 95 MiB before any row, and a row passes through six stages. A gateway of 128 MiB peaked at 146 with rows of 6 MB.
 An earlier trial took 24 MiB more off every share and cut the budget for sends to 6 MiB, and that seed still peaked at 170. Giving the code's pages back saved 10 MiB, or nothing if the kernel had cached the file in large pages.
 
-**Cost** A limit of 128 MiB, which the last release's changelog allowed, must be raised. Buffers are 6% smaller at the default limit, and less than half as large at 256 MiB.
+For a few commits such limits were refused. That was undone: 128 MiB serves ordinary rows, and the history check and six reproductions of other bugs run at it. They press less on a puller of 256 MiB.
 
-**Open** Some stages hold a row two or three times. At 256 MiB one of 43 MiB peaks at 187, and one of 85 MiB at 307. Only a store whose own limit has been raised takes such rows, and a snapshot refuses those of over 64 MiB.
+**Cost** Buffers are 6% smaller at the default limit, and less than half as large at 256 MiB.
+
+**Open** Limits under 256 MiB keep the shares that 128 MiB had, and large rows pass them. Some stages hold a row two or three times. At 256 MiB one of 43 MiB peaks at 187, and one of 85 MiB at 307. Only a store whose own limit has been raised takes such rows, and a snapshot refuses those of over 64 MiB.
 The feed could refuse them too, but that would stop their shard for every subscription, where today it is served. That was not built.
 
-**Tests** `memory.TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas`, `tikv.TestALargePageOrMessageOfHistoryWaitsForASweep` and `TestNoPullerIsGivenMoreRangesThanItsMemoryLimitHolds`. The scenario judges the peak itself, and is too slow for every build. `TestARowOfAThirdOfTheMemoryLimitFits` is expected to fail.
+**Tests** `memory.TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas` and `tikv.TestALargePageOrMessageOfHistoryWaitsForASweep`. The scenario judges the peak itself, and is too slow for every build. `TestARowOfAThirdOfTheMemoryLimitFits` is expected to fail.
 
 Two other causes grew with the number of nodes: [the feed kept each node's last message](each-node-keeps-a-large-message.md), and [reads of history did not count theirs](history-reads-hold-uncounted-messages.md).
 

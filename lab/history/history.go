@@ -85,7 +85,7 @@ func (o Options) setting() rig.Config {
 	}
 	config.PullerFlags = []string{"--scan-cap=4"}
 	if o.hasSmallPullers() {
-		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=256MiB", "--disk-limit=16MiB"}
+		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=128MiB", "--disk-limit=16MiB"}
 	}
 	if o.HotStandby {
 		config.PullerFlags = append(config.PullerFlags, "--hot-standby")

@@ -1,4 +1,4 @@
-# Rows of 6 MB at the least memory that a puller accepts: live, in transactions, in snapshots and in catch-ups, beside consumers that stop reading.
+# Rows of 6 MB at the least memory that holds them: live, in transactions, in snapshots and in catch-ups, beside consumers that stop reading.
 name: large-rows-in-little-memory
 seed: 5
 duration_s: 25

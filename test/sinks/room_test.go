@@ -7,18 +7,18 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// The one process that runs sinks has room for three parts, and can be cut off from etcd.
+// The one process that runs sinks has room for two parts, and can be cut off from etcd.
 func TestRoomForSinks(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, "testdata/sink-source.yaml", []string{"writes=[]"})
-	host := r.addHost("--memory-limit=384MiB")
+	host := r.addHost("--memory-limit=256MiB")
 	hook := startReceiver(r, direct)
-	r.create("old", hook.uri("old", "key-format=text"), "--parts", "3")
+	r.create("old", hook.uri("old", "key-format=text"), "--parts", "2")
 	r.run("subscription", "pause", "old")
 	r.create("new", hook.uri("new", "key-format=text"))
 
 	t.Log("a resumed sink may not take the room of one that is running")
-	r.fails("has room for 2 more", "subscription", "resume", "old")
+	r.fails("has room for 1 more", "subscription", "resume", "old")
 	r.put("new/1", "a")
 	r.awaitDelivery("new")
 	r.expect(hook, "new", "new/1=a")
@@ -36,8 +36,8 @@ func TestRoomForSinks(t *testing.T) {
 		return strings.Contains(out, "is waiting: etcd does not answer")
 	})
 	r.awaitReason("old", fairfeedv1.Subscription_RUNNING, "is waiting: no process runs sinks")
-	small := r.addHost("--memory-limit=256MiB")
-	r.awaitReason("old", fairfeedv1.Subscription_RUNNING, "part 2 of the sink is waiting: no process has room")
+	small := r.addHost("--memory-limit=128MiB")
+	r.awaitReason("old", fairfeedv1.Subscription_RUNNING, "part 1 of the sink is waiting: no process has room")
 	small.process().Kill()
 	heal()
 	r.awaitDelivery("old")
