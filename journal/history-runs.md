@@ -80,3 +80,9 @@ All five are even seeds, which ran with 64 MiB. With two cores for each run, suc
 The journal has [what the check has found](checks-reviewed.md#what-the-runs-found), and [the faults that were planted](checks.md#the-readers-rule-postgresql-and-an-upgrade) in real pullers.
 
 [Small pullers](small-pullers.md) has the slowest seeds, and [earlier measurements](measurements.md#the-history-check) the run against release `1092ed5`.
+
+## A peek that outlived an import
+
+Seed 96015 broke `edits` on `51877ea`: a peek "opened in an edition which nobody made". The check was wrong. The peek was cut off for 4 s, in which its subscription was sought, deleted, and imported from an older export.
+Its position was valid again, so the Go client went on, in the edition by which that import refilled the copies. The check allowed such a peek, but knew only the editions of the generation in which it began.
+It now judges that stream by the refill, and the same record passes. Any other edition, and any consumer that is no peek, still fails (`TestAPeekThatOutlivesAnOutdatedImportIsJudgedByItsRefill`).

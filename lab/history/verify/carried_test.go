@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -67,5 +68,32 @@ func TestAnOutdatedImportBringsEveryRow(t *testing.T) {
 		{"it only goes on", verify.Replica, func(p *play) {
 			p.Generations[2].Streams[0].Events = []record.Event{{Kind: record.Opened, TS: 25}, rows(changes(p)...), watermark(50)}
 		}},
+	})
+}
+
+func TestAPeekThatOutlivesAnOutdatedImportIsJudgedByItsRefill(t *testing.T) {
+	const refill = 46
+	outlived := func() *play {
+		p := newPlay()
+		p.follow(45, record.Event{Kind: record.Opened, TS: 45}, watermark(50)).Deleted = true
+		accounts := []record.Row{{Key: "alice", TS: 46, Op: record.Snapshot, Value: "-5"}, {Key: "bob", TS: 46, Op: record.Snapshot, Value: "5"}}
+		events := rollingRows(25, 10, append(accounts, p.second.Events[1].Rows...)...)
+		events[0].Edition, events[0].Epoch = refill, 300+refill
+		g := p.follow(10, events...)
+		g.Number, g.Edition, g.Snapshot, g.Restores = 1, refill, true, &record.Export{Period: record.Period{Began: 170, Ended: 180}}
+		peek := *g.Streams[0]
+		peek.Consumer, peek.Peek, peek.Began, peek.Events = 9, true, 300, slices.Clone(events)
+		p.g.Streams = append(p.g.Streams, &peek)
+		return p
+	}
+	peek := func(p *play) *record.Stream { return p.g.Streams[len(p.g.Streams)-1] }
+	checkVariations(t, outlived, []variation{
+		{"its rows come", "", func(*play) {}},
+		{"one is wrong", verify.Genuine, func(p *play) {
+			peek(p).Events[1].Rows = slices.Clone(peek(p).Events[1].Rows)
+			peek(p).Events[1].Rows[0].Value = "wrong"
+		}},
+		{"no import made its edition", verify.Edits, func(p *play) { peek(p).Events[0].Edition-- }},
+		{"it is no peek", verify.Edits, func(p *play) { peek(p).Peek = false }},
 	})
 }

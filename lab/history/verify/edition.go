@@ -164,6 +164,9 @@ func (s *stream) enterEdition(e *record.Event) {
 			s.edition = candidate
 		}
 	}
+	if s.edition == nil && s.Peek {
+		s.edition = s.g.laterRefill(e.Edition)
+	}
 	if s.edition == nil {
 		s.fail(Edits, "it opened in edition %d, which nobody made", e.Edition)
 		s.edition = s.g.lastEdition()
@@ -172,6 +175,22 @@ func (s *stream) enterEdition(e *record.Event) {
 		s.fail(Edits, "it opened in edition %d from a position in %d", s.edition.ts, s.place.edition.ts)
 	}
 	s.part = s.edition.parts[s.Part]
+}
+
+// laterRefill returns the edition ts, if a later import made it to refill g's copies. A peek has no session to lose, so it can outlive that import.
+func (g *generation) laterRefill(ts uint64) *edition {
+	all, hadSnapshot := g.history.Generations, g.hadSnapshot()
+	own := slices.DeleteFunc(slices.Clone(all), func(other *record.Generation) bool { return other.Subscription != g.Subscription })
+	for _, later := range g.later {
+		hadSnapshot = hadSnapshot || later.Snapshot
+		if hadSnapshot && later.Edition == ts && later.Restores != nil && record.Original(own, later) == record.Original(own, g.Generation) {
+			refilled := *g
+			refilled.editions = slices.Clip(g.editions)
+			refilled.addEdition(record.Edit{Keys: later.Keys, Rescan: later.Keys, Edition: ts, Parts: later.Parts}, g.lastEdition())
+			return refilled.lastEdition()
+		}
+	}
+	return nil
 }
 
 // otherTryMayHaveMade reports whether a stream's edition can be that of a try of g's seek which got no answer. Such a try has
