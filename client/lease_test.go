@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -192,4 +193,12 @@ func TestALeaseOutlastsASlowRoundTrip(t *testing.T) {
 			t.Errorf("it asked for %v ms", f.wantedMs)
 		}
 	})
+}
+
+func TestADisplacedStreamSaysWhatEndedIt(t *testing.T) {
+	f := newFixture(t, 1)
+	stream := f.cutShort(func() { f.displaced, f.ending = true, pullerv1.Ending_ENDING_DIVIDED })
+	if _, err := stream.Next(t.Context()); status.Code(err) != codes.Aborted || !strings.Contains(err.Error(), "other parts") {
+		t.Errorf("it ended with: %v", err)
+	}
 }

@@ -52,6 +52,7 @@ type fakeCluster struct {
 
 	// Leases are granted unless withheld, and reported as displaced if that is set.
 	withheld, displaced bool
+	ending              pullerv1.Ending
 	leases, holdCalls   int
 	// turn, if set, holds up AwaitTurn until it is closed.
 	turn chan struct{}
@@ -214,7 +215,10 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 				response.ValidMs = 1
 			}
 			if c.displaced {
-				response.Displaced = slices.Collect(maps.Keys(held))
+				response.Displaced, response.Endings = slices.Collect(maps.Keys(held)), map[uint64]pullerv1.Ending{}
+				for id := range held {
+					response.Endings[id] = c.ending
+				}
 			}
 		})
 		time.Sleep(delay)

@@ -182,7 +182,9 @@ func (p *pump) events(stream interface {
 }
 
 // batches writes exactly what each checkpoint covers.
-func (p *pump) batches(batches *client.Batches) step {
+func (p *pump) batches(batches interface {
+	Next(context.Context) (*client.Batch, error)
+}) step {
 	return func(ctx context.Context) error {
 		batch, err := batches.Next(ctx)
 		if err != nil {

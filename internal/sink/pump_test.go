@@ -114,3 +114,17 @@ func TestOnlyAFullDiskIsBlamedOnItsLimit(t *testing.T) {
 		}
 	}
 }
+
+type splitBatches struct{ cause error }
+
+func (b splitBatches) Next(context.Context) (*client.Batch, error) {
+	return &client.Batch{SplitCause: b.cause}, nil
+}
+
+func TestAPartReportsWhyItsBatchWasSplit(t *testing.T) {
+	var said error
+	p := &pump{writer: &diary{calls: make(chan string, 10)}, report: func(err error) { said = err }, flushed: func(destination.Checkpoint, int) {}}
+	if err := p.batches(splitBatches{scratch.ErrHung})(t.Context()); err != nil || !strings.Contains(fmt.Sprint(said), scratch.ErrHung.Error()) {
+		t.Errorf("it says %q, and gets %v", said, err)
+	}
+}

@@ -52,6 +52,7 @@ func TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat(t *testing.T) {
 	var none admission.Census
 	first, second, third := keys.Set{span("a", "b")}, keys.Set{span("c", "d")}, keys.Set{span("e", "f")}
 	add := func(w *world) { w.change(Change{Name: "s", Add: third}) }
+	finishScan := func(w *world) { w.settle("s") } // That release's seek forgot an unfinished scan too.
 	seek := func(snapshot bool) func(*world) {
 		return func(w *world) { must(w.Seek(w.ctx, w.Cached("s"), 0, snapshot, none)) }
 	}
@@ -73,6 +74,7 @@ func TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat(t *testing.T) {
 		"keys added, and an import":    {steps: steps{add, undelete}},
 		"some keys scanned again":      {steps: steps{rescan(first)}},
 		"a bare seek, and keys added":  {steps: steps{seek(false), add}},
+		"keys added, and a bare seek":  {steps: steps{add, finishScan, seek(false)}},
 		"a snapshot, and bare keys":    {steps: steps{seek(true), addForChanges}},
 		"first rows, and bare keys":    {steps: steps{addForChanges}, beginsWithRows: true},
 		"first rows, and keys added":   {steps: steps{add}, beginsWithRows: true, whole: true},

@@ -144,3 +144,10 @@ func TestWatermarksAreWithheldAfterAChangeOfPartsHoweverOftenTheStreamOpens(t *t
 		request.Position = token(plan.Reader, plan.ResumeTs)
 	}
 }
+
+func TestASessionWithNoPositionIsNotToldThatATakeoverIsSureAfterASeek(t *testing.T) {
+	f := newFixture(t)
+	session := f.open(new(fairfeedv1.SubscribeRequest)).Reader.Session
+	catalogtest.Must(f.catalog.Seek(t.Context(), f.catalog.Cached("orders"), 0, false, admission.Census{}))
+	f.refuses(&fairfeedv1.SubscribeRequest{Session: session}, codes.Aborted, "a seek")
+}
