@@ -20,7 +20,9 @@ At 256 MiB and more, that is fixed for rows that TiKV allows by default, which a
 | The buffers' shares are of 128 MiB less | 252 |
 | The runtime's limit allows for 48 MiB of code, large reads wait for a collection, and cause 4 | 211 to 224 |
 
-Seed 4056 now peaks at 211 MiB of 256, with the buffers that it had at 128.
+Seed 4056 now peaks at 211 MiB of 256, with the same shares for the log, the feed and pages that it had at 128. On four busy cores it is still fresh only at the end, or not at all, as before.
+With values of 8 or 60 KB and `GOMAXPROCS=4` the scenario peaks at 205. With its own 32, on four busy cores, values of 8 KB peaked at 245 and 246: the collector falls behind.
+Making fewer messages until it had caught up was tried in two ways, and dropped, since they peaked at 254 and 255. So there is next to no margin for a puller that believes in eight times the cores that it has.
 
 A smaller limit cannot be kept with such rows. In that seed the code, stacks, the runtime and half-empty spans took about 95 MiB before any row, and a row passes through six stages. A gateway of 128 MiB peaked at 146 with rows of 6 MB.
 An earlier trial took 24 MiB more off every share and cut the budget for sends to 6 MiB, and that seed still peaked at 170. Giving the code's pages back saved 10 MiB, or nothing if the kernel had cached the file in large pages.

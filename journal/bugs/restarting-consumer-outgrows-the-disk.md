@@ -16,6 +16,18 @@ In the model, a consumer with lives of six seconds of changes and a disk of one 
 - A stride needs the consumer to live through one read of its debt. There a read took over 3 s, after which the merge lets the other slices run ahead, and they spend its life. Left to try: keep them in step for as long as the slowest is being read. A hung node would then hold their changes too.
 - If both the disk and one life hold less than the store writes during a read, the debt must grow. Positions with progress by range were [built and dropped](../catch-up.md#the-options), since a consumer that forgets, as it may, then loses rows. Reading the store as of a series of timestamps would coalesce changes.
 
+**The arithmetic.** Let the store write W bytes a second of the consumer's keys, and read their history at R. A debt of D seconds then takes T = D × W / R to read, since a catch-up has no upper end.
+A watermark can pass only what one life has taken whole. Of one read, that is the L seconds of changes that go straight to the consumer in a life, and the K seconds that the disk keeps for later lives.
+So a read gains at most K + L, and the debt grows by T meanwhile. It shrinks only while D < (K + L) × R / W. Beyond that each read is longer than the last, whatever the puller does.
+
+| Case | K | L | T | Outcome |
+|---|---|---|---|---|
+| The model, with long lives | 1 s | 6 s | 1.4 s | Catches up |
+| The model, with short lives | 1 s | 1 s | 1.4 s | Loses ground, and could gain |
+| Seed 7222 | 1 to 8 s | 12 s, less what other slices spend | 3 to 6 s | Gains slowly, and could gain faster |
+
+Two things remain the puller's doing, and neither was tried. It uses a read for a refill or for a stride, and so gains the larger of K and L where it could gain their sum: that is at most a factor of two. And other slices spend L, as above.
+
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
 
 **Cost.** A consumer that restarted several times and then stays up has its debt read up to six times, where it was read once.
