@@ -9,6 +9,8 @@
 **Fix.** A subscription and its tombstone know the last epoch in which a consumer took over. If that is after the export's, an import that brings no rows goes on from the earlier of the two positions. This covers two imports in turn, and a delete in a replay.
 If that history is gone, the rows come instead.
 
+**What failed.** At first every part went back to the slowest one's position, even when the same export was only imported twice. Seed 96016 of the history check broke `resume` for that. A tombstone now has each part's position.
+
 **Cost.** Such an import may repeat changes that a later seek had skipped, as the restored subscription was about to. One that has not started yet keeps the export's position.
 
-**Test.** `catalog.TestAnImportDoesNotCutAReplayShort` and `TestAReplayWhoseHistoryIsGoneIsMadeUpForWithRows`.
+**Test.** `catalog.TestAnImportDoesNotCutAReplayShort`, `TestEachPartGoesOnFromItsOwnReplay` and `TestAReplayWhoseHistoryIsGoneIsMadeUpForWithRows`.

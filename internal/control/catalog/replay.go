@@ -150,11 +150,27 @@ func (in *imported) lastReach() reach {
 	return in.witnessed
 }
 
+// replayedTo returns how far the last reach has brought a part's keys. If those may have been in another part, the slowest counts.
+func (in *imported) replayedTo(part int) uint64 {
+	last, deleted := in.lastReach(), in.deleted
+	if deleted.Id == in.head.Id && deleted.OpenedEpoch == last.epoch && deleted.Generation == in.head.Generation &&
+		deleted.Edition == in.shape.editions.current() && len(deleted.PartsAckedTs) == len(in.positions) {
+		return max(last.ts, deleted.PartsAckedTs[part])
+	}
+	return last.ts
+}
+
 // cutsReplay reports whether the import's positions would leave such a replay unfinished.
 func (in *imported) cutsReplay() bool {
-	last := in.lastReach()
-	return last.epoch > max(in.epoch, in.head.ExportedEpoch) && !in.needsRefill() &&
-		slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > last.ts })
+	if in.lastReach().epoch <= max(in.epoch, in.head.ExportedEpoch) || in.needsRefill() {
+		return false
+	}
+	for part, acked := range in.positions {
+		if acked.TS > in.replayedTo(part) {
+			return true
+		}
+	}
+	return false
 }
 
 // carryReplayOn has in finish the replay that it would cut short, or send rows if that history is gone.
@@ -184,7 +200,7 @@ func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches f
 	in.head.StartTs, in.sharedHold = min(in.head.StartTs, from), nil // A hold that is already placed may not reach so far.
 	for part, acked := range in.positions {
 		at := acked.position(in.shape.parts[part].Ranges)
-		at.TS = min(at.TS, from)
+		at.TS = min(at.TS, in.replayedTo(part))
 		in.positions[part] = in.shape.positionOwing(part, at, acked.edition)
 	}
 	in.shape.noteScansIn(in.head, in.positions)

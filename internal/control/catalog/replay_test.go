@@ -154,3 +154,30 @@ func TestTheReachOfARunningSinkIsRenewed(t *testing.T) {
 	book.renewReaches(w.entry)
 	want("after a delete", last)
 }
+
+func TestEachPartGoesOnFromItsOwnReplay(t *testing.T) {
+	for name, fromEarlier := range map[string]bool{"of the same export": false, "of an earlier one": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			request := spec("events", 2, span("a", "m"), span("n", "z"))
+			request.Options.Sink, request.Options.Start = hook, fairfeedv1.SubscriptionSpec_NOW
+			must(w.Create(w.ctx, request, admission.Census{}))
+			w.settle("events") // It leaves the parts a second apart.
+			replayed := must(w.Export(w.ctx))
+			w.settle("events")
+			later := must(w.Export(w.ctx))
+			if !fromEarlier {
+				replayed = later
+			}
+			check(t, w.Delete(w.ctx, "events"))
+			must(w.Import(w.ctx, replayed, noCensus))
+			w.startEvents()
+			check(t, w.Delete(w.ctx, "events"))
+
+			sub := must(w.Import(w.ctx, later, noCensus))[0]
+			for part, want := range replayed.Subscriptions[0].Parts {
+				wantPosition(t, w.Acked(sub, uint32(part)), want.CheckpointTs)
+			}
+		})
+	}
+}

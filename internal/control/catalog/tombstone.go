@@ -40,6 +40,9 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch, MarkerNumbers: e.markerNumbers(),
 		AckedTs: e.progress.Slowest().TS, OpenedEpoch: sub.openedEpoch(),
 	}
+	for _, part := range e.progress {
+		tombstone.PartsAckedTs = append(tombstone.PartsAckedTs, part.TS)
+	}
 	if c.isUnmended(sub) {
 		tombstone.EverFollowed = nil
 	}

@@ -1291,8 +1291,10 @@ type Tombstone struct {
 	// Whether it still had a sink, and that was owed nothing for another sink's clear.
 	SinkKeptCopy bool `protobuf:"varint,30,opt,name=sink_kept_copy,json=sinkKeptCopy,proto3" json:"sink_kept_copy,omitempty"`
 	// Its slowest position, and the last epoch in which a consumer took over.
-	AckedTs       uint64 `protobuf:"varint,20,opt,name=acked_ts,json=ackedTs,proto3" json:"acked_ts,omitempty"`
-	OpenedEpoch   uint64 `protobuf:"varint,21,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
+	AckedTs     uint64 `protobuf:"varint,20,opt,name=acked_ts,json=ackedTs,proto3" json:"acked_ts,omitempty"`
+	OpenedEpoch uint64 `protobuf:"varint,21,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
+	// The position of each of its parts.
+	PartsAckedTs  []uint64 `protobuf:"varint,22,rep,packed,name=parts_acked_ts,json=partsAckedTs,proto3" json:"parts_acked_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,6 +1432,13 @@ func (x *Tombstone) GetOpenedEpoch() uint64 {
 		return x.OpenedEpoch
 	}
 	return 0
+}
+
+func (x *Tombstone) GetPartsAckedTs() []uint64 {
+	if x != nil {
+		return x.PartsAckedTs
+	}
+	return nil
 }
 
 // The cluster's GC hold, as the leading puller last placed it.
@@ -1838,7 +1847,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\x93\x04\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xb9\x04\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1859,7 +1868,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x12$\n" +
 	"\x0esink_kept_copy\x18\x1e \x01(\bR\fsinkKeptCopy\x12\x19\n" +
 	"\backed_ts\x18\x14 \x01(\x04R\aackedTs\x12!\n" +
-	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\"\xb9\x01\n" +
+	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\x12$\n" +
+	"\x0eparts_acked_ts\x18\x16 \x03(\x04R\fpartsAckedTs\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
