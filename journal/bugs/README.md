@@ -340,6 +340,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A webhook whose answers took 40% of the timeout stayed at one row for each request](slow-webhook-stays-at-one-row.md)
 - [A webhook's good rows were refused as a receiver that answered 400 to everything recovered](good-row-refused-as-receiver-recovers.md)
 - [At a webhook that limits its rate, a bad row was never refused](rate-limited-receiver-never-refuses.md)
+- [Behind a proxy that answered 502 to large bodies, a webhook sent about one row a second](webhook-never-learns-a-proxys-limit.md)
 
 ### PostgreSQL, files and their readers
 

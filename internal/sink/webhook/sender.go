@@ -21,11 +21,12 @@ const firstCaution, mostCaution = 4, 64
 
 // nextBounds lets a batch's last row pass the pace's size. That may grow by less than a row, and would then never grow again.
 func (s *sender) nextBounds(maxRows int) bounds {
-	size := s.part.Pace.Size()
+	limit := min(s.part.Pace.Ceiling(), s.limit.size())
+	size := min(s.part.Pace.Size(), limit)
 	if s.caution > 0 {
 		return bounds{maxRows: maxRows, maxBytes: size, enoughBytes: size}
 	}
-	return bounds{maxRows: maxRows, maxBytes: s.part.Pace.Ceiling(), enoughBytes: size}
+	return bounds{maxRows: maxRows, maxBytes: limit, enoughBytes: size}
 }
 
 // sendAll returns once each of rows has been accepted, or is on record as refused.

@@ -35,11 +35,13 @@ func (r *slowReceiver) RoundTrip(request *http.Request) (*http.Response, error) 
 }
 
 // take delivers rows that are each larger than the first batch, with a timeout of 10 s.
-func (r *slowReceiver) take(t *testing.T, rows int) {
+func (r *slowReceiver) take(t *testing.T, rows int) { r.takeThrough(t, r, rows) }
+
+func (r *slowReceiver) takeThrough(t *testing.T, network http.RoundTripper, rows int) {
 	d := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&timeout=10s&value-format=text")
 	synctest.Test(t, func(t *testing.T) {
 		w := sinktest.Open(t, d, destination.Environment{}, sinktest.Part(1)).(*writer)
-		w.endpoint.transport.RegisterProtocol("http", r)
+		w.endpoint.transport.RegisterProtocol("http", network)
 		must(t, w.Write(sinktest.Changes(slices.Repeat([]string{"k=" + strings.Repeat("x", firstBatchBytes)}, rows)...)), w.Flush(destination.Checkpoint{}))
 	})
 	if r.rows != rows {
@@ -101,5 +103,41 @@ func TestABadRowIsFoundAtAReceiverThatLimitsItsRate(t *testing.T) {
 				t.Errorf("at %d a second and then %d, %q were refused: %v", r.perSecond, r.code, refused(), err)
 			}
 		})
+	}
+}
+
+// proxy answers 502 to the bodies that it fails, and passes others on.
+type proxy struct {
+	slowReceiver
+	fails    func(body []byte) bool
+	failures int
+}
+
+func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, _ := io.ReadAll(request.Body)
+	if p.fails(body) {
+		p.failures++
+		return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}, nil
+	}
+	passed := request.Clone(request.Context())
+	passed.Body = io.NopCloser(bytes.NewReader(body))
+	return p.slowReceiver.RoundTrip(passed)
+}
+
+func TestBatchesStayBelowTheSizeAtWhichAProxyFails(t *testing.T) {
+	p := &proxy{slowReceiver: slowReceiver{roundTrip: 50 * time.Millisecond}, fails: func(body []byte) bool { return len(body) > 2*firstBatchBytes }}
+	if p.takeThrough(t, p, 2000); p.failures > 100 {
+		t.Errorf("%d requests failed, and %d did not", p.failures, p.answered)
+	}
+}
+
+// Batches with no rows pass meanwhile, as when the receiver's database is down.
+func TestBatchesSoonGrowAgainAfterAnOutageThatLookedLikeALimit(t *testing.T) {
+	p := &proxy{slowReceiver: slowReceiver{roundTrip: time.Second}}
+	p.fails = func(body []byte) bool {
+		return p.answered > 5 && p.failures < 20 && bytes.Contains(body, []byte(`"op"`))
+	}
+	if p.takeThrough(t, p, 1000); p.answered > 200 {
+		t.Errorf("1,000 rows took %d requests", p.answered)
 	}
 }

@@ -38,6 +38,7 @@ type writer struct {
 	senders sync.WaitGroup
 	seed    maphash.Seed
 	bulk    bulkLimit
+	limit   suspectedLimit
 	// quietUntil is the latest Retry-After, which holds for all lanes.
 	quietUntil atomic.Pointer[time.Time]
 	// tookRowsAt is when the receiver last accepted any.
@@ -157,11 +158,18 @@ func (w *writer) send(b *batch) error {
 		w.part.Report(err)
 		// A receiver with a time limit of its own fails a long request in any way that it likes. One that is only busy takes other lanes' rows.
 		stuck := min(time.Since(firstTry), time.Since(*w.tookRowsAt.Load())) >= stuckAfter
-		mayBeTooLong := failures > 0 && stuck && retryAfter == 0 && !errors.As(err, new(throttled))
-		if b.rows > 1 && (errors.Is(err, errTimeout) || mayBeTooLong && w.tryEmptyBatch() == nil) {
-			w.part.Pace.TimedOut(len(b.body))
-			return errTimeout
+		mayBeTooLong := retryAfter == 0 && !errors.As(err, new(throttled))
+		switch {
+		case b.rows <= 1:
+			continue
+		case errors.Is(err, errTimeout), mayBeTooLong && len(b.body) > w.limit.size():
+		case mayBeTooLong && failures > 0 && stuck && w.tryEmptyBatch() == nil:
+			w.limit.lowerBelow(len(b.body))
+		default:
+			continue
 		}
+		w.part.Pace.TimedOut(len(b.body))
+		return errTimeout
 	}
 	return context.Cause(w.ctx)
 }
