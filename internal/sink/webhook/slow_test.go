@@ -90,7 +90,7 @@ func (r *limitedReceiver) RoundTrip(request *http.Request) (*http.Response, erro
 
 func TestABadRowIsFoundAtAReceiverThatLimitsItsRate(t *testing.T) {
 	const tooMany, unavailable = http.StatusTooManyRequests, http.StatusServiceUnavailable
-	for _, r := range []limitedReceiver{{perSecond: 1, code: tooMany}, {perSecond: 3, code: tooMany}, {perSecond: 2, code: unavailable}} {
+	for _, r := range []limitedReceiver{{perSecond: 1, code: tooMany}, {perSecond: 3, code: tooMany}, {perSecond: 2, code: unavailable}, {perSecond: 1, code: unavailable}} {
 		d := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&key-format=text")
 		synctest.Test(t, func(t *testing.T) {
 			part := sinktest.Part(1)

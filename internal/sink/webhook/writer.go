@@ -23,6 +23,9 @@ const firstBatchBytes = 16 << 10
 // stuckAfter is how long a receiver may take no rows, and yet batches without any, before the size of the batches is blamed.
 const stuckAfter = 2 * time.Second
 
+// verdictRetries outwaits a limit on rate that answers 503, as nginx's does.
+const verdictRetries = 5
+
 // writer spreads keys over lanes. A lane has one request in flight, which keeps each key in order.
 type writer struct {
 	*webhook
@@ -145,7 +148,7 @@ func (w *writer) send(b *batch) error {
 			return err
 		case b.rows > 0 && errors.As(err, new(refusal)):
 			// A receiver that refuses everything blames no row. Nor does one that has only recovered between the two requests.
-			switch emptyErr := w.tryEmptyBatch(); {
+			switch emptyErr := w.tryEmptyBatch(verdictRetries); {
 			case emptyErr == nil && blames > 0:
 				return err
 			case emptyErr == nil:
@@ -163,7 +166,7 @@ func (w *writer) send(b *batch) error {
 		case b.rows <= 1:
 			continue
 		case errors.Is(err, errTimeout), mayBeTooLong && len(b.body) > w.limit.size():
-		case mayBeTooLong && failures > 0 && stuck && w.tryEmptyBatch() == nil:
+		case mayBeTooLong && failures > 0 && stuck && w.tryEmptyBatch(0) == nil:
 			w.limit.lowerBelow(len(b.body))
 		default:
 			continue
@@ -193,10 +196,12 @@ func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
 }
 
 // tryEmptyBatch goes on while the receiver only asks for fewer requests, since one that follows another at once might never pass.
-func (w *writer) tryEmptyBatch() error {
+// Any other failure but a refusal gets so many retries.
+func (w *writer) tryEmptyBatch(retries int) error {
 	for failures := 0; w.awaitTry(failures); failures++ {
 		_, err := w.try(emptyBatch(w.notice))
-		if !errors.As(err, new(throttled)) {
+		answered := err == nil || destination.IsPermanent(err) || errors.As(err, new(refusal))
+		if answered || failures >= retries && !errors.As(err, new(throttled)) {
 			return err
 		}
 		w.part.Report(err)
