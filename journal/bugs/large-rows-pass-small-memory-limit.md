@@ -29,6 +29,9 @@ An earlier trial took 24 MiB more off every share and cut the budget for sends t
 
 For a few commits such limits were refused. That was undone: 128 MiB serves ordinary rows, and the history check and six reproductions of other bugs run at it. They press less on a puller of 256 MiB.
 
+At 128 MiB seed 4056 still peaks at 188. That run also broke `delivered`, for two consumers that keep restarting, on four cores of a machine with a load of over 100.
+The code from before these fixes passed once there, and broke `delivered` once, for another subscription. Neither failure was traced.
+
 **Cost** Buffers are 6% smaller at the default limit, and less than half as large at 256 MiB.
 
 **Open** Limits under 256 MiB keep the shares that 128 MiB had, and large rows pass them. Some stages hold a row two or three times. At 256 MiB one of 43 MiB peaks at 187, and one of 85 MiB at 307. Only a store whose own limit has been raised takes such rows, and a snapshot refuses those of over 64 MiB.
