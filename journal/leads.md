@@ -70,7 +70,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Kafka and webhooks
 
-- A sink that first opens a receiver in the few milliseconds between another's hand-over and its delete may be missed by both.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
 - Simultaneous requests, imports and other clusters get past the refusal of overlaps in a topic. Only the sweep's sparing protects them.

@@ -33,16 +33,19 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
+- [A sink that first opens a receiver just as another leaves it is missed by both](first-open-races-hand-over.md)
 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
+- [A return goes unnoticed if PD is down at that moment, and the puller stops before it is up](slow-pd-hides-return.md) (partly fixed)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
+- [A consumer that was taken over is told to subscribe again, if it was away for many changes](later-change-hides-takeover.md) (partly fixed)
 
 ### Kafka and webhooks
 
@@ -53,6 +56,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
+- [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
 ### Statuses and alerts
@@ -203,7 +207,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
 - [A consumer that returned to a cluster where it was never paused froze its copy](unpaused-return-freezes-consumer.md)
 - [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)
-- [A return went unnoticed if PD was slow at that moment](slow-pd-hides-return.md)
 - [Upgrading a cluster refilled a consumer that had moved away from it](upgrade-of-first-cluster-refills-moved-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)
 - [A tombstone vouched for a copy that its sink had left before the delete](tombstone-vouches-after-sink-removed.md)
@@ -285,7 +288,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
 - [`consume --ack` displaced a healthy consumer whose puller was cut off](unless-connected-displaces-at-cut-off-puller.md)
 - [`ABORTED` said the same after a takeover as after a change of parts](aborted-names-no-cause.md)
-- [A consumer that was taken over was told to subscribe again, if the parts had changed since](later-change-hides-takeover.md)
 - [`unless_connected` displaced a healthy consumer in a rolling restart](unless-connected-displaces-in-rolling-restart.md)
 
 ### Destinations that are behind, or another's
@@ -382,7 +384,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The manual's way to move a table to another server failed](pg-dump-move-fails.md)
 - [A sink that PostgreSQL held up said "delivering"](pg-stuck-looks-healthy.md)
 - [Each stuck connection stopped a PostgreSQL sink for twice as long as the last](postgres-patience-only-doubles.md)
-- [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 - [In files, the write or delete that mends a refused row was refused too](previous-value-refuses-the-cure.md)
 - [A file that a proxy would not pass was sent again for ever](proxy-cuts-long-uploads.md)
 - [A file sink that kept restarting within its interval made no progress](restart-before-first-marker.md)

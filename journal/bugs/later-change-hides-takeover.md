@@ -10,6 +10,8 @@
 One mark for each part, of the last session that was taken over, was rejected. It would have stopped a consumer that had rightly subscribed again, when a late answer for its old session came.
 
 **Cost.** Up to about 120 bytes in the head of a subscription that has had such changes, and 4 more for each part. Since each takeover rewrites that, only the last four are kept.
-A consumer that is away for more, or until after a delete or a loss of etcd and an import, is still told to subscribe again.
 
-**Test.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`.
+**Open** for a consumer that is away for more, or until after a delete or a loss of etcd and an import. It is still told to subscribe again, and so displaces its successor. Nothing is lost.
+No further fix was tried. A longer record would only move the limit, and an export has none.
+
+**Test.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`. `TestATakeoverIsNamedThoughItsRecordIsGone` is expected to fail.

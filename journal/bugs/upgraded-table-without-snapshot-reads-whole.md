@@ -13,6 +13,7 @@
 **Cost.** Some sound tables lose their watermark until a seek with a snapshot: those that began with no rows, were filled by a seek, and then scanned more keys, or whose filling edit has been forgotten.
 No rule could spare them. Two tables were made with `9d9df55` and `--snapshot=no`, sought, and given a second prefix. Only one's seek had a snapshot. One table had both rows and the other had one, and their exports differed only in names, timestamps and sessions.
 
-A table that began with its rows is trusted still. That release left no trace of a row that it left out, so any might lack one. The changelog lists the steps after which it must be rebuilt.
+**Open** for a table that began with its rows, which is trusted still. That release left no trace of a row that it left out, nor of whether a seek went forward or back. So any might lack rows, and only distrusting every upgraded table would catch them all.
+Distrusting those whose last seek had no snapshot would catch some, and sound replays with them. That was not tried. The changelog lists the steps after which a table must be rebuilt.
 
-**Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`.
+**Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`. `TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -218,6 +220,35 @@ func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
 			for _, sub := range ended[:len(ended)-1] {
 				wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS)), codes.Aborted, "subscribe again")
 			}
+		})
+	}
+}
+
+func TestATakeoverIsNamedThoughItsRecordIsGone(t *testing.T) {
+	for name, follow := range map[string]func(*world){
+		"five seeks": func(w *world) {
+			for range maxEnded + 1 {
+				must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
+			}
+		},
+		"a delete and an import": func(w *world) {
+			export := must(w.Export(w.ctx))
+			w.fake.Advance(time.Second)
+			check(w.t, w.Delete(w.ctx, "orders"))
+			must(w.Import(w.ctx, export, noCensus))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			displaced := w.consume("orders")
+			must(w.TakeOver(w.ctx, "orders", 0, nil))
+			follow(w)
+			wrong := w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS))
+			wantError(t, wrong, codes.Aborted, "")
+			if strings.Contains(wrong.Error(), "taken over") {
+				wrong = nil
+			}
+			testtool.KnownIssue(t, "later-change-hides-takeover", wrong)
 		})
 	}
 }

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -119,4 +121,24 @@ func TestAPausedLeftoverOfAnEarlierReleaseIsNotTakenForInUse(t *testing.T) {
 	if w.arrive() != epoch {
 		t.Error("it was mended")
 	}
+}
+
+func TestAReturnIsMendedThoughItsPullerDiedBeforeItCouldAsk(t *testing.T) {
+	here := newWorld(t)
+	here.create("orders", 1, span("a", "z"))
+	here.arrive()
+	there := here.withNewEtcd()
+	store := &silentStore{Store: here.fake}
+	doomed := must(Open(here.ctx, Config{Etcd: here.etcd, Store: store, Witnesses: []Witness{store}, Logger: here.logger}))
+	there.importOrders(here)
+	elsewhere := there.arrive()
+
+	store.silent = true
+	sub := must(doomed.TakeOver(here.ctx, "orders", 0, nil))
+	check(t, here.Ack(here.ctx, "orders", token(sub, 0, here.fake.Advance(time.Second))))
+	var wrong error
+	if sub = must(here.openOn(here.etcd).TakeOver(here.ctx, "orders", 0, nil)); sub.Epoch < elsewhere {
+		wrong = fmt.Errorf("it reads under epoch %d, after %d", sub.Epoch, elsewhere)
+	}
+	testtool.KnownIssue(t, "slow-pd-hides-return", wrong)
 }

@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -190,12 +193,14 @@ func TestAHandOverRepeatsOnlyChangesThatTheHeirWasAskedFor(t *testing.T) {
 	}
 }
 
+var waysToLeave = map[string]func(*world){
+	"deleted": func(w *world) { check(w.t, w.Delete(w.ctx, "leaver")) },
+	"removed": func(w *world) { must(w.SetSink(w.ctx, w.Cached("leaver"), "")) },
+	"moved":   func(w *world) { must(w.MoveSink(w.ctx, w.Cached("leaver"), hook+"2", true, true, admission.Census{})) },
+}
+
 func TestASinkThatFirstOpensAPlaceOutbidsThoseThatHaveLeftIt(t *testing.T) {
-	for name, leave := range map[string]func(*world){
-		"deleted": func(w *world) { check(w.t, w.Delete(w.ctx, "leaver")) },
-		"removed": func(w *world) { must(w.SetSink(w.ctx, w.Cached("leaver"), "")) },
-		"moved":   func(w *world) { must(w.MoveSink(w.ctx, w.Cached("leaver"), hook+"2", true, true, admission.Census{})) },
-	} {
+	for name, leave := range waysToLeave {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.createSink("heir", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "c"))
@@ -258,4 +263,26 @@ func TestAnHeirThatHasComeBackToItsPlaceRepeatsWhatItDeliveredThereBefore(t *tes
 	w.bindHere("events")
 	check(t, w.Delete(w.ctx, "behind"))
 	wantPosition(t, w.Acked(w.Cached("events"), 0), reached)
+}
+
+func TestASinkThatFirstOpensAPlaceOutbidsOneThatLeavesMeanwhile(t *testing.T) {
+	for name, leave := range waysToLeave {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createSink("heir", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "c"))
+			w.createAt("leaver", span("a", "c"))
+			leaver := w.settle("leaver")
+			var once sync.Once
+			must(w.BindSink(w.ctx, "heir", &fairfeedv1.SinkIdentity{Place: "here"}, func(*Subscription) error {
+				once.Do(func() { leave(w) }) // The heir has looked for leavers, and has yet to store its place.
+				return nil
+			}))
+			w.leadInformed(newUpkeep(w.Catalog), time.Second)
+			var wrong error
+			if heir := w.settle("heir"); heir.Epoch < leaver.Epoch {
+				wrong = fmt.Errorf("the heir delivers under epoch %d, after %d", heir.Epoch, leaver.Epoch)
+			}
+			testtool.KnownIssue(t, "first-open-races-hand-over", wrong)
+		})
+	}
 }

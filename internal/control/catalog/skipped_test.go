@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -92,9 +94,7 @@ func TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat(t *testing.T) {
 			}
 			export := must(w.Export(w.ctx))
 			export.FormatVersion, export.Subscriptions[0].Epoch, export.Subscriptions[0].SkippedRows = 2, 0, false
-			head := proto.CloneOf(w.Cached("s").head)
-			head.SkippedRows = nil
-			must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
+			w.forgetSkippedRows(w.Cached("s"))
 
 			upgraded := &world{t: t, ctx: w.ctx, fake: w.fake, Catalog: w.openOn(w.etcd)}
 			catalogtest.Background(t, upgraded.Run)
@@ -112,4 +112,24 @@ func TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("s", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
+	sub := w.settle("s")
+	w.fake.Advance(time.Second)
+	w.forgetSkippedRows(must(w.Seek(w.ctx, sub, 0, false, admission.Census{})))
+	var wrong error
+	if !w.openOn(w.etcd).Cached("s").SkippedRows() {
+		wrong = errors.New("it lacks the changes of a second, and is whole after the upgrade")
+	}
+	testtool.KnownIssue(t, "upgraded-table-without-snapshot-reads-whole", wrong)
+}
+
+// forgetSkippedRows stores sub as a release did that kept no such record.
+func (w *world) forgetSkippedRows(sub *Subscription) {
+	head := proto.CloneOf(sub.head)
+	head.SkippedRows = nil
+	must(w.etcd.Put(w.ctx, headKey(sub.Name), string(marshal(head))))
 }
