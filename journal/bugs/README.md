@@ -356,6 +356,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a restore, new changes came under marker numbers that a reader had passed](restore-reuses-marker-numbers.md)
 - [After a restore, markers' numbers were used again by an import, or by a part that had ended](marker-numbers-still-reused.md)
 - [If a folder was restored and etcd had lost its numbers too, they were used again](marker-numbers-lost-with-etcd.md)
+- [After an import, a former owner's late marker was taken for a backup's](ceiling-taken-for-restore.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)

@@ -10,7 +10,7 @@
 
 Filling as many as the time since the last marker allows was rejected: an intact folder would wait for 17,000 after a day's outage, and `flush-interval` may have changed. So was telling the exact number now and then, which misses any backup that is younger than the last note.
 
-**Costs and limits.** After any import or restore of etcd, each part of a file sink adds up to 64 empty markers, and a second's worth more, though its place is intact. It leaves a restore's note too, so the unlisted files of a crash just before stay.
+**Costs and limits.** After any import or restore of etcd, each part of a file sink adds up to 64 empty markers, and a second's worth more, though its place is intact. At first it also [took the place for restored](ceiling-taken-for-restore.md).
 Each puller writes a note to PD and to its disk for every 32 markers of a part. A ceiling that no witness took in time understates, and [every witness can be lost](etcd-lost-with-every-witness.md).
 
 **Test.** `catalog.TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost`.

@@ -32,9 +32,9 @@ func (s *Subscription) chainOf(part int) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// raiseToCeilings counts as used the numbers that the parts may have used before e was imported or restored.
+// addCeilings sets aside the numbers that the parts may have used before e was imported or restored.
 // A part that has acknowledged a marker since is past them.
-func (c *Catalog) raiseToCeilings(ctx context.Context, e entry, dues []position.Due) error {
+func (c *Catalog) addCeilings(ctx context.Context, e entry, dues []position.Due) error {
 	since := max(e.sub.head.ImportTs, c.meta.RestoredTs)
 	if since == 0 || !KeepsPositions(e.sub.head.Spec.Sink) || e.sub.SinkIdentity().GetPlace() == "" {
 		return nil
@@ -52,7 +52,7 @@ func (c *Catalog) raiseToCeilings(ctx context.Context, e entry, dues []position.
 	for _, seen := range notes {
 		for _, ceiling := range seen.Ceilings.GetChains() {
 			if part, found := unsure[ceiling.Chain]; found && ceiling.Epoch < since {
-				dues[part].Sequence = max(dues[part].Sequence, ceiling.Number)
+				dues[part].Ceiling = max(dues[part].Ceiling, ceiling.Number)
 			}
 		}
 	}

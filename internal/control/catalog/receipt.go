@@ -73,7 +73,7 @@ func (c *Catalog) Dues(ctx context.Context, sub *Subscription) ([]position.Due, 
 		return nil, status.Errorf(codes.Aborted, "subscription %q has just changed", sub.Name)
 	}
 	dues := e.dues()
-	return dues, c.raiseToCeilings(ctx, e, dues)
+	return dues, c.addCeilings(ctx, e, dues)
 }
 
 func (e entry) dues() []position.Due {

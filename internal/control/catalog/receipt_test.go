@@ -184,7 +184,7 @@ func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			}
 			w.awaitTestimony()
 			c := recoverFrom(w, export, backup)
-			if dues := must(c.Dues(w.ctx, c.Cached("orders"))); dues[0].Sequence != 0 || dues[1].Sequence < 500 || dues[1].Sequence > 500+2*ceilingStep {
+			if dues := must(c.Dues(w.ctx, c.Cached("orders"))); dues[0].Ceiling != 0 || dues[1].Sequence != 7 || dues[1].Ceiling < 500 || dues[1].Ceiling > 500+2*ceilingStep {
 				t.Errorf("the dues are %+v", dues)
 			}
 		})

@@ -69,4 +69,6 @@ type Due struct {
 	// Generation is set if the acknowledgement came from a release that wrote no receipts. Base.Epoch is then the edition
 	// that was acknowledged, and TS the acknowledged timestamp, which an idle destination may not have stored.
 	Generation uint64
+	// Ceiling is a number up to which markers may have been added, beyond Sequence. The destination need not hold them.
+	Ceiling uint64
 }

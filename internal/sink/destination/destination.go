@@ -139,6 +139,8 @@ type Part struct {
 	Vouch func(Holdings) ([]byte, error)
 	// AckedSequence is a Chain's Sequence as of the part's last acknowledgement, or 0.
 	AckedSequence uint64
+	// Ceiling, unless 0, is a number up to which a Chain's readers may have come. It is a guess, and no sign that anything is lost.
+	Ceiling uint64
 	// Report is told each error that the writer retries by itself.
 	Report func(error)
 	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row

@@ -62,13 +62,13 @@ func (w *writer) trialSince() uint64 {
 	return 0
 }
 
-// fillLostNumbers adds a marker that says nothing new for each that the place has lost. A reader may have passed those numbers,
+// fillLostNumbers adds a marker that says nothing new for each that the place may have lost. A reader may have passed those numbers,
 // and would never see rows under them. It must come before anything is put in the next marker.
 func (w *writer) fillLostNumbers() error {
-	var lost uint64
+	lost := w.part.Ceiling
 	if w.foundBehind() {
 		// Acknowledgements are sent once a second, so a few more may have followed.
-		lost = w.part.AckedSequence + 1 + uint64(time.Second/w.flushInterval)
+		lost = max(lost, w.part.AckedSequence+1+uint64(time.Second/w.flushInterval))
 	}
 	for w.next.Sequence <= lost || len(w.fillers) > 0 {
 		if len(w.fillers) > 0 && w.fillers[0].Sequence == w.next.Sequence {

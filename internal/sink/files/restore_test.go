@@ -26,7 +26,8 @@ type counter struct {
 	session      uint64
 	now, written int
 	// acked is the number of the last marker that was acknowledged.
-	acked uint64
+	acked   uint64
+	ceiling uint64
 }
 
 func number(position []byte) int {
@@ -59,7 +60,7 @@ func (c *counter) step() (err error) {
 func (c *counter) takeOver() error {
 	c.session++
 	part := sinktest.Part(c.session)
-	part.AckedSequence = c.acked
+	part.AckedSequence, part.Ceiling = c.acked, c.ceiling
 	opened, err := c.sink.Open(c.Context(), c.env, part)
 	if err != nil {
 		return err
@@ -288,5 +289,29 @@ func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
 		must(t, c.step())
 		c.stop()
 		c.expectEachChangeOnce()
+	}
+}
+
+func TestACeilingDoesNotMakeALateMarkerPassForABackups(t *testing.T) {
+	c := &counter{fixture: newFixture(t, "")}
+	defer c.stop()
+	must(t, c.step(), c.step())
+	dead := c.w
+	dead.chain.place = intercepted{dead.chain.place, func(create func() error) error {
+		c.w, c.ceiling = nil, 10
+		must(t, c.step())
+		for sequence := range uint64(3) {
+			must(t, os.Remove(c.path(dead.chain.name(sequence+1))))
+		}
+		must(t, create())
+		dead.offered = false
+		return context.Canceled
+	}}
+	must(t, dead.Write(sinktest.Changes("k=3")))
+	sinktest.Fails(t, dead.Flush(at("3")), "canceled")
+	dead.Close()
+	must(t, c.step())
+	if _, err := os.Stat(c.path(dead.chain.name(3))); !errors.Is(err, fs.ErrNotExist) || c.acked != 12 {
+		t.Errorf("the chain ends at %d, and a look for the late marker gave %v", c.acked, err)
 	}
 }
