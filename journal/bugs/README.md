@@ -55,6 +55,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### PostgreSQL, files and their readers
 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
+- [After a crash and a restore, the numbers of unacknowledged markers were used again](unacknowledged-markers-reused.md) (partly fixed)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)

@@ -17,6 +17,9 @@ import (
 // If the backup goes further, its marker replaces the writer's first. Those that followed are then void, and the next writer begins anew.
 // It leaves the void fillers where they are, since a removal might take the backup's marker of that number in their place.
 
+// mostUnacknowledged allows for the markers that a part adds in a hurry when it is behind, and while acknowledgements wait for their turn.
+const mostUnacknowledged = 16
+
 var errStillRestoring = errors.New("a restore was still under way, and has replaced markers that the sink had added; it starts again from the backup's")
 
 func (c chain) notePrefix() string { return fmt.Sprintf("_fairfeed-restored-%d-", c.part) }
@@ -51,6 +54,11 @@ func (m marker) isFiller() bool {
 	return len(m.Files)+len(m.Clear)+len(m.LeftOut) == 0 && m.Watermark == 0
 }
 
+// mayEndUnfinishedFill reports whether m's writer may have died while it filled the numbers that a restore had lost.
+func (m marker) mayEndUnfinishedFill() bool {
+	return m.isFiller() && slices.ContainsFunc(m.Takeovers, func(t takeover) bool { return t.TrialSince != 0 })
+}
+
 // trialSince returns the earliest session whose marker, just above the end that was found, is not the backup's. It is 0 unless the writer is on trial.
 func (w *writer) trialSince() uint64 {
 	switch {
@@ -66,9 +74,9 @@ func (w *writer) trialSince() uint64 {
 // and would never see rows under them. It must come before anything is put in the next marker.
 func (w *writer) fillLostNumbers() error {
 	lost := w.part.Ceiling
-	if w.foundBehind() {
-		// Acknowledgements are sent once a second, so a few more may have followed.
-		lost = max(lost, w.part.AckedSequence+1+uint64(time.Second/w.flushInterval))
+	if w.foundBehind() || w.found.mayEndUnfinishedFill() {
+		// Acknowledgements are sent once a second, so a second's worth more may have followed.
+		lost = max(lost, w.part.AckedSequence+mostUnacknowledged+uint64(time.Second/w.flushInterval))
 	}
 	for w.next.Sequence <= lost || len(w.fillers) > 0 {
 		if len(w.fillers) > 0 && w.fillers[0].Sequence == w.next.Sequence {

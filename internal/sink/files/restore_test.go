@@ -15,6 +15,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -250,8 +251,9 @@ func TestAFillerStaysThoughARestoreHasReplacedItsPredecessor(t *testing.T) {
 	c.expectEachChangeOnce()
 }
 
-// The dead writer's marker is the sixth. A successor fills that number only if the acknowledgements had kept up.
+// The dead writer's marker follows number last. A successor fills that number only if the acknowledgements had kept up.
 func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
+	const last = mostUnacknowledged + 4
 	for _, late := range []struct {
 		acked       uint64
 		stepsBefore int
@@ -259,13 +261,15 @@ func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
 		// diesFilling has a successor add one filler and die, which leaves the chain behind.
 		diesFilling bool
 	}{
-		{acked: 5}, {acked: 5, stepsBefore: 1, refusal: fs.ErrExist}, {acked: 5, stepsBefore: 2, refusal: fs.ErrExist}, {acked: 5, diesFilling: true},
+		{acked: last}, {acked: last, stepsBefore: 1, refusal: fs.ErrExist}, {acked: last, stepsBefore: 2, refusal: fs.ErrExist}, {acked: last, diesFilling: true},
 		{acked: 2}, {acked: 2, stepsBefore: 1}, {acked: 2, stepsBefore: 2},
 	} {
 		c := &counter{fixture: newFixture(t, "")}
 		must(t, c.step())
 		restore := c.backUp()
-		must(t, c.step(), c.step(), c.step(), c.step())
+		for range last - 1 {
+			must(t, c.step())
+		}
 		c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
 			dead := c.w
 			c.w, c.acked = nil, late.acked
@@ -314,4 +318,47 @@ func TestACeilingDoesNotMakeALateMarkerPassForABackups(t *testing.T) {
 	if _, err := os.Stat(c.path(dead.chain.name(3))); !errors.Is(err, fs.ErrNotExist) || c.acked != 12 {
 		t.Errorf("the chain ends at %d, and a look for the late marker gave %v", c.acked, err)
 	}
+}
+
+// loseMarkers restores the place to its first marker, once the part has added some that were acknowledged and some that were not.
+func (c *counter) loseMarkers(acked, unacked uint64) (passed uint64) {
+	must(c, c.step())
+	restore := c.backUp()
+	for range acked + unacked {
+		must(c, c.step())
+	}
+	c.stop()
+	restore()
+	passed, c.acked = c.acked, 1+acked
+	return passed
+}
+
+// checkNothingIsListed lets the part catch up, and fails if a reader who has passed a number would miss that.
+func (c *counter) checkNothingIsListed(passed uint64) error {
+	defer c.stop()
+	must(c, c.step())
+	if c.expectEachChangeOnce(); c.acked <= passed {
+		return fmt.Errorf("marker %d lists the changes since the backup, and a reader has passed %d", c.acked, passed)
+	}
+	return nil
+}
+
+func TestARestoreFillsTheNumbersThatWereYetToBeAcknowledged(t *testing.T) {
+	for deaths := range 5 {
+		c := &counter{fixture: newFixture(t, "")}
+		passed := c.loseMarkers(2, 12)
+		for range deaths {
+			must(t, c.takeOver())
+			c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error { return errors.Join(create(), context.Canceled) }}
+			sinktest.Fails(t, c.step(), "canceled")
+		}
+		if err := c.checkNothingIsListed(passed); err != nil {
+			t.Errorf("after %d writers have died with one filler each: %v", deaths, err)
+		}
+	}
+}
+
+func TestARestoreThatLosesOnlyUnacknowledgedMarkersFillsTheirNumbers(t *testing.T) {
+	c := &counter{fixture: newFixture(t, "")}
+	testtool.KnownIssue(t, "unacknowledged-markers-reused", c.checkNothingIsListed(c.loseMarkers(0, 2)))
 }
