@@ -34,6 +34,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
 - [A sink that first opens a receiver just as another leaves it is missed by both](first-open-races-hand-over.md)
+- [A late acknowledgement drops keys that a widened position has cleared](late-ack-drops-cleared-keys.md)
 
 ### Exports, imports and etcd
 

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -31,4 +33,22 @@ func TestAWidenedPositionClearsNoKeyThatTheAcknowledgedOneDoesNotOwe(t *testing.
 	later := w.change(Change{Name: "orders", Rescan: keys.Set{span("k", "l")}})
 	from.TS = w.fake.Advance(time.Second)
 	wantCleared(later, keys.Set{span("k", "l")})
+}
+
+func TestAWidenedPositionClearsNoKeyThatALateAcknowledgementPaysOff(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	w.settle("orders")
+	first := w.change(Change{Name: "orders", Rescan: keys.Set{span("k", "l")}})
+	late := token(first, 0, w.fake.Advance(time.Second))
+	sub := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "c"), span("x", "z")}})
+	from := position.Position{TS: w.fake.Advance(time.Second), Unscanned: keys.Set{span("a", "z")}, Widened: true}
+	replanned := must(w.Resume(sub, 0, &from, sub.Edition))
+	check(t, w.Ack(w.ctx, "orders", late))
+
+	var wrong error
+	if afterCrash := must(w.Resume(sub, 0, nil, 0)); replanned.Clear.Bounds().Contains("k") && !afterCrash.At.Unscanned.Contains("k") {
+		wrong = errors.New("k was cleared, and the acknowledged position does not owe its rows")
+	}
+	testtool.KnownIssue(t, "late-ack-drops-cleared-keys", wrong)
 }
