@@ -62,6 +62,8 @@ These ran with `--extras all` on a full machine, each seed once but for the last
 | The 47 odd ones of 90007-90099, two at a time on four cores | `ddc2ffd` | All pass. Nine were fresh only once the writers had stopped |
 | The 36 even ones of 91002-91072, on four cores each | `2449b04` | 29 pass. **Seven broke `replica`**, by [a watermark under the wrong epoch](bugs/watermark-carried-into-later-epoch.md) |
 | Those seven again, beside the whole test suite | `874bb9f` | None broke `replica`. **91052 broke `delivered`**, at a load of about 140 |
+| 96001-96021, on four cores | `51877ea` | 19 pass. 96015 failed [by the check's fault](#a-peek-that-outlived-an-import). **96016 broke `resume`**, which `5e298ae` fixes |
+| 96101-96132, on four cores | `5e298ae` | All pass |
 
 ### Before `9d9df55`
 

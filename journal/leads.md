@@ -33,9 +33,12 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: a puller that was cut off from its peers gave plain streams 13 to 17 s of lag.
 - Seen once: of two dozen snapshots of half the store, created at once, the oldest was projected to need 601 s. Nobody checked whether it was announced as paced.
 - Seen, and not traced: history seed 504 was not fresh 108 s after its last fault, on a crowded machine, and seeds 9100 and 9110 needed 49 and 46 s. Four of 28 runs of another checker were slow too, on two loaded cores.
+- Seen once: with 128 MiB and rows of 20 KB, snapshots waited for 120 s. In another run, late consumers that read at full speed gave a standing one 8 s of lag.
+- Seen once: a table rolled back for over two minutes, around a rescan inside a large debt. A fault that fits was mended in `78b2b5a`, but not for `Options.Gateway`, and the run never repeated.
 
 ## Memory
 
+- Seen once: with `GOMAXPROCS=32` on four cores, a puller reached 246 MiB of 256.
 - Seen, and not traced: five heavy runs under random faults took pullers of 128 MiB to as much as 190, before the log's index was counted and large messages took turns.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
 - Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.
@@ -54,6 +57,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
+- Seen once: `consume --ack -n` in a rolling snapshot left a count of rows that was 0.6% too high.
 - Reconnecting with only a session writes to etcd, which may be full.
 
 ## Exports and imports
@@ -66,6 +70,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. Two were found and fixed, both with two clusters on one store.
 - A change that changes nothing moves no epoch, so it does not void an opposite one that is still on its way.
+- The witnesses keep a replay's position by subscription, not by destination.
+- Seen twice, and not traced: in a half-upgraded cluster, a table that lacked rows read as whole.
 - Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
 
 ## Kafka and webhooks
@@ -80,11 +86,16 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
 - In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
 - Seen twice: a clear wrote no tombstone for one key. It was traced to kfake in one run, and only inferred in the other.
+- Seen: a webhook with `batch-bytes=64KiB` fell behind at less than its receiver could take.
 - A webhook that was quick, and slows to three quarters of its timeout without ever missing it, keeps the size of batch that it had.
 
 ## PostgreSQL and files
 
 - Markers' numbers may be used again after a restore if acknowledgements lag by over a second.
+- Seen once: a table of two parts read as whole while it still had keys that had been removed.
+- A copy that is restored to a position whose ranges were widened, and not yet cleared, may keep rows that a range delete took.
+- Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
+- An imported PostgreSQL sink cannot be taken over while PD is down.
 - An incremental backup that is laid over a resumed folder was not tried.
 - Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
 - A function that a column's default or a check calls could write to another sink's table, past its guard.
@@ -103,4 +114,5 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Restoring an etcd that is nearly full.
 - Replacing certificates under load.
 - The unit under systemd itself.
+- The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.
 - In the history check, a former owner of a sink that wakes after its destination was restored.

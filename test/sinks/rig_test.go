@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,8 +130,11 @@ func (r *rig) secret(name, value string) string {
 type child struct {
 	address, logPath string
 	command          func() *exec.Cmd
-	current          atomic.Pointer[proc.Process]
 	pid              int
+
+	// mu is held across a start, so that the first connection of a process is known for its own.
+	mu      sync.Mutex
+	current *proc.Process
 }
 
 func (r *rig) spawn(name string, env []string, program string, args ...string) *child {
@@ -156,13 +158,20 @@ func (r *rig) spawn(name string, env []string, program string, args ...string) *
 }
 
 func (c *child) start() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	cmd := c.command()
-	c.current.Store(must(proc.StartLogged(cmd, c.logPath)))
+	c.current = must(proc.StartLogged(cmd, c.logPath))
 	c.pid = cmd.Process.Pid
 }
 
-func (c *child) process() *proc.Process { return c.current.Load() }
-func (c *child) log() string            { return string(must(os.ReadFile(c.logPath))) }
+func (c *child) process() *proc.Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current
+}
+
+func (c *child) log() string { return string(must(os.ReadFile(c.logPath))) }
 
 // cleanEnvironment leaves out the developer's own settings, which may name a real cluster.
 func cleanEnvironment() []string {
@@ -172,11 +181,11 @@ func cleanEnvironment() []string {
 // addHost starts a process that runs sinks, and reaches etcd through the rig's network.
 func (r *rig) addHost(flags ...string) *child {
 	name, address := fmt.Sprint("host-", len(r.hosts)), proc.NewAddress()
-	host := r.spawn(name, append(r.sinkEnvironment(), "GOMAXPROCS=2"), filepath.Join(bin, "fairfeed"), append([]string{
-		"serve", "--pd", r.pd, "--etcd", r.expose(r.pd), "--listen", address, "--data-dir", filepath.Join(r.dir, name),
-	}, flags...)...)
-	host.address = address
+	args := []string{"serve", "--pd", r.pd, "--etcd", r.expose(r.pd), "--listen", address, "--data-dir", filepath.Join(r.dir, name)}
+	// A connection that came before the host was listed would be nobody's, and escape every cut.
 	r.mu.Lock()
+	host := r.spawn(name, append(r.sinkEnvironment(), "GOMAXPROCS=2"), filepath.Join(bin, "fairfeed"), append(args, flags...)...)
+	host.address = address
 	r.hosts = append(r.hosts, host)
 	r.mu.Unlock()
 	r.await(name, func() bool { return get("http://"+address+"/readyz") == "ok\n" })

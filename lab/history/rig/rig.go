@@ -127,6 +127,8 @@ type Rig struct {
 	closed        atomic.Bool
 	// databaseUpSince is a record.Time, which lies in the far future while the database is down.
 	databaseUpSince atomic.Int64
+	// starting is held across a start, so that the first connection of a process is known for its own.
+	starting sync.RWMutex
 
 	mu      sync.Mutex
 	mishaps []string
@@ -255,9 +257,11 @@ func (r *Rig) run(m *member, args ...string) {
 // caller tells a puller's connection to a peer from a consumer's.
 func (r *Rig) caller(conn net.Conn) proxy.Endpoint {
 	var processes []*proc.Process
+	r.starting.RLock()
 	for _, m := range r.pullers {
 		processes = append(processes, m.process.Load())
 	}
+	r.starting.RUnlock()
 	if i := proc.Caller(conn, processes); i >= 0 {
 		return proxy.Endpoint{Kind: proxy.Puller, Index: i}
 	}
@@ -297,6 +301,8 @@ func succeeds(request *http.Request) bool {
 }
 
 func (r *Rig) start(m *member) {
+	r.starting.Lock()
+	defer r.starting.Unlock()
 	cmd, err := m.command()
 	var p *proc.Process
 	if err == nil {
