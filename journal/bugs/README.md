@@ -40,7 +40,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
-- [A return goes unnoticed if PD is down at that moment, and the puller stops before it is up](slow-pd-hides-return.md) (partly fixed)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
@@ -208,6 +207,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A return went unnoticed if the consumer had acknowledged between the import and its move](ack-after-import-hides-return.md)
 - [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
 - [A consumer that returned to a cluster where it was never paused froze its copy](unpaused-return-freezes-consumer.md)
+- [A return went unnoticed if PD was slow at that moment](slow-pd-hides-return.md)
 - [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)
 - [Upgrading a cluster refilled a consumer that had moved away from it](upgrade-of-first-cluster-refills-moved-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)

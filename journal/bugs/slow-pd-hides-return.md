@@ -6,10 +6,11 @@
 
 **Cause.** A takeover must work without the store, so it gave up on the notes. Nobody asked again, and the next acknowledgement hid the return.
 
-**Fix.** The puller remembers such a takeover with the positions as they were, and asks as soon as PD answers. A mend then ends the stream as an import does.
+**Fix.** Such a takeover stores, in its own write, how far the consumers had read. The upkeep, or any later takeover, judges by that once PD answers. A mend then ends the stream as an import does.
 Refusing the takeover was rejected, since every cluster would pay for it in an outage of PD.
 
-**Open** if that puller stops before PD is back, since it keeps this in memory. Storing the positions with the takeover, for any puller to judge by, was not tried for lack of time.
-Pause a subscription before its consumer leaves for another cluster, or else seek it with a snapshot after the return.
+The first fix kept the positions in the puller's memory, so a puller that stopped before PD was back took them with it.
 
-**Test.** `catalog.TestAReturnIsMendedOnceTheStoresNotesCanBeRead`. `TestAReturnIsMendedThoughItsPullerDiedBeforeItCouldAsk` is expected to fail.
+**Cost.** One more write to etcd for each subscription whose consumer came during the outage.
+
+**Test.** `catalog.TestAReturnIsMendedOnceTheStoresNotesCanBeRead`, `TestAReturnIsMendedThoughItsPullerDiedBeforeItCouldAsk` and `TestATakeoverThatCouldNotAskMendsNothingForOtherConsumers`.

@@ -11,7 +11,7 @@ That costs a cluster with sinks a read of PD's notes every 10 s.
 
 [A consumer that comes back](unpaused-return-freezes-consumer.md) to a cluster where it was never paused is mended when it takes over.
 
-**Open** for a sink that had another name in the second cluster. So it is for a consumer that returns where it was not paused, if the other cluster's subscription was created afresh, or was read while this one's was, or if [PD was down at the return and that puller died first](slow-pd-hides-return.md).
+**Open** for a sink that had another name in the second cluster. So it is for a consumer that returns where it was not paused, if the other cluster's subscription was created afresh, or was read while this one's was.
 
 - Sinks of different names may share a place, each with its own keys. Knowing a copy by its place alone was tried. It passes the test below, but two neighbours with no key in common then refilled at every restart of either cluster: three times each in three rounds, on real processes.
   To tell a rival from a neighbour, the notes need every sink's keys, of which there may be 54 MiB. A short outline of them would tell most apart, and is left to try.

@@ -3,12 +3,13 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 // A consumer may come back to a cluster in which its subscription was never paused, and where no puller has started since. So a takeover
@@ -38,13 +39,11 @@ type latelyServed struct {
 	mu        sync.Mutex
 	elsewhere served
 	askAfter  time.Time
-	// failed says that the last read did, and unasked has the subscriptions as they were when a takeover went on without one.
-	failed  bool
-	unasked map[string]entry
+	failed    bool
 }
 
-// readLatelyServed lets a crowd of takeovers share each read.
-func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness, e entry) served {
+// readLatelyServed lets a crowd of takeovers share each read. If the last has failed, it returns an earlier one.
+func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness) (_ served, failed bool) {
 	lately, came := &c.lately, time.Now()
 	lately.mu.Lock()
 	defer lately.mu.Unlock()
@@ -59,52 +58,54 @@ func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness, e entry
 			lately.elsewhere = elsewhere
 		}
 	}
-	if lately.unasked == nil {
-		lately.unasked = map[string]entry{}
-	}
-	if _, known := lately.unasked[e.sub.Name]; lately.failed && !known {
-		lately.unasked[e.sub.Name] = e
-	}
-	return lately.elsewhere
+	return lately.elsewhere, lately.failed
 }
 
-// mendUnasked asks for the takeovers that could not. It judges by their positions as of then, since a later acknowledgement hides a return.
-func (c *Catalog) mendUnasked(ctx context.Context, witness Witness) {
-	lately := &c.lately
-	lately.mu.Lock()
-	unasked := maps.Clone(lately.unasked)
-	lately.mu.Unlock()
-	if len(unasked) == 0 {
-		return
+// mendBeforeTakeover leaves a paused subscription to its resume. If it could not ask, the takeover must store that.
+func (c *Catalog) mendBeforeTakeover(ctx context.Context, name string) (unasked bool, _ error) {
+	witness, isWitness := c.store.(Witness)
+	sub := c.Cached(name)
+	if !isWitness || sub == nil || sub.Paused || sub.head.Spec.Sink != "" {
+		return false, nil
+	}
+	elsewhere, failed := c.readLatelyServed(ctx, witness)
+	return failed, c.mendReturned(ctx, sub, elsewhere)
+}
+
+// readByArrival is readTS as of the first takeover that could not ask, since a later acknowledgement hides a return.
+func (e entry) readByArrival() uint64 {
+	if then := e.sub.head.UnaskedReadTs; then != nil {
+		return *then
+	}
+	return e.readTS()
+}
+
+// mendUnasked asks for the takeovers that could not.
+func (c *Catalog) mendUnasked(ctx context.Context) error {
+	witness, isWitness := c.store.(Witness)
+	unasked := slices.DeleteFunc(c.snapshot(), func(e entry) bool { return e.sub.head.UnaskedReadTs == nil })
+	if !isWitness || len(unasked) == 0 {
+		return nil
 	}
 	elsewhere, err := c.readServed(ctx, false, witness)
 	if err != nil {
-		return
+		return err
 	}
-	for name, then := range unasked {
-		if err := c.mendReturned(ctx, then.sub, elsewhere, then.progress); err != nil && status.Code(err) != codes.NotFound {
-			delete(unasked, name)
+	return forEach(ctx, unasked[:min(len(unasked), roundCalls)], func(ctx context.Context, e entry) error {
+		switch err := c.mendReturned(ctx, e.sub, elsewhere); {
+		case status.Code(err) == codes.NotFound:
+			return nil
+		case err != nil || c.budget.heads.isLow(): // What is left of it is for takeovers.
+			return err
 		}
-	}
-	lately.mu.Lock()
-	defer lately.mu.Unlock()
-	for name := range unasked {
-		delete(lately.unasked, name)
-	}
+		asked := proto.CloneOf(e.sub.head)
+		asked.UnaskedReadTs = nil
+		_, err := c.swapHead(ctx, e.sub, asked) // A takeover that came after the read makes this miss.
+		return err
+	})
 }
 
-// mendBeforeTakeover leaves a paused subscription to its resume.
-func (c *Catalog) mendBeforeTakeover(ctx context.Context, name string) error {
-	witness, isWitness := c.store.(Witness)
-	e := c.entry(name)
-	if !isWitness || e.sub == nil || e.sub.Paused || e.sub.head.Spec.Sink != "" {
-		return nil
-	}
-	return c.mendReturned(ctx, e.sub, c.readLatelyServed(ctx, witness, e), nil)
-}
-
-// mendReturned judges by the present positions, unless it is given earlier ones.
-func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, elsewhere served, earlier Progress) error {
+func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, elsewhere served) error {
 	used := elsewhere[consumersOf(sub)]
 	if used <= sub.ImportTS() {
 		return nil
@@ -113,13 +114,5 @@ func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, elsewhere
 	if err != nil {
 		return err
 	}
-	judged := e
-	if earlier != nil {
-		judged.progress = earlier
-	}
-	mends := c.overtaken(served{copyOf(sub.Name, sub.head): used}, judged)
-	for i := range mends {
-		mends[i].entry = e
-	}
-	return c.mendAll(ctx, mends)
+	return c.mendAll(ctx, c.overtakenAt(e, used, e.readByArrival()))
 }

@@ -1,11 +1,11 @@
 package catalog
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"google.golang.org/grpc/codes"
+
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -98,9 +98,9 @@ func TestAReturnIsMendedOnceTheStoresNotesCanBeRead(t *testing.T) {
 	store.silent = true
 	sub := must(c.TakeOver(here.ctx, "orders", 0, nil))
 	check(t, here.Ack(here.ctx, "orders", token(sub, 0, here.fake.Advance(time.Second))))
-	c.mendUnasked(here.ctx, store)
+	wantError(t, c.mendUnasked(here.ctx), codes.Unavailable, "no leader")
 	store.silent = false
-	c.mendUnasked(here.ctx, store)
+	check(t, c.mendUnasked(here.ctx))
 	wantMended(t, c, there)
 }
 
@@ -123,22 +123,56 @@ func TestAPausedLeftoverOfAnEarlierReleaseIsNotTakenForInUse(t *testing.T) {
 	}
 }
 
+// arriveUnasked has a consumer take over and acknowledge through a puller that cannot read the notes, and then dies.
+func (w *world) arriveUnasked(doomed *Catalog) {
+	doomed.store.(*silentStore).silent = true
+	sub := must(doomed.TakeOver(w.ctx, "orders", 0, nil))
+	check(w.t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+}
+
+func (w *world) openDoomed() *Catalog {
+	store := &silentStore{Store: w.fake}
+	return must(Open(w.ctx, Config{Etcd: w.etcd, Store: store, Witnesses: []Witness{store}, Logger: w.logger}))
+}
+
 func TestAReturnIsMendedThoughItsPullerDiedBeforeItCouldAsk(t *testing.T) {
+	for name, next := range map[string]func(here *world, doomed *Catalog){
+		"at a takeover": func(here *world, _ *Catalog) { must(here.openOn(here.etcd).TakeOver(here.ctx, "orders", 0, nil)) },
+		"by the upkeep": func(here *world, _ *Catalog) { here.leadInformed(newUpkeep(here.Catalog), time.Second) },
+		"after a second takeover that could not ask, and a change": func(here *world, doomed *Catalog) {
+			here.arriveUnasked(doomed)
+			here.change(Change{Name: "orders", Remove: keys.Set{span("a", "b")}})
+			here.leadInformed(newUpkeep(here.Catalog), time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			here := newWorld(t)
+			here.create("orders", 1, span("a", "z"))
+			here.arrive()
+			doomed, there := here.openDoomed(), here.withNewEtcd()
+			there.importOrders(here)
+			there.arrive()
+
+			here.arriveUnasked(doomed)
+			next(here, doomed)
+			check(t, here.Sync(here.ctx))
+			wantMended(t, here.Catalog, there)
+		})
+	}
+}
+
+func TestATakeoverThatCouldNotAskMendsNothingForOtherConsumers(t *testing.T) {
 	here := newWorld(t)
 	here.create("orders", 1, span("a", "z"))
-	here.arrive()
-	there := here.withNewEtcd()
-	store := &silentStore{Store: here.fake}
-	doomed := must(Open(here.ctx, Config{Etcd: here.etcd, Store: store, Witnesses: []Witness{store}, Logger: here.logger}))
+	epoch, doomed, there := here.arrive(), here.openDoomed(), here.withNewEtcd()
 	there.importOrders(here)
-	elsewhere := there.arrive()
-
-	store.silent = true
-	sub := must(doomed.TakeOver(here.ctx, "orders", 0, nil))
-	check(t, here.Ack(here.ctx, "orders", token(sub, 0, here.fake.Advance(time.Second))))
-	var wrong error
-	if sub = must(here.openOn(here.etcd).TakeOver(here.ctx, "orders", 0, nil)); sub.Epoch < elsewhere {
-		wrong = fmt.Errorf("it reads under epoch %d, after %d", sub.Epoch, elsewhere)
+	for range 2 { // The second time, what was stored of the first must be gone.
+		there.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
+		there.arrive()
+		check(t, here.Ack(here.ctx, "orders", token(here.Cached("orders"), 0, here.fake.Advance(time.Second))))
+		here.arriveUnasked(doomed)
+		if here.leadInformed(newUpkeep(here.Catalog), time.Second); here.Cached("orders").Epoch != epoch {
+			t.Fatal("it was mended")
+		}
 	}
-	testtool.KnownIssue(t, "slow-pd-hides-return", wrong)
 }

@@ -143,19 +143,30 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
-	if err := c.mendBeforeTakeover(ctx, name); err != nil {
+	unasked, err := c.mendBeforeTakeover(ctx, name)
+	if err != nil {
 		return nil, err
 	}
-	return c.takeOver(ctx, name, part, func(sub *Subscription) error {
+	takeOver := c.takeoverEdit(part, func(sub *Subscription) error {
 		if session != nil && *session != sub.Parts[part].Session {
 			return &OtherSessionError{Current: sub.Parts[part].Session}
 		}
 		return sub.admitConsumer()
 	})
+	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+		if unasked {
+			head.UnaskedReadTs = new(entry{sub: sub, progress: c.Progress(sub)}.readByArrival())
+		}
+		return takeOver(sub, head)
+	})
 }
 
 func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
-	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+	return c.modify(ctx, name, c.takeoverEdit(part, check))
+}
+
+func (c *Catalog) takeoverEdit(part uint32, check func(*Subscription) error) func(*Subscription, *catalogv1.Head) error {
+	return func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.checkPart(part); err != nil {
 			return err
 		}
@@ -165,7 +176,7 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)
 		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
 		return c.admitTakeover(sub)
-	})
+	}
 }
 
 // Update sets whichever of paused and scanRowsPerSecond are not nil.

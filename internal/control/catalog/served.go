@@ -85,18 +85,33 @@ func (c *Catalog) overtaken(elsewhere served, entries ...entry) (mends []mend) {
 		return nil
 	}
 	for _, e := range entries {
-		// A change or a seek raises the epoch too, but does not undo what the other cluster has done to the copy.
-		sub, used := e.sub, elsewhere[copyOf(e.sub.Name, e.sub.head)]
-		if used <= max(sub.ID, sub.head.ImportTs, sub.head.OvertakenTs) {
-			continue
-		}
-		if sub.head.Spec.Sink == "" && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return p.TS > max(used, sub.Epoch) }) {
-			continue // Its consumers have read on here since those elsewhere came, so those are others. One that only waits here may be the same.
-		}
-		c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", sub.Name)
-		mends = append(mends, mend{e, max(used, sub.Epoch+1), "it has gone on in another cluster"})
+		mends = append(mends, c.overtakenAt(e, elsewhere[copyOf(e.sub.Name, e.sub.head)], e.readTS())...)
 	}
 	return mends
+}
+
+// overtakenAt returns e's mend, if it needs one for its copy's use in another catalog at that time.
+func (c *Catalog) overtakenAt(e entry, used, readTS uint64) []mend {
+	// A change or a seek raises the epoch too, but does not undo what the other cluster has done to the copy.
+	sub := e.sub
+	if used <= max(sub.ID, sub.head.ImportTs, sub.head.OvertakenTs) {
+		return nil
+	}
+	if sub.head.Spec.Sink == "" && readTS > used {
+		return nil // Its consumers have read on here since those elsewhere came, so those are others. One that only waits here may be the same.
+	}
+	c.logger.Warn("a subscription has gone on in another cluster, so its copy gets its rows again", "subscription", sub.Name)
+	return []mend{{e, max(used, sub.Epoch+1), "it has gone on in another cluster"}}
+}
+
+// readTS returns the furthest position that is later than the epoch, or 0.
+func (e entry) readTS() (ts uint64) {
+	for _, p := range e.progress {
+		if p.TS > e.sub.Epoch {
+			ts = max(ts, p.TS)
+		}
+	}
+	return ts
 }
 
 // mendBeforeResume is for a subscription that has run elsewhere while it was paused here.
@@ -227,7 +242,6 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 		}
 		if len(book.untold) == 0 && c.isStore(witness) {
 			c.toldThrough.Store(max(looked, 1))
-			c.mendUnasked(ctx, witness)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	}
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
 	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
-	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now), u.refillAllHeirs(ctx), u.mendAfterRivals(ctx, now))
+	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now), u.refillAllHeirs(ctx), u.mendAfterRivals(ctx, now), u.mendUnasked(ctx))
 }
 
 // unrenewedFor returns for how long this puller has seen the record of the hold go unwritten.

@@ -627,6 +627,8 @@ type Head struct {
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// When it was last resumed, by the store's clock.
 	ResumedTs uint64 `protobuf:"varint,90,opt,name=resumed_ts,json=resumedTs,proto3" json:"resumed_ts,omitempty"`
+	// Set while the witnesses have yet to be asked about a takeover: how far its consumers had read in their epoch by then, or 0.
+	UnaskedReadTs *uint64 `protobuf:"varint,95,opt,name=unasked_read_ts,json=unaskedReadTs,proto3,oneof" json:"unasked_read_ts,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -939,6 +941,13 @@ func (x *Head) GetUpdateUnixMs() int64 {
 func (x *Head) GetResumedTs() uint64 {
 	if x != nil {
 		return x.ResumedTs
+	}
+	return 0
+}
+
+func (x *Head) GetUnaskedReadTs() uint64 {
+	if x != nil && x.UnaskedReadTs != nil {
+		return *x.UnaskedReadTs
 	}
 	return 0
 }
@@ -1751,7 +1760,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe3\r\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa4\x0e\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1796,7 +1805,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12\x1d\n" +
 	"\n" +
-	"resumed_ts\x18Z \x01(\x04R\tresumedTs\x12>\n" +
+	"resumed_ts\x18Z \x01(\x04R\tresumedTs\x12+\n" +
+	"\x0funasked_read_ts\x18_ \x01(\x04H\x02R\runaskedReadTs\x88\x01\x01\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
@@ -1809,7 +1819,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
 	"\r_skipped_rowsB\x10\n" +
-	"\x0e_heard_edition\"\xb4\x03\n" +
+	"\x0e_heard_editionB\x12\n" +
+	"\x10_unasked_read_ts\"\xb4\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
