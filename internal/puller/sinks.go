@@ -159,6 +159,10 @@ func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session
 	return stillOwns(sub, s, part, session)
 }
 
+func (c sinkCatalog) Reserve(ctx context.Context, s sink.Sink, part int, session, through uint64) (func(context.Context, uint64), error) {
+	return c.ReserveMarkers(ctx, s.Name, part, through, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+}
+
 func stillOwns(sub *catalog.Subscription, s sink.Sink, part int, session uint64) error {
 	if sub == nil || sinkOf(sub) != s || sub.Parts[part].Session != session {
 		return status.Error(codes.Aborted, "the part has another owner")

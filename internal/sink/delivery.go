@@ -102,6 +102,9 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying, AckedSequence: turn.Dues[d.part].Sequence, Ceiling: turn.Dues[d.part].Ceiling,
 		Confirm: func(ctx context.Context) error { return d.host.Catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
 		Vouch:   func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
+		Reserve: func(ctx context.Context, through uint64) (func(context.Context, uint64), error) {
+			return d.host.Catalog.Reserve(ctx, d.Sink, d.part, turn.Session, through)
+		},
 		Refuse: func(c *change.Change, reason error) error {
 			return d.refuse(ctx, target, passes{turn.Passed, p.epoch.Load()}, c, reason)
 		},

@@ -42,6 +42,8 @@ type Catalog interface {
 	TakeOver(ctx context.Context, sink Sink, part int) (Turn, error)
 	// Confirm asks etcd, and fails with ABORTED unless session owns the part.
 	Confirm(ctx context.Context, sink Sink, part int, session uint64) error
+	// Reserve is a destination.Part's.
+	Reserve(ctx context.Context, sink Sink, part int, session, through uint64) (release func(ctx context.Context, used uint64), _ error)
 	// Bind stores the identity of the sink's destination, unless one is stored already. It returns the stored one.
 	Bind(ctx context.Context, sink Sink, found destination.Identity) (destination.Identity, error)
 	// Strays returns the keys that the part's owner must first delete, since only an earlier state of the subscription can have left them.

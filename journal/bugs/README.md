@@ -55,7 +55,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### PostgreSQL, files and their readers
 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
-- [After a crash and a restore, the numbers of unacknowledged markers were used again](unacknowledged-markers-reused.md) (partly fixed)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -358,6 +357,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a restore, new changes came under marker numbers that a reader had passed](restore-reuses-marker-numbers.md)
 - [After a restore, markers' numbers were used again by an import, or by a part that had ended](marker-numbers-still-reused.md)
 - [If a folder was restored and etcd had lost its numbers too, they were used again](marker-numbers-lost-with-etcd.md)
+- [After a crash and a restore, the numbers of unacknowledged markers were used again](unacknowledged-markers-reused.md)
 - [After an import, a former owner's late marker was taken for a backup's](ceiling-taken-for-restore.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)

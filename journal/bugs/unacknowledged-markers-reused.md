@@ -6,16 +6,14 @@
 
 **Cause.** [The fill](restore-reuses-marker-numbers.md) allowed for one marker in each `flush-interval` of the second that an acknowledgement waits. A part that is behind flushes sooner, and among many consumers an acknowledgement waits up to 40 s. And if a writer died once its fill had reached the acknowledged number, the next one left the rest.
 
-**Fix.** The fill goes 16 further, which covers both at the default interval. A writer that finds a restore's filler at the chain's end goes on filling.
+**What failed.** A margin of 16 more was no bound. It missed a backup that had every acknowledged marker, so that nothing showed the restore; acknowledgements that stalled for longer; and markers after a fill that was not acknowledged either.
 
-**Cost.** Fifteen more empty markers after a restore, and as many again for a takeover just after the fill.
+**Fix.** A writer reserves each number in etcd before it uses it, 16 and a second's worth at a time (`catalog/reserve.go`). Every successor fills up to the reservation, whether or not it sees a restore. A writer that ends in order gives back what it has not offered.
+A reservation is fenced by the head's revision, and a release by the reservation's, so a former owner lowers neither. The record is apart from the subscription's, and outlasts seeks, deletes and imports.
 
-**Open.** The margin is no bound. Each of these needs a writer that ends without its last acknowledgement, and a restore before the next one's:
+etcd was chosen over the witnesses, because each marker already needs it, and only it can fence. Holding the writer within a margin of its acknowledgements would have stopped file sinks when etcd is 75% full. The margin stays for reservations that are lost with etcd, as do [the witnesses' ceilings](marker-numbers-lost-with-etcd.md).
 
-- The backup has every acknowledged marker, so nothing shows the restore.
-- Acknowledgements had stalled for more markers than the margin, as with a full etcd.
-- The unacknowledged markers followed a fill that was not acknowledged either, as after an import or a seek with a snapshot.
+**Cost.** After a crash, or a hand-over that overtakes the release, a part adds up to 16 empty markers and a second's worth before its first row, though its place is intact.
+Each part makes one small write for that many markers, outside the budget, and leaves one key in etcd for good. A file sink now waits while etcd refuses all writes.
 
-Only the margin was tried. Holding the writer within it would stop file sinks when etcd is full, where [streams are to go on](../../docs/limits.md#writes-to-etcd), and would mend only the second case. Left to try: have the writer itself give the witnesses its ceiling before it uses a number, and fill up to that after any owner that did not end cleanly. Today's ceilings follow the acknowledgements, and every puller rewrites their notes.
-
-**Test.** `files.TestARestoreFillsTheNumbersThatWereYetToBeAcknowledged`. `TestARestoreThatLosesOnlyUnacknowledgedMarkersFillsTheirNumbers` is expected to fail.
+**Test.** `sinks.TestAFolderThatIsRestoredAfterACrashListsNothingUnderUnacknowledgedNumbers`, `files.TestARestoreThatLosesOnlyUnacknowledgedMarkersFillsTheirNumbers` and `catalog.TestAFormerOwnerLowersNoReservationOfItsSuccessors`.

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/pgserver"
@@ -191,6 +194,42 @@ func TestARestoredFolderListsNothingUnderNumbersThatAReaderHasPassed(t *testing.
 		if got, want := follow(files.deliveries(name)[passed:]), (table{name + "/kept": "new"}); !maps.Equal(got, want) {
 			t.Errorf("%s: the later markers give %v, want %v", name, got, want)
 		}
+	}
+}
+
+// The backup has every marker whose acknowledgement arrived, so nothing shows the restore.
+func TestAFolderThatIsRestoredAfterACrashListsNothingUnderUnacknowledgedNumbers(t *testing.T) {
+	t.Parallel()
+	const name, ackKey = "shop", "/fairfeed/catalog/live/subscriptions/shop/part/0"
+	r := startRig(t, "testdata/sink-source.yaml", []string{"writes=[]", "subscriptions=[]"})
+	host, files, chain := r.addHost("--sinks=only"), directory{r.fileDir}, filepath.Join(r.fileDir, "files", name, "part-0")
+	etcd := must(clientv3.New(clientv3.Config{Endpoints: []string{r.pd}, Logger: zap.NewNop()}))
+	defer etcd.Close()
+	s := &restoring{rig: r, to: files, name: name}
+	s.create(name, files.uri(name, quickFiles))
+	s.awaitDelivery(name)
+	s.pause()
+	restore, acked := files.backUp(t, name), must(etcd.Get(r.Context(), ackKey)).Kvs[0].Value
+	s.do("resume")
+	for i := range 3 {
+		s.put(name+"/kept", fmt.Sprint(i))
+		s.awaitDelivery(name)
+	}
+	host.process().Kill()
+	s.pause()
+	must(etcd.Put(r.Context(), ackKey, string(acked)))
+	passed := len(readMarkers(chain))
+	restore()
+	s.put(name+"/kept", "new")
+	host.start()
+	s.do("resume")
+	s.awaitDelivery(name)
+	s.pause()
+	got := table{}
+	markers := readMarkers(chain)
+	readPart(filepath.Join(r.fileDir, "files", name), markers[min(passed, len(markers)):], func(r record) { got[string(r.key)] = string(r.value) })
+	if got[name+"/kept"] != "new" {
+		t.Errorf("a reader who has passed marker %d of %d gets %v", passed, len(markers), got)
 	}
 }
 

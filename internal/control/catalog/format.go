@@ -31,6 +31,7 @@ import (
 //	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //	tombstones/NAME                     Tombstone
 //	left/HASH                           empty; a subscription has left a copy under such a name, or at such a place
+//	markers/ID-HASH/N                   in decimal, the highest number that a file sink's part may have used at that place
 //
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.
 const (
@@ -51,6 +52,7 @@ const (
 	retiredPrefix       = rootPrefix + "retired/"
 	tombstonesPrefix    = rootPrefix + "tombstones/"
 	leftPrefix          = rootPrefix + "left/"
+	markersPrefix       = rootPrefix + "markers/"
 
 	// inlineShapeBytes keeps a head small, since each takeover rewrites it.
 	inlineShapeBytes = 2 << 10

@@ -73,6 +73,9 @@ func (c *Catalog) Dues(ctx context.Context, sub *Subscription) ([]position.Due, 
 		return nil, status.Errorf(codes.Aborted, "subscription %q has just changed", sub.Name)
 	}
 	dues := e.dues()
+	if err := c.addReservations(ctx, e.sub, dues); err != nil {
+		return nil, err
+	}
 	return dues, c.addCeilings(ctx, e, dues)
 }
 

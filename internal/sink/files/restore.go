@@ -70,14 +70,50 @@ func (w *writer) trialSince() uint64 {
 	return 0
 }
 
+// reservation is the numbers that a writer may use, and the highest that it has offered.
+type reservation struct {
+	through, used uint64
+	release       func(ctx context.Context, used uint64)
+}
+
+// margin is how many markers may follow an acknowledgement. Those are sent once a second.
+func (w *writer) margin() uint64 { return mostUnacknowledged + uint64(time.Second/w.flushInterval) }
+
+// lastLost returns the highest number that a reader may have passed before the writer began.
+func (w *writer) lastLost() uint64 {
+	if w.foundBehind() || w.found.mayEndUnfinishedFill() {
+		return max(w.part.Ceiling, w.part.AckedSequence+w.margin()) // The reservations may have been lost with etcd.
+	}
+	return w.part.Ceiling
+}
+
+// reserveNext lets a successor know of the next number. A fill reserves no more than itself, so that writers who die in it do not prolong it.
+func (w *writer) reserveNext() error {
+	if w.next.Sequence <= w.numbers.through {
+		return nil
+	}
+	through := w.lastLost()
+	if through < w.next.Sequence {
+		through = w.next.Sequence + w.margin() - 1
+	}
+	release, err := w.part.Reserve(w.ctx, through)
+	if err == nil {
+		w.numbers.through, w.numbers.release = through, release
+	}
+	return err
+}
+
+// releaseNumbers spares the successor a fill of those that nobody has used.
+func (w *writer) releaseNumbers(ctx context.Context) {
+	if w.numbers.release != nil {
+		w.numbers.release(ctx, max(w.numbers.used, w.last.Sequence, w.lastLost()))
+	}
+}
+
 // fillLostNumbers adds a marker that says nothing new for each that the place may have lost. A reader may have passed those numbers,
 // and would never see rows under them. It must come before anything is put in the next marker.
 func (w *writer) fillLostNumbers() error {
-	lost := w.part.Ceiling
-	if w.foundBehind() || w.found.mayEndUnfinishedFill() {
-		// Acknowledgements are sent once a second, so a second's worth more may have followed.
-		lost = max(lost, w.part.AckedSequence+mostUnacknowledged+uint64(time.Second/w.flushInterval))
-	}
+	lost := w.lastLost()
 	for w.next.Sequence <= lost || len(w.fillers) > 0 {
 		if len(w.fillers) > 0 && w.fillers[0].Sequence == w.next.Sequence {
 			w.fillers[0].Takeovers = w.takeovers(time.Now().UTC())

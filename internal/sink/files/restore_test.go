@@ -15,7 +15,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -29,6 +28,8 @@ type counter struct {
 	// acked is the number of the last marker that was acknowledged.
 	acked   uint64
 	ceiling uint64
+	// reserve, unless nil, is the part's Reserve.
+	reserve func(context.Context, uint64) (func(context.Context, uint64), error)
 }
 
 func number(position []byte) int {
@@ -62,6 +63,9 @@ func (c *counter) takeOver() error {
 	c.session++
 	part := sinktest.Part(c.session)
 	part.AckedSequence, part.Ceiling = c.acked, c.ceiling
+	if c.reserve != nil {
+		part.Reserve = c.reserve
+	}
 	opened, err := c.sink.Open(c.Context(), c.env, part)
 	if err != nil {
 		return err
@@ -358,7 +362,55 @@ func TestARestoreFillsTheNumbersThatWereYetToBeAcknowledged(t *testing.T) {
 	}
 }
 
+// keepReservations makes each the next owner's ceiling. A writer that is killed releases none.
+func (c *counter) keepReservations(killed bool) {
+	c.reserve = func(_ context.Context, through uint64) (func(context.Context, uint64), error) {
+		c.ceiling = through
+		return func(_ context.Context, used uint64) {
+			if !killed {
+				c.ceiling = used
+			}
+		}, nil
+	}
+}
+
 func TestARestoreThatLosesOnlyUnacknowledgedMarkersFillsTheirNumbers(t *testing.T) {
+	for _, lost := range []struct{ acked, unacked uint64 }{{0, 2}, {0, 40}, {2, 40}} {
+		for _, killed := range []bool{true, false} {
+			c := &counter{fixture: newFixture(t, "")}
+			c.keepReservations(killed)
+			passed := c.loseMarkers(lost.acked, lost.unacked)
+			must(t, c.takeOver())
+			c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error { return errors.Join(create(), context.Canceled) }}
+			sinktest.Fails(t, c.step(), "canceled")
+			if err := c.checkNothingIsListed(passed); err != nil {
+				t.Errorf("%+v, killed: %t: %v", lost, killed, err)
+			}
+		}
+	}
+}
+
+func TestAWriterThatEndsKeepsJustTheNumbersThatItHasOffered(t *testing.T) {
 	c := &counter{fixture: newFixture(t, "")}
-	testtool.KnownIssue(t, "unacknowledged-markers-reused", c.checkNothingIsListed(c.loseMarkers(0, 2)))
+	c.keepReservations(false)
+	must(t, c.step(), c.step())
+	c.stop()
+	if must(t, c.step()); c.acked != 3 {
+		t.Errorf("the successor's marker is number %d", c.acked)
+	}
+	c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error { return errors.Join(create(), context.Canceled) }}
+	if sinktest.Fails(t, c.step(), "canceled"); c.ceiling != 4 {
+		t.Errorf("marker 4 has landed unanswered, and the ceiling is %d", c.ceiling)
+	}
+}
+
+func TestNoMarkerIsAddedUnderANumberThatCannotBeReserved(t *testing.T) {
+	c := &counter{fixture: newFixture(t, "")}
+	c.reserve = func(context.Context, uint64) (func(context.Context, uint64), error) {
+		return nil, errors.New("no etcd")
+	}
+	sinktest.Fails(t, c.step(), "no etcd")
+	if _, err := os.Stat(c.path(chain{}.name(1))); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a look for the marker gave %v", err)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,7 @@ type writer struct {
 	// fillers are the void ones that lie above last, in order.
 	fillers []marker
 	epoch   uint64
+	numbers reservation
 
 	// ctx ends when a file cannot be finished.
 	ctx       context.Context
@@ -231,6 +233,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 // addNext adds the next marker, whose files are durable.
 func (w *writer) addNext(checkpoint destination.Checkpoint) error {
 	sequence := w.next.Sequence
+	if err := w.reserveNext(); err != nil {
+		return err
+	}
 	// The check comes second, so that an intent which was left after a restore gets no marker.
 	outdated, err := w.chain.intend(w.ctx, w.next)
 	if err != nil {
@@ -246,7 +251,7 @@ func (w *writer) addNext(checkpoint destination.Checkpoint) error {
 	}
 	w.next.Position, w.next.ResumeTS, w.next.Watermark = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark
 	w.next.Time, w.offered = time.Now().UTC(), true
-	w.next.Takeovers = w.takeovers(w.next.Time)
+	w.next.Takeovers, w.numbers.used = w.takeovers(w.next.Time), sequence
 	switch err := w.chain.add(w.ctx, w.next); {
 	case errors.Is(err, fs.ErrExist):
 		return errors.Join(fmt.Errorf("another writer has added marker %d", sequence), w.chain.sweep(w.ctx, sequence))
@@ -271,6 +276,9 @@ func (w *writer) Close() {
 	_ = w.finishing.Wait()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), tidyTimeout)
 	defer cancel()
+	var releasing sync.WaitGroup
+	defer releasing.Wait()
+	releasing.Go(func() { w.releaseNumbers(ctx) })
 	if w.offered {
 		_ = w.withdrawStray(ctx)
 	}

@@ -36,6 +36,9 @@ func Part(session uint64) destination.Part {
 		TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
 
 		Vouch: func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
+		Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
+			return func(context.Context, uint64) {}, nil
+		},
 		Refuse: func(c *change.Change, reason error) error {
 			return destination.Permanentf("key %.200q at %d: %w", c.Key, c.CommitTS, reason)
 		},
