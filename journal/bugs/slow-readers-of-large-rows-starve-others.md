@@ -8,6 +8,6 @@
 
 **Fix.** A stream has at most one claim in line. A message of up to 512 KiB passes both lines, on an overdraft of an eighth of the budget. The same run's worst lag was 0.2 s.
 
-Once ordinary messages have used up the overdraft they wait in line again, or they could keep large ones waiting for ever. A healthy subscription's own large rows still take turns with the slow consumers'.
+Once ordinary messages have used up the overdraft they wait in line again, or they could keep large ones waiting for ever. A healthy subscription's own large rows [were dealt with later](earned-patience-starves-others.md).
 
 **Test.** `memory.TestAnOrdinaryMessageDoesNotWaitBehindLargeOnes`.

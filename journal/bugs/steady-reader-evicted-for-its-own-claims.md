@@ -9,6 +9,6 @@
 **Fix.** A stream sends one message at a time, so only one that has no claim at all makes memory short. The lone consumer now finishes with no reconnection.
 That is not enough for several, which really are short of it. A consumer that comes back after being closed is slow, and not stalled, so it gets twice as long for a large message each time, up to 16 s. Six finished after one reconnection each.
 
-**Cost.** Other streams' large rows can wait that long for such a consumer. Peeks cannot be told apart, and earn nothing. They, and a consumer that needs over 16 s for a row, are still closed for as long as others wait for the memory.
+**Cost.** Other streams' large rows waited that long for such a consumer, [which was a bug](earned-patience-starves-others.md). Peeks cannot be told apart, and earn nothing. They, and a consumer that needs over 16 s for a row, are still closed for as long as others wait for the memory.
 
 **Tests.** `memory.TestAReaderIsNotEndedForItsOwnClaims` and `TestASlowReaderThatComesBackIsGivenTimeForALargeRow`.

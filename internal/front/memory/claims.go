@@ -30,7 +30,10 @@ type workroom struct {
 	used, overdraft int64
 	// holders has each call's part of used.
 	holders map[*call]int64
-	line    []*claim
+	// line has the claims of slow connections last.
+	line []*claim
+	// slowTurnAt is when one of those last had its turn.
+	slowTurnAt moment
 }
 
 // claim implements budget.Claim.
@@ -41,7 +44,7 @@ type claim struct {
 	// These are under the workroom's mutex. granted is nil unless it waits.
 	bytes, overdraft int64
 	granted          chan struct{}
-	inLine           bool
+	inLine, slow     bool
 	askedAt          moment
 }
 
@@ -71,11 +74,12 @@ func (c *claim) Cover(bytes int) bool {
 	return true
 }
 
-// takeAtOnceLocked takes what nobody is in line for, or else an overdraft if the call has little.
+// takeAtOnceLocked takes what nobody is in line for, or else an overdraft if the call has little. A call's only claim passes slow ones.
 func (c *claim) takeAtOnceLocked(bytes int64) bool {
 	g, r := c.call.guard, &c.call.guard.room
+	slow := c.call.conn.slow()
 	switch {
-	case len(r.line) == 0 && g.fitsLocked(bytes):
+	case (len(r.line) == 0 || r.line[0].slow && !slow && r.holders[c.call] == c.heldLocked()) && g.fitsLocked(bytes, slow):
 	case r.holders[c.call]+bytes <= c.charge(ordinaryBytes) && r.overdraft+bytes <= g.transitBytes/overdraftDivisor:
 		c.overdraft, r.overdraft = c.overdraft+bytes, r.overdraft+bytes
 	default:
@@ -83,6 +87,13 @@ func (c *claim) takeAtOnceLocked(bytes int64) bool {
 	}
 	r.addLocked(c.call, bytes)
 	return true
+}
+
+func (c *claim) heldLocked() int64 {
+	if c.granted != nil {
+		return 0
+	}
+	return c.bytes
 }
 
 func (c *claim) Ask(bytes int) <-chan struct{} {
@@ -127,18 +138,34 @@ func (c *call) advanceLocked() {
 			close(first.granted)
 			first.endWaitLocked()
 		case r.holders[c] == 0:
-			first.inLine, r.line = true, append(r.line, first)
-			first.askedAt.set()
-			r.asked.Add(first.bytes)
+			first.joinLineLocked()
 		default:
 			return
 		}
 	}
 }
 
+func (c *claim) joinLineLocked() {
+	g, r := c.call.guard, &c.call.guard.room
+	c.inLine, c.slow = true, c.call.conn.slow()
+	at := len(r.line)
+	if !c.slow {
+		g.promptWaits.begin()
+		for at > 0 && r.line[at-1].slow {
+			at--
+		}
+	}
+	r.line = slices.Insert(r.line, at, c)
+	c.askedAt.set()
+	r.asked.Add(c.bytes)
+}
+
 func (c *claim) endWaitLocked() {
 	if c.inLine {
 		c.call.guard.room.asked.Add(-c.bytes)
+		if !c.slow {
+			c.call.guard.promptWaits.end()
+		}
 	}
 	c.granted, c.inLine = nil, false
 	c.call.waiting = slices.DeleteFunc(c.call.waiting, func(other *claim) bool { return other == c })
@@ -156,9 +183,9 @@ func (r *workroom) addLocked(to *call, bytes int64) {
 }
 
 // fitsLocked lets in a message of any size once the room is nearly empty.
-func (g *Guard) fitsLocked(bytes int64) bool {
+func (g *Guard) fitsLocked(bytes int64, slow bool) bool {
 	used, limit := g.room.used-g.room.overdraft+g.wanted.Load(), g.room.limit.Load()
-	if used > limit/8 && used+bytes > limit {
+	if used > limit/8 && (used+bytes > limit || slow && used+bytes > limit/2) {
 		return false
 	}
 	if bytes < largeClaimBytes {
@@ -170,9 +197,12 @@ func (g *Guard) fitsLocked(bytes int64) bool {
 }
 
 func (g *Guard) grantLocked() {
-	for r := &g.room; len(r.line) > 0 && g.fitsLocked(r.line[0].bytes); r.line = r.line[1:] {
+	for r := &g.room; len(r.line) > 0 && g.fitsLocked(r.line[0].bytes, r.line[0].slow); r.line = r.line[1:] {
 		first := r.line[0]
 		r.line[0] = nil
+		if first.slow {
+			r.slowTurnAt.set()
+		}
 		r.addLocked(first.call, first.bytes)
 		close(first.granted)
 		first.endWaitLocked()
@@ -197,9 +227,21 @@ func (g *Guard) resizeRoom() {
 	g.room.limit.Store(max(g.transitBytes, (g.heap.unused()-g.transitBytes)/2))
 	g.room.mu.Lock()
 	defer g.room.mu.Unlock()
+	g.promoteLocked()
 	g.grantLocked()
 	for c := range g.room.holders {
 		c.advanceLocked()
+	}
+}
+
+// promoteLocked stops others from passing the first slow claim, once it has waited for longer than slow readers could cause.
+func (g *Guard) promoteLocked() {
+	r := &g.room
+	first := slices.IndexFunc(r.line, func(c *claim) bool { return c.slow })
+	if first >= 0 && min(r.line[first].askedAt.age(), r.slowTurnAt.age()) > maxEarnedPatience+maxPatience {
+		r.line[first].slow = false
+		r.slowTurnAt.set()
+		g.promptWaits.begin()
 	}
 }
 

@@ -91,8 +91,12 @@ type conn struct {
 	// work is what its present JSON request has been promised.
 	work promises
 
-	mu   sync.Mutex
-	held int64
+	// probation is how many more large messages it counts as slow for.
+	probation atomic.Int64
+
+	mu sync.Mutex
+	// share, which is at most held, is what it has of the guard's slowShare.
+	held, share int64
 	// holders is the calls whose messages have some of held.
 	holders map[*call]struct{}
 	// seat is that of its last plain consumer, and earned how long that may take over a large row.
@@ -117,19 +121,22 @@ type localAddr struct {
 func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 
 // take waits for bytes of the budget, and returns how many to give back. One message may have it all.
-// Whoever waits has its message in memory already, so it fails if others already wait for over queueBytes.
 func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error) {
 	g := c.guard
 	bytes = min(bytes, g.transitBytes)
-	if !g.transit.TryAcquire(bytes) && !g.transit.overdraw(bytes) {
-		defer g.grant()
-		defer g.wanted.Add(-bytes)
-		if g.wanted.Add(bytes)-bytes > queueBytes {
-			g.refusals.WithLabelValues(endedStream).Inc()
-			return 0, errCrowded
+	slow, share := c.slow(), int64(0)
+	if slow && bytes > ordinaryBytes {
+		c.probation.Add(-1)
+		if share = min(bytes, g.transitBytes/2); !g.slowShare.TryAcquire(share) {
+			if err := g.queue(bytes, queueBytes, slow, func() error { return g.slowShare.Acquire(ctx, share) }); err != nil {
+				return 0, err
+			}
 		}
-		if err := g.transit.await(ctx, bytes); err != nil {
-			return 0, status.FromContextError(err).Err()
+	}
+	if !g.transit.TryAcquire(bytes) && !g.transit.overdraw(bytes) {
+		if err := g.queue(bytes, queueBytes, slow, func() error { return g.transit.await(ctx, bytes) }); err != nil {
+			g.slowShare.Release(share)
+			return 0, err
 		}
 	}
 	// Encoding makes more garbage. The bytes are not the connection's yet, so this wait is no stall of its own.
@@ -140,13 +147,29 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 	defer c.mu.Unlock()
 	if c.open.Err() != nil {
 		g.transit.Release(bytes)
+		g.slowShare.Release(share)
 		return 0, errClosed
 	}
 	if c.held == 0 {
 		c.movedAt.set()
 	}
-	c.held += bytes
+	c.held, c.share = c.held+bytes, c.share+share
 	return bytes, nil
+}
+
+// queue counts a message while it waits. That is in memory already, so it fails if others already wait for over queueBytes.
+func (g *Guard) queue(bytes, queueBytes int64, slow bool, await func() error) error {
+	defer g.grant()
+	defer g.wanted.Add(-bytes)
+	if g.wanted.Add(bytes)-bytes > queueBytes {
+		g.refusals.WithLabelValues(endedStream).Inc()
+		return errCrowded
+	}
+	if !slow {
+		g.promptWaits.begin()
+		defer g.promptWaits.end()
+	}
+	return status.FromContextError(await()).Err()
 }
 
 // giveBackLocked does nothing once a closed connection has given back everything.
@@ -155,6 +178,9 @@ func (c *conn) giveBackLocked(bytes int64) {
 	if bytes > 0 {
 		c.held -= bytes
 		c.guard.transit.Release(bytes)
+		spare := max(c.share-c.held, 0)
+		c.share -= spare
+		c.guard.slowShare.Release(spare)
 	}
 }
 

@@ -40,7 +40,7 @@ func TestLargeClaimsGoOneAtATimeInACrowdedHeap(t *testing.T) {
 	guard, _, _ := newQueueingStream(t.Context(), 0)
 	guard.heap.footprint = func() footprint { return footprint{inUse: guard.heap.limit} }
 	guard.room.limit.Store(4 * claimCost * largeClaimBytes)
-	c := &call{guard: guard}
+	c := &call{guard: guard, conn: new(conn)}
 	first, second := c.newClaim(), c.newClaim()
 	if !first.Cover(largeClaimBytes) || second.Cover(largeClaimBytes) {
 		t.Fatal("not just the first was let in")

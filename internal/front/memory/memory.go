@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -65,6 +66,9 @@ type Guard struct {
 	// wanted is the bytes that wait for the transit budget.
 	wanted atomic.Int64
 	room   workroom
+	// slowShare comes before the transit budget, for the large messages of slow connections.
+	slowShare   *semaphore.Weighted
+	promptWaits promptWaits
 	// uploads is for requests that are arriving.
 	uploads         *budget.Bytes
 	uploadsWaiting  atomic.Int64
@@ -97,8 +101,9 @@ func New(config Config) *Guard {
 			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
 		}, []string{"reason"}),
 	}
-	g.evicted = make(map[seat]eviction)
+	g.evicted, g.slowShare = make(map[seat]eviction), semaphore.NewWeighted(transitBytes/2)
 	g.room.holders = make(map[*call]int64)
+	g.room.slowTurnAt.set()
 	g.resizeRoom()
 	for _, reason := range []string{refusedConnection, refusedRequest, endedStream, closedStalled} {
 		g.refusals.WithLabelValues(reason)
@@ -140,7 +145,7 @@ func (g *Guard) closeStalled(patience time.Duration) {
 	var stalled []*conn
 	g.mu.Lock()
 	for _, c := range g.conns {
-		if c.stalledFor() > c.patience(patience) {
+		if c.overdue(patience) {
 			stalled = append(stalled, c)
 		}
 	}

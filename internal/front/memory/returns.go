@@ -2,6 +2,7 @@ package memory
 
 import (
 	"maps"
+	"sync/atomic"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -9,12 +10,17 @@ import (
 
 // A plain consumer forgets all since its last checkpoint. If it were closed each time that it paused over a large
 // row, it would be sent that row for ever. One that comes back is slow and not stalled, so it is given twice as long.
+//
+// That time is not taken from the others. Slow connections get half of each budget and come last in line, and what
+// they have earned does not count while another stream waits all the same.
 
 const (
 	maxEarnedPatience = 16 * time.Second
 	evictionMemory    = 5 * time.Minute
 	// maxNameBytes keeps a request that will be refused from being remembered.
 	maxNameBytes = 128
+	// A connection is slow until it has taken probationMessages large ones in a row without need of what it has earned.
+	probationMessages = 4
 )
 
 // seat names a consumer across its connections.
@@ -40,7 +46,39 @@ func (c *conn) recognize(request any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seat, c.earned = at, max(c.earned, earned)
+	if earned > 0 {
+		c.probation.Store(probationMessages)
+	}
 }
+
+func (c *conn) slow() bool { return c.probation.Load() > 0 }
+
+// overdue reports whether the connection has stalled for too long. One that only its earnings excuse is slow.
+func (c *conn) overdue(usual time.Duration) bool {
+	stalled := c.stalledFor()
+	if stalled <= usual {
+		return false
+	}
+	c.probation.Store(probationMessages)
+	return stalled > c.patience(usual)
+}
+
+// promptWaits counts the waits for memory of connections that are not slow.
+type promptWaits struct {
+	count atomic.Int64
+	since moment
+}
+
+func (w *promptWaits) begin() {
+	if w.count.Load() == 0 {
+		w.since.set()
+	}
+	w.count.Add(1)
+}
+
+func (w *promptWaits) end() { w.count.Add(-1) }
+
+func (w *promptWaits) lasting() bool { return w.count.Load() > 0 && w.since.age() > minPatience }
 
 // patience returns how long the connection may stall when others may for usual.
 func (c *conn) patience(usual time.Duration) time.Duration {
@@ -50,7 +88,7 @@ func (c *conn) patience(usual time.Duration) time.Duration {
 }
 
 func (c *conn) patienceLocked(usual time.Duration) time.Duration {
-	if c.held <= ordinaryBytes {
+	if c.held <= ordinaryBytes || c.guard.promptWaits.lasting() {
 		return usual
 	}
 	return max(usual, c.earned)

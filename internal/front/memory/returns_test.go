@@ -2,13 +2,18 @@ package memory
 
 import (
 	"context"
+	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -30,4 +35,85 @@ func TestASlowReaderThatComesBackIsGivenTimeForALargeRow(t *testing.T) {
 			t.Fatalf("it never got past its pause: %v", err)
 		}
 	}
+}
+
+// connect returns the stream of a new connection, whose consumer has earned so much patience.
+func connect(ctx context.Context, guard *Guard, earned time.Duration) (*conn, *queueingStream) {
+	pipe, _ := net.Pipe()
+	c := guard.enrol(slowConn{Conn: pipe})
+	guard.mu.Lock()
+	guard.evicted[seat{name: "s"}] = eviction{time.Now(), earned}
+	guard.mu.Unlock()
+	c.recognize(&fairfeedv1.SubscribeRequest{Name: "s"})
+	return c, &queueingStream{ctx: peer.NewContext(ctx, &peer.Peer{LocalAddr: c.LocalAddr()})}
+}
+
+// deliver claims so many bytes for each of count large messages, which are read after a pause.
+func (s *queueingStream) deliver(guard *Guard, count, claimBytes int, pause time.Duration) error {
+	return s.serve(guard, func(stream grpc.ServerStream) (err error) {
+		claim := budget.NewClaim(stream.Context())
+		defer claim.Release()
+		for i := 0; i < count && err == nil; i++ {
+			select {
+			case <-claim.Ask(claimBytes):
+			case <-stream.Context().Done():
+			}
+			if err = stream.Context().Err(); err == nil {
+				err = stream.SendMsg(large)
+			}
+			wait.Sleep(stream.Context(), pause)
+			s.queued.Free()
+			s.queued = nil
+		}
+		return err
+	})
+}
+
+func TestSlowReadersKeepNoLargeRowFromTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowClaim int
+		spared    bool
+	}{"no claims": {0, true}, "large claims": {4 * messageBytes, true}, "each claim is the whole room": {heapBytes, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			guard, _, _ := newQueueingStream(ctx, 0)
+			guard.heap.footprint = func() footprint { return footprint{} }
+			go guard.Run(ctx)
+			ended := make(chan error, 20)
+			for range cap(ended) {
+				_, slow := connect(ctx, guard, maxEarnedPatience)
+				go func() { ended <- slow.deliver(guard, 100, c.slowClaim, 10*time.Second) }()
+			}
+			time.Sleep(5 * time.Second)
+			soon, giveUp := context.WithTimeout(ctx, 20*time.Second)
+			defer giveUp()
+			_, healthy := connect(soon, guard, 0)
+			if err := healthy.deliver(guard, 10, messageBytes, time.Millisecond); err != nil {
+				t.Errorf("%s: the healthy reader got %v", name, err)
+			}
+			if c.spared && len(ended) > 0 {
+				t.Errorf("%s: a slow reader got %v", name, <-ended)
+			}
+		})
+	}
+}
+
+func TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		guard, _, _ := newQueueingStream(ctx, 0)
+		guard.heap.footprint = func() footprint { return footprint{} }
+		go guard.Run(ctx)
+		for i := range 4 { // The room is never near empty.
+			_, busy := connect(ctx, guard, 0)
+			go func() { _ = busy.deliver(guard, 1e6, 2*messageBytes, time.Duration(71+i)*time.Millisecond) }()
+		}
+		time.Sleep(time.Second)
+		c, returned := connect(ctx, guard, 2*maxPatience)
+		if err := returned.deliver(guard, probationMessages, heapBytes, 0); err != nil || c.slow() {
+			t.Errorf("it got %v, and slow is %t", err, c.slow())
+		}
+	})
 }
