@@ -135,6 +135,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A consumer that stopped reading kept the memory of all reads](stopped-reader-holds-read-memory.md)
 - [A few slow consumers of large rows made a healthy subscription fall ever further behind](slow-readers-of-large-rows-starve-others.md)
 - [Slow consumers that had earned patience made a healthy subscription fall ever further behind](earned-patience-starves-others.md)
+- [Steady readers of small rows kept another subscription's large row waiting for ever](large-row-starved-by-overdraft.md)
 
 ### Memory
 

@@ -149,3 +149,30 @@ func TestAnOrdinaryMessageDoesNotWaitBehindLargeOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestOrdinaryMessagesDoNotPassALargeOneForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		guard, _, _ := newQueueingStream(ctx, 0)
+		guard.heap.footprint = func() footprint { return footprint{} }
+		ordinary := &fairfeedv1.Heartbeat{WaitingFor: strings.Repeat("x", ordinaryBytes/2)}
+		_, steady := connect(ctx, guard, 0)
+		go func() {
+			_ = steady.serve(guard, func(stream grpc.ServerStream) (err error) {
+				for err == nil && wait.Sleep(ctx, maxPatience/2) { // It always has a message under way.
+					earlier := steady.queued
+					steady.queued = nil
+					err = stream.SendMsg(ordinary)
+					earlier.Free()
+				}
+				return err
+			})
+		}()
+		time.Sleep(2 * maxPatience)
+		other, _ := connect(ctx, guard, 0)
+		if _, err := other.take(ctx, guard.transitBytes, heapBytes); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -95,8 +95,8 @@ type conn struct {
 	probation atomic.Int64
 
 	mu sync.Mutex
-	// share, which is at most held, is what it has of the guard's slowShare.
-	held, share int64
+	// large is the part of held that is for large messages. share, which is of the guard's slowShare, is at most that, and overdraft at most the rest.
+	held, large, share, overdraft int64
 	// holders is the calls whose messages have some of held.
 	holders map[*call]struct{}
 	// seat is that of its last plain consumer, and earned how long that may take over a large row.
@@ -124,7 +124,8 @@ func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error) {
 	g := c.guard
 	bytes = min(bytes, g.transitBytes)
-	slow, share := c.slow(), int64(0)
+	var share, overdraft int64
+	slow := c.slow()
 	if slow && bytes > ordinaryBytes {
 		c.probation.Add(-1)
 		if share = min(bytes, g.transitBytes/2); !g.slowShare.TryAcquire(share) {
@@ -133,7 +134,11 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 			}
 		}
 	}
-	if !g.transit.TryAcquire(bytes) && !g.transit.overdraw(bytes) {
+	switch {
+	case g.transit.TryAcquire(bytes):
+	case g.transit.overdraw(bytes):
+		overdraft = bytes
+	default:
 		if err := g.queue(bytes, queueBytes, slow, func() error { return g.transit.await(ctx, bytes) }); err != nil {
 			g.slowShare.Release(share)
 			return 0, err
@@ -146,14 +151,17 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open.Err() != nil {
-		g.transit.Release(bytes)
+		g.transit.giveBack(bytes, overdraft)
 		g.slowShare.Release(share)
 		return 0, errClosed
 	}
 	if c.held == 0 {
 		c.movedAt.set()
 	}
-	c.held, c.share = c.held+bytes, c.share+share
+	c.held, c.share, c.overdraft = c.held+bytes, c.share+share, c.overdraft+overdraft
+	if bytes > ordinaryBytes {
+		c.large += bytes
+	}
 	return bytes, nil
 }
 
@@ -175,13 +183,19 @@ func (g *Guard) queue(bytes, queueBytes int64, slow bool, await func() error) er
 // giveBackLocked does nothing once a closed connection has given back everything.
 func (c *conn) giveBackLocked(bytes int64) {
 	bytes = min(bytes, c.held)
-	if bytes > 0 {
-		c.held -= bytes
-		c.guard.transit.Release(bytes)
-		spare := max(c.share-c.held, 0)
-		c.share -= spare
-		c.guard.slowShare.Release(spare)
+	if bytes == 0 {
+		return
 	}
+	if bytes > ordinaryBytes {
+		c.large = max(c.large-bytes, 0)
+	}
+	c.held -= bytes
+	c.large = min(c.large, c.held)
+	// The overdraft is repaid last. A reader that always has a message under way would otherwise give nothing to those in line.
+	repaid, spare := max(c.overdraft-(c.held-c.large), 0), max(c.share-c.large, 0)
+	c.overdraft, c.share = c.overdraft-repaid, c.share-spare
+	c.guard.transit.giveBack(bytes, repaid)
+	c.guard.slowShare.Release(spare)
 }
 
 // send notes that a send is under way, until sent is called.

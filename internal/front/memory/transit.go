@@ -52,11 +52,10 @@ func (t *transit) countWaiting(change int64) {
 	t.ordinaryWaiting += change
 }
 
-// Release repays the overdraft first.
-func (t *transit) Release(bytes int64) {
+// giveBack takes bytes of which repaid were overdrawn.
+func (t *transit) giveBack(bytes, repaid int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	repaid := min(bytes, t.overdraft)
 	t.overdraft -= repaid
-	t.Weighted.Release(bytes - repaid)
+	t.Release(bytes - repaid)
 }
