@@ -108,7 +108,16 @@ func TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore(t *testing.T) {
 		go guard.Run(ctx)
 		for i := range 4 { // The room is never near empty.
 			_, busy := connect(ctx, guard, 0)
-			go func() { _ = busy.deliver(guard, 1e6, 2*messageBytes, time.Duration(71+i)*time.Millisecond) }()
+			go func() {
+				_ = busy.serve(guard, func(stream grpc.ServerStream) error {
+					claim := budget.NewClaim(stream.Context())
+					defer claim.Release()
+					for wait.Sleep(ctx, time.Duration(71+i)*time.Millisecond) {
+						claim.Ask(2 * messageBytes)
+					}
+					return nil
+				})
+			}()
 		}
 		time.Sleep(time.Second)
 		c, returned := connect(ctx, guard, 2*maxPatience)
