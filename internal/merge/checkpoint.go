@@ -77,7 +77,9 @@ func (m *merger) checkpoint() error {
 	}
 	// A peek has no acknowledged position to disagree with.
 	at.Widened = (at.Widened || len(at.Unscanned) < len(m.at.Unscanned)) && len(at.Unscanned) > 0 && m.Plan.Reader.GetSession() != 0
-	at.Cleared = at.Widened && m.Plan.ReplanTs == 0
+	if at.Widened {
+		at = at.WidenedIn(m.Plan)
+	}
 	token, err := position.Encode(m.Plan.Reader, at)
 	if err != nil {
 		return err

@@ -228,8 +228,8 @@ func TestAPositionSaysThatItIsWidenedAndWhetherItsKeysWereCleared(t *testing.T) 
 			token = append(token, event.GetCheckpoint().GetPosition()...)
 			return nil
 		}})
-		if _, at, err := position.Decode(token); err != nil || at.Widened != test.widened || at.Cleared != test.cleared {
-			t.Errorf("%s: widened %t, cleared %t, error %v", name, at.Widened, at.Cleared, err)
+		if _, at, err := position.Decode(token); err != nil || at.Widened != test.widened || at.Cleared != test.cleared || (at.Origin != nil) != (test.replanTS != 0) {
+			t.Errorf("%s: widened %t, cleared %t, origin %v, error %v", name, at.Widened, at.Cleared, at.Origin, err)
 		}
 	}
 }

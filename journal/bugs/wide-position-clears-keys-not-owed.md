@@ -9,6 +9,6 @@
 **Fix.** Such a position says that it is widened, and whether its stream had already sent its `Clear`. If so, the next stream clears only what later changes ask for. If not, as in the replay before a rescan, it clears only what the acknowledged position owes too.
 The other keys are still scanned again, which does no harm.
 
-Letting the acknowledgement owe more would not have been enough, since the crash can come before it. [A late acknowledgement still loses rows](late-ack-drops-cleared-keys.md).
+Letting the acknowledgement owe more would not have been enough, since the crash can come before it. [A late acknowledgement still lost rows](late-ack-drops-cleared-keys.md), so that rule has been replaced.
 
 **Tests.** `catalog.TestAWidenedPositionClearsNoKeyThatTheAcknowledgedOneDoesNotOwe` and `merge.TestAPositionSaysThatItIsWidenedAndWhetherItsKeysWereCleared`.

@@ -170,7 +170,7 @@ func (w *world) read(c *consumer, ts uint64, page keys.Set) {
 		s.at.Unscanned = ranges.Outline(s.at.Unscanned.Subtract(page))
 	}
 	w.logf("part %d reads up to %s and owes %v", c.part, w.time(s.at.TS), s.at.Unscanned)
-	s.checkpoint = must(position.Encode(s.plan.Reader, s.at))
+	s.checkpoint = must(position.Encode(s.plan.Reader, w.sent(s)))
 	if len(s.at.Unscanned) == 0 && s.at.TS >= s.plan.WatermarkFloor {
 		s.watermark = s.at.TS
 		w.checkWatermark(c)
@@ -178,6 +178,19 @@ func (w *world) read(c *consumer, ts uint64, page keys.Set) {
 	if s.plan.ReplanTs != 0 && s.at.TS >= s.plan.ReplanTs {
 		w.reopen(c)
 	}
+}
+
+// sent returns the position that s's checkpoint carries.
+func (w *world) sent(s *stream) position.Position {
+	at := s.at
+	if !w.widens || len(at.Unscanned) == 0 {
+		return at
+	}
+	if _, from, _ := position.Decode(s.plan.Position); from.Widened || len(at.Unscanned) > 1 {
+		at.Unscanned = keys.Set{at.Unscanned.Span()}
+		return at.WidenedIn(s.plan)
+	}
+	return at
 }
 
 // save makes the consumer's work durable, and perhaps acknowledges it.
@@ -224,6 +237,9 @@ func (w *world) restore(c *consumer) {
 }
 
 func (w *world) consumerStep(c *consumer) {
+	if w.widens && c.stream != nil && w.oneIn(4) {
+		w.logf("part %d acknowledges what it saved last: %v", c.part, w.catalog.Ack(w.ctx, name, c.saved.position))
+	}
 	switch choice := w.random.IntN(20); {
 	case c.stream == nil && int(c.part) < len(w.subscription().Parts):
 		w.start(c)

@@ -293,3 +293,16 @@ func (w *world) promise(set keys.Set, promise uint64) {
 	w.promised.own.set(set, promise)
 	w.promised.shared.set(set, promise)
 }
+
+// rescanScattered leaves keys between those that it asks for, and may come before a stream has cleared the last.
+func (w *world) rescanScattered() {
+	for range 3 {
+		w.rescan()
+		if c := w.consumers[0]; c.stream != nil {
+			w.reopen(c)
+		}
+		for range 3 {
+			w.consumerStep(w.consumers[0])
+		}
+	}
+}

@@ -55,6 +55,18 @@ func TestCopiesStayExactWhenEtcdIsRestored(t *testing.T) {
 	}
 }
 
+// In these histories positions are widened as if they were large, and acknowledgements come late.
+func TestCopiesStayExactWhenPositionsAreWidened(t *testing.T) {
+	for seed := range uint64(*seeds / 4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.widens, w.isSink = true, false
+			w.run()
+		})
+	}
+}
+
 // world is one history: a store, a subscription, its operator and its consumers.
 type world struct {
 	t      *testing.T
@@ -100,6 +112,8 @@ type world struct {
 	// isSink says that the consumers are a sink's parts, which have no copies of their own. elsewhere is what its other destination holds.
 	isSink    bool
 	elsewhere place
+	// widens says that the consumers are plain ones.
+	widens bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -137,6 +151,9 @@ func (w *world) run() {
 	}
 	if w.restoresEtcd {
 		repertoire = append(repertoire, (*world).export, (*world).importLastExport)
+	}
+	if w.widens {
+		repertoire = append(repertoire, slices.Repeat([]func(*world){(*world).rescanScattered}, 1+len(repertoire))...)
 	}
 	w.promise(everything, absent)
 	w.create(false)

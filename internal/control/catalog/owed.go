@@ -74,7 +74,8 @@ func (s *shape) mayHoldOtherKeys(head *catalogv1.Head) bool {
 	if len(s.parts) == 1 {
 		former = former.Subtract(s.ranges)
 	}
-	return head.Spec.Sink == "" && len(former) > 0
+	// A division that scans nothing clears nothing either, so former lacks the keys that it moved.
+	return head.Spec.Sink == "" && (len(former) > 0 || len(s.parts) > 1 && s.editions.division != 0)
 }
 
 // owesRows reports whether some part has rows to come.

@@ -139,6 +139,18 @@ func TestASeekAfterALossOfDataOwesEveryRow(t *testing.T) {
 	w.wantDuties("orders", sub.Ranges, sub.Ranges)
 }
 
+func TestACopyThatIsRebuiltDropsKeysThatChangedPartsWithNoScan(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 1, span("a", "z"))
+	w.change(Change{Name: "orders", Parts: 2, ChangesOnly: true})
+	for range 2 {
+		sub := must(w.Seek(w.ctx, w.settle("orders"), 0, true, admission.Census{}))
+		if !must(w.Resume(sub, 0, nil, 0)).Reassigned {
+			t.Errorf("in generation %d, a copy from before the change keeps the other part's keys", sub.Generation)
+		}
+	}
+}
+
 func TestKeysThatComeBackAreClearedFirst(t *testing.T) {
 	w, gone := newWorld(t), keys.Set{span("m", "z")}
 	w.create("orders", 1, span("a", "z"))

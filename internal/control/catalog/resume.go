@@ -78,10 +78,12 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 // surelyOwed returns the owed keys that may be cleared. Those that only a widened position owes are whole, and
 // if they were cleared, a consumer that then began from its acknowledged position would never get them again.
 func (r Resumption) surelyOwed(editions editions, acked PartProgress) keys.Set {
-	switch {
-	case r.From.Cleared:
-		return editions.advance(position.Position{TS: r.From.TS}, r.Edition).Unscanned
-	case r.From.Widened && acked.TS <= r.From.TS:
+	switch origin := r.From.OriginAt(r.Edition); {
+	case !r.From.Widened:
+	case r.From.Cleared || origin != nil && editions.knows(origin.Edition) && origin.TS > editions.base:
+		exact := position.Position{TS: origin.TS, Unscanned: origin.Uncleared}
+		return r.At.Unscanned.Intersect(editions.advance(exact, origin.Edition).Unscanned)
+	case acked.TS <= r.From.TS: // The edits since the origin are forgotten, so the replay itself has been acknowledged.
 		return r.At.Unscanned.Intersect(acked.Owed)
 	}
 	return r.At.Unscanned

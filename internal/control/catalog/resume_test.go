@@ -1,12 +1,11 @@
 package catalog
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -42,13 +41,30 @@ func TestAWidenedPositionClearsNoKeyThatALateAcknowledgementPaysOff(t *testing.T
 	first := w.change(Change{Name: "orders", Rescan: keys.Set{span("k", "l")}})
 	late := token(first, 0, w.fake.Advance(time.Second))
 	sub := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "c"), span("x", "z")}})
-	from := position.Position{TS: w.fake.Advance(time.Second), Unscanned: keys.Set{span("a", "z")}, Widened: true}
-	replanned := must(w.Resume(sub, 0, &from, sub.Edition))
+	replaying := &pullerv1.Plan{Position: late, ReplanTs: sub.Edition}
+	from := position.Position{TS: w.fake.Advance(time.Second), Unscanned: keys.Set{span("a", "z")}}
+	for range 2 { // The replay is cut off once.
+		replaying.Position = must(position.Encode(reader(sub, 0), from.WidenedIn(replaying)))
+	}
+	_, from, err := position.Decode(replaying.Position)
+	check(t, err)
+	cleared := must(w.Resume(sub, 0, &from, sub.Edition)).Clear.Bounds()
 	check(t, w.Ack(w.ctx, "orders", late))
 
-	var wrong error
-	if afterCrash := must(w.Resume(sub, 0, nil, 0)); replanned.Clear.Bounds().Contains("k") && !afterCrash.At.Unscanned.Contains("k") {
-		wrong = errors.New("k was cleared, and the acknowledged position does not owe its rows")
+	if owed := must(w.Resume(sub, 0, nil, 0)).At.Unscanned; len(cleared.Subtract(owed)) > 0 || !cleared.Contains("a") || !cleared.Contains("x") {
+		t.Errorf("it cleared %v, and the acknowledged position owes %v", cleared, owed)
 	}
-	testtool.KnownIssue(t, "late-ack-drops-cleared-keys", wrong)
+}
+
+func TestAWidenedPositionFromABackupClearsWhatOnlyItOwes(t *testing.T) {
+	w, rescanned := newWorld(t), keys.Set{span("a", "c"), span("x", "z")}
+	w.consume("orders")
+	backup := token(w.settle("orders"), 0, w.fake.Advance(time.Second))
+	w.change(Change{Name: "orders", Rescan: rescanned})
+	sub := w.settle("orders")
+	from := position.Position{TS: w.fake.Advance(time.Second), Unscanned: keys.Set{span("a", "z")}}
+	from = from.WidenedIn(&pullerv1.Plan{Position: backup, ReplanTs: sub.Edition})
+	if cleared := must(w.Resume(sub, 0, &from, sub.Edition)).Clear.Bounds(); !slices.Equal(cleared, rescanned) {
+		t.Errorf("it clears %v", cleared)
+	}
 }

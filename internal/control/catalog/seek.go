@@ -92,7 +92,7 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		if request.snapshot && request.move == nil && len(shape.editions.rescannedAfter(request.ts).Intersect(sub.Ranges)) > 0 {
 			owed.clear = owed.clear.Union(sub.Ranges)
 		}
-		if outgrown {
+		if outgrown || sub.Division != 0 { // The new generation forgets the division.
 			shape.editions = shape.editions.remembering(sub.Ranges)
 		}
 		if request.unmended {

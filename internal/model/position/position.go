@@ -32,13 +32,52 @@ type Position struct {
 	Rows, Bytes uint64
 	// Widened says that Unscanned also has keys that are not owed. If Cleared too, its stream had cleared those that are.
 	Widened, Cleared bool
+	// Origin is set if it is Widened and not Cleared, unless an earlier release issued it.
+	Origin *Origin
+}
+
+// Origin is a position of some edition, with only the owed keys that may still need a clear.
+// A stream that has yet to clear reads no page, so it owes those and what the edits since have asked for.
+type Origin struct {
+	Edition, TS uint64
+	Uncleared   keys.Set
+}
+
+// OriginAt returns the origin of a stream that begins at p, which is of that edition. It is nil if that is not known.
+func (p Position) OriginAt(edition uint64) *Origin {
+	switch {
+	case p.Cleared:
+		return &Origin{Edition: edition, TS: p.TS}
+	case !p.Widened:
+		return &Origin{Edition: edition, TS: p.TS, Uncleared: p.Unscanned}
+	case p.Origin == nil:
+		return nil
+	}
+	// A change of parts can take a position back behind its origin, and so behind more rescans.
+	return &Origin{Edition: p.Origin.Edition, TS: min(p.Origin.TS, p.TS), Uncleared: p.Origin.Uncleared}
+}
+
+// WidenedIn returns p as a widened position of plan's stream.
+func (p Position) WidenedIn(plan *pullerv1.Plan) Position {
+	p.Widened, p.Cleared = true, plan.ReplanTs == 0
+	if p.Cleared {
+		return p
+	}
+	if reader, from, err := Decode(plan.Position); err == nil {
+		p.Origin = from.OriginAt(reader.Edition)
+	}
+	return p
 }
 
 // Encode returns the token for reader at p.
 func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
-	return encodeBody(&pullerv1.Token{
+	body := &pullerv1.Token{
 		Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Widened: p.Widened, Cleared: p.Cleared,
-	})
+	}
+	if origin := p.Origin; origin != nil {
+		body.Origin = &pullerv1.Origin{Edition: origin.Edition, Ts: origin.TS, Uncleared: origin.Uncleared.Proto()}
+	}
+	return encodeBody(body)
 }
 
 // WithTS returns token as it would be at another timestamp.
@@ -67,10 +106,14 @@ func Decode(token []byte) (*pullerv1.Reader, Position, error) {
 	if err != nil {
 		return nil, Position{}, err
 	}
-	return body.Reader, Position{
+	p := Position{
 		TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes,
 		Widened: body.Widened, Cleared: body.Cleared,
-	}, nil
+	}
+	if origin := body.Origin; origin != nil {
+		p.Origin = &Origin{Edition: origin.Edition, TS: origin.Ts, Uncleared: keys.SetFromProto(origin.Uncleared)}
+	}
+	return body.Reader, p, nil
 }
 
 func decodeBody(token []byte) (*pullerv1.Token, error) {

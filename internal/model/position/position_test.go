@@ -73,3 +73,10 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAnOriginGoesBackWithItsPosition(t *testing.T) {
+	at := Position{TS: 5, Widened: true, Origin: &Origin{Edition: 3, TS: 8}}
+	if origin := at.OriginAt(9); origin.TS != 5 || origin.Edition != 3 {
+		t.Errorf("the origin is %+v", origin)
+	}
+}

@@ -35,6 +35,8 @@ type Token struct {
 	// unscanned also has keys that are not owed, to keep it small. If cleared, its stream had cleared those that are.
 	Widened bool `protobuf:"varint,20,opt,name=widened,proto3" json:"widened,omitempty"`
 	Cleared bool `protobuf:"varint,21,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// Set if it is widened and not cleared.
+	Origin *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Added by a sink that stores the position with its rows.
 	Receipt       *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -127,9 +129,77 @@ func (x *Token) GetCleared() bool {
 	return false
 }
 
+func (x *Token) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 func (x *Token) GetReceipt() *v1.SinkReceipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+// An earlier position, which says what a widened one has yet to clear.
+type Origin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edition       uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	Uncleared     []*v1.KeyRange         `protobuf:"bytes,3,rep,name=uncleared,proto3" json:"uncleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_position_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Origin) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Origin) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *Origin) GetUncleared() []*v1.KeyRange {
+	if x != nil {
+		return x.Uncleared
 	}
 	return nil
 }
@@ -138,7 +208,7 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xe8\x02\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\x9c\x03\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
@@ -148,7 +218,12 @@ const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x18\n" +
 	"\awidened\x18\x14 \x01(\bR\awidened\x12\x18\n" +
 	"\acleared\x18\x15 \x01(\bR\acleared\x122\n" +
-	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceiptB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
+	"\x06origin\x18\x16 \x01(\v2\x1a.fairfeed.puller.v1.OriginR\x06origin\x122\n" +
+	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"g\n" +
+	"\x06Origin\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x0e\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
+	"\tuncleared\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunclearedB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
 	file_fairfeed_puller_v1_position_proto_rawDescOnce sync.Once
@@ -162,24 +237,27 @@ func file_fairfeed_puller_v1_position_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_position_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_position_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_fairfeed_puller_v1_position_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_fairfeed_puller_v1_position_proto_goTypes = []any{
 	(*Token)(nil),          // 0: fairfeed.puller.v1.Token
-	(*Reader)(nil),         // 1: fairfeed.puller.v1.Reader
-	(*v1.KeyRange)(nil),    // 2: fairfeed.v1.KeyRange
-	(*Timeline)(nil),       // 3: fairfeed.puller.v1.Timeline
-	(*v1.SinkReceipt)(nil), // 4: fairfeed.v1.SinkReceipt
+	(*Origin)(nil),         // 1: fairfeed.puller.v1.Origin
+	(*Reader)(nil),         // 2: fairfeed.puller.v1.Reader
+	(*v1.KeyRange)(nil),    // 3: fairfeed.v1.KeyRange
+	(*Timeline)(nil),       // 4: fairfeed.puller.v1.Timeline
+	(*v1.SinkReceipt)(nil), // 5: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_puller_v1_position_proto_depIdxs = []int32{
-	1, // 0: fairfeed.puller.v1.Token.reader:type_name -> fairfeed.puller.v1.Reader
-	2, // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
-	3, // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
-	4, // 3: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: fairfeed.puller.v1.Token.reader:type_name -> fairfeed.puller.v1.Reader
+	3, // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
+	4, // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
+	1, // 3: fairfeed.puller.v1.Token.origin:type_name -> fairfeed.puller.v1.Origin
+	5, // 4: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
+	3, // 5: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_position_proto_init() }
@@ -194,7 +272,7 @@ func file_fairfeed_puller_v1_position_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_position_proto_rawDesc), len(file_fairfeed_puller_v1_position_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
