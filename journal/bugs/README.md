@@ -33,7 +33,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
-- [A sink that first opens a receiver just as another leaves it is missed by both](first-open-races-hand-over.md)
 
 ### Exports, imports and etcd
 
@@ -183,6 +182,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that was deleted in a rolling snapshot left a shared copy nearly empty](leaver-in-snapshot-leaves-copy-empty.md)
 - [The second of two sinks that left a receiver took its unsent changes with it](second-leaver-loses-changes.md)
 - [A plain consumer's large position cleared keys that the acknowledged one did not owe](wide-position-clears-keys-not-owed.md)
+- [A sink that first opened a receiver just as another left it was missed by both](first-open-races-hand-over.md)
 - [A late acknowledgement dropped keys that a widened position had cleared](late-ack-drops-cleared-keys.md)
 - [A rebuilt copy kept keys that had changed parts with no scan](rebuilt-copy-keeps-keys-moved-with-no-scan.md)
 

@@ -9,6 +9,6 @@
 **Fix.** The mark of a place that was left now has the time. A sink that first opens a place takes a new epoch if that is later than its own. It has delivered nothing there, so it needs no more. One that had, under a release that stored no place, scans its keys too.
 Storing the place at the create or the move was rejected: an import and an earlier release's records would still lack it.
 
-[A race is left](first-open-races-hand-over.md).
+[A race was left](first-open-races-hand-over.md), and fixed later.
 
 **Test.** `catalog.TestASinkThatFirstOpensAPlaceOutbidsThoseThatHaveLeftIt`.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type acceptance struct {
 	sharedHold *sharedHold
 	// also is written with it.
 	also []clientv3.Op
+	// crossing is set if a sink hands keys over by it.
+	crossing crossing
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
 	tombstone int64
 }
@@ -147,7 +150,10 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}
-	resp, err := c.commit(ctx, when, ops...)
+	resp, err := c.commitCrossing(ctx, a.crossing, when, ops...)
+	if errors.Is(err, errCrossed) {
+		c.abandon(ctx, a)
+	}
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}

@@ -14,20 +14,24 @@ import (
 // Where two sinks deliver the same keys to one copy, the rows of the later epoch win. When that sink leaves, the other's changes would
 // lose to them for good. No record is left to show it, so the other is seen to first.
 
-// handOver is called before e's sink leaves its place.
-func (c *Catalog) handOver(ctx context.Context, e entry) error {
+// handOver is called before e's sink leaves its place, by a write that makes the crossing.
+func (c *Catalog) handOver(ctx context.Context, e entry) (crossing, error) {
 	return c.handOverKeys(ctx, e, e.sub.Ranges, nil)
 }
 
 // handOverKeys is for a sink that will neither deliver those keys to its place nor clear them.
 // It also sees to the heirs of the keys that it has cleared. It spares the subscriptions of those ids.
-func (c *Catalog) handOverKeys(ctx context.Context, e entry, left keys.Set, spared map[uint64]bool) error {
+func (c *Catalog) handOverKeys(ctx context.Context, e entry, left keys.Set, spared map[uint64]bool) (crossing, error) {
 	place := e.sub.place()
 	if place == "" {
-		return nil
+		return crossing{}, nil
 	}
-	if err := c.Confirm(ctx); err != nil {
-		return err
+	x, err := c.beginCrossing(ctx, place, leaving, joining)
+	if err == nil {
+		err = c.Confirm(ctx)
+	}
+	if err != nil {
+		return x, err
 	}
 	for _, heir := range c.sinksAt(place) {
 		if spared[heir.sub.ID] {
@@ -41,10 +45,10 @@ func (c *Catalog) handOverKeys(ctx context.Context, e entry, left keys.Set, spar
 		case codes.ResourceExhausted, codes.OutOfRange, codes.DataLoss:
 			code, remedy = status.Code(err), "; see to that, or delete that subscription first"
 		}
-		return status.Errorf(code, "subscription %q must first take over the keys that it and %q deliver to one place: %s%s",
+		return x, status.Errorf(code, "subscription %q must first take over the keys that it and %q deliver to one place: %s%s",
 			heir.sub.Name, e.sub.Name, status.Convert(err).Message(), remedy)
 	}
-	return nil
+	return x, nil
 }
 
 // leftKeys returns those that the sink which in replaces delivers to its place, and that in will neither deliver nor clear there.
@@ -61,13 +65,13 @@ func (in *imported) leftKeys() keys.Set {
 }
 
 // handOverReplaced comes after the rest of the import, since an heir's rescan would hide its own later state.
-func (c *Catalog) handOverReplaced(ctx context.Context, leavers []*imported) error {
+func (c *Catalog) handOverReplaced(ctx context.Context, leavers []*imported) (err error) {
 	spared := map[uint64]bool{}
 	for _, in := range leavers {
 		spared[in.head.Id] = true
 	}
 	for _, in := range leavers {
-		if err := c.handOverKeys(ctx, entry{sub: in.replaces, progress: c.Progress(in.replaces)}, in.leftKeys(), spared); err != nil {
+		if in.crossing, err = c.handOverKeys(ctx, entry{sub: in.replaces, progress: c.Progress(in.replaces)}, in.leftKeys(), spared); err != nil {
 			return err
 		}
 	}
@@ -95,14 +99,18 @@ func (c *Catalog) inheritFrom(ctx context.Context, heir, leaver entry, left keys
 
 // outbidLeavers is for a sink that is about to open its place for the first time. No hand-over could find it until then.
 // A later epoch is enough, unless it has delivered under a release that stored no place.
-func (c *Catalog) outbidLeavers(ctx context.Context, name, place string) error {
+func (c *Catalog) outbidLeavers(ctx context.Context, name, place string) (crossing, error) {
 	sub, err := c.Refresh(ctx, name)
 	if err != nil || place == "" || sub.SinkIdentity() != nil || KeepsPositions(sub.head.Spec.Sink) {
-		return err
+		return crossing{}, err
+	}
+	x, err := c.beginCrossing(ctx, place, joining, leaving)
+	if err != nil {
+		return x, err
 	}
 	left, err := c.wasLeftAfter(ctx, place, sub.Epoch)
 	if err != nil || !left && !slices.ContainsFunc(c.sinksAt(place), func(e entry) bool { return e.mayHaveCleared(sub) }) {
-		return err
+		return x, err
 	}
 	change := Change{Name: name, newEpoch: true}
 	if sub.WantsRows() && slices.ContainsFunc(c.Progress(sub), func(p PartProgress) bool { return p.TS > sub.StartTS || p.Rows > 0 }) {
@@ -111,9 +119,9 @@ func (c *Catalog) outbidLeavers(ctx context.Context, name, place string) error {
 	once := context.WithValue(ctx, epochKey{}, sub.namedEpoch()) // Its other parts have seen the same.
 	_, err = c.Change(once, change, func(context.Context, keys.Set) (admission.Census, error) { return sub.Census, nil })
 	if now := c.Cached(name); now != nil && now.Epoch != sub.Epoch {
-		return nil
+		return x, nil
 	}
-	return err
+	return x, err
 }
 
 // mayHaveCleared reports whether a clear that e no longer remembers may void other's keys.

@@ -1,16 +1,19 @@
 package catalog
 
 import (
-	"fmt"
+	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -277,12 +280,54 @@ func TestASinkThatFirstOpensAPlaceOutbidsOneThatLeavesMeanwhile(t *testing.T) {
 				once.Do(func() { leave(w) }) // The heir has looked for leavers, and has yet to store its place.
 				return nil
 			}))
-			w.leadInformed(newUpkeep(w.Catalog), time.Second)
-			var wrong error
-			if heir := w.settle("heir"); heir.Epoch < leaver.Epoch {
-				wrong = fmt.Errorf("the heir delivers under epoch %d, after %d", heir.Epoch, leaver.Epoch)
+			if heir := w.Cached("heir"); heir.Epoch < leaver.Epoch {
+				t.Errorf("the heir delivers under epoch %d, after %d", heir.Epoch, leaver.Epoch)
 			}
-			testtool.KnownIssue(t, "first-open-races-hand-over", wrong)
+		})
+	}
+}
+
+// beforeHeadWrite runs do just before the first transaction that replaces or deletes the head of name.
+type beforeHeadWrite struct {
+	clientv3.KV
+	name string
+	do   func()
+}
+
+type watchedTxn struct {
+	clientv3.Txn
+	kv *beforeHeadWrite
+}
+
+func (kv *beforeHeadWrite) Txn(ctx context.Context) clientv3.Txn {
+	return watchedTxn{kv.KV.Txn(ctx), kv}
+}
+
+func (t watchedTxn) If(when ...clientv3.Cmp) clientv3.Txn {
+	if slices.ContainsFunc(when, func(c clientv3.Cmp) bool { return string(c.KeyBytes()) == headKey(t.kv.name) }) {
+		t.kv.do()
+	}
+	return t.Txn.If(when...)
+}
+
+func TestASinkThatLeavesHandsOverToOneThatFirstOpensThePlaceMeanwhile(t *testing.T) {
+	for name, leave := range waysToLeave {
+		t.Run(name, func(t *testing.T) {
+			var armed atomic.Bool
+			var w *world
+			etcd := catalogtest.Etcd(t)
+			etcd.KV = &beforeHeadWrite{KV: etcd.KV, name: "leaver", do: func() {
+				if armed.Swap(false) {
+					w.bindHere("heir") // The leaver has looked for heirs, and has yet to write.
+				}
+			}}
+			w = newWorldOn(t, etcd)
+			w.createSink("heir", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "c"))
+			w.createAt("leaver", span("a", "c"))
+			leaver := w.settle("leaver")
+			armed.Store(true)
+			leave(w)
+			w.wantHandedOver(leaver, "a")
 		})
 	}
 }

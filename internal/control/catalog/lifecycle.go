@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -111,7 +112,8 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		if err := c.handOver(forDelete(ctx), e); err != nil {
+		x, err := c.handOver(forDelete(ctx), e)
+		if err != nil {
 			return err
 		}
 		last := c.tombstoneOf(e)
@@ -121,8 +123,8 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			return err
 		}
 		ops := slices.Concat(retireOps(sub, 0, now), sub.leftCopyOps(now), []clientv3.Op{clientv3.OpDelete(headKey(name)), tombstone})
-		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), ops...)
-		if err != nil {
+		resp, err := c.commitCrossing(ctx, x, conditions(revisionIs(headKey(name), sub.revision)), ops...)
+		if err != nil && !errors.Is(err, errCrossed) {
 			return err
 		}
 		if resp.Succeeded {
@@ -221,6 +223,10 @@ func noteUpdate(head *catalogv1.Head) {
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.
 func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
+	return c.modifyCrossing(ctx, name, crossing{}, edit)
+}
+
+func (c *Catalog) modifyCrossing(ctx context.Context, name string, x crossing, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
 	for {
 		sub, err := c.Refresh(ctx, name)
 		if err != nil {
@@ -233,7 +239,7 @@ func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscripti
 		if proto.Equal(head, sub.head) {
 			return sub, nil
 		}
-		if next, err := c.swapHead(ctx, sub, head); next != nil || err != nil {
+		if next, err := c.swapHeadCrossing(ctx, sub, head, x); next != nil || err != nil {
 			return next, err
 		}
 	}
@@ -241,6 +247,10 @@ func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscripti
 
 // swapHead replaces sub's head. It returns nil if sub is outdated or a further condition fails.
 func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also ...clientv3.Cmp) (*Subscription, error) {
+	return c.swapHeadCrossing(ctx, sub, head, crossing{}, also...)
+}
+
+func (c *Catalog) swapHeadCrossing(ctx context.Context, sub *Subscription, head *catalogv1.Head, x crossing, also ...clientv3.Cmp) (*Subscription, error) {
 	if err := checkRevision(ctx, sub); err != nil {
 		return nil, err
 	}
@@ -248,7 +258,7 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 		return nil, err
 	}
 	key := headKey(sub.Name)
-	resp, err := c.commit(ctx, append(also, revisionIs(key, sub.revision)), putHeadOps(sub.Name, head)...)
+	resp, err := c.commitCrossing(ctx, x, append(also, revisionIs(key, sub.revision)), putHeadOps(sub.Name, head)...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}

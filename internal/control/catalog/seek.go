@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -55,11 +56,12 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	if err != nil {
 		return nil, err
 	}
+	var x crossing
 	if request.move != nil {
 		request.ts = e.progress.Slowest().TS
-		err = c.handOver(ctx, e)
+		x, err = c.handOver(ctx, e)
 	} else if e.sub.mayBeGiver() { // The new generation forgets its clears, for which an heir may still be waiting.
-		err = c.handOverKeys(ctx, e, nil, nil)
+		x, err = c.handOverKeys(ctx, e, nil, nil)
 	}
 	if err != nil {
 		return nil, err
@@ -76,7 +78,7 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	}
 	shape := newShape(sub.Ranges, division, request.census)
 	staged := &catalogv1.Head{Id: sub.ID, StartTs: request.ts}
-	a := &acceptance{name: sub.Name, shape: shape, head: staged}
+	a := &acceptance{name: sub.Name, shape: shape, head: staged, crossing: x}
 	var heard uint64
 	a.prepare = func(now uint64) error {
 		if request.move != nil {
@@ -117,7 +119,9 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 			c.abandon(ctx, a)
 			return nil, err
 		}
-		if sought, err := c.publish(ctx, a, e.sub); sought != nil || err != nil {
+		if sought, err := c.publish(ctx, a, e.sub); errors.Is(err, errCrossed) {
+			return c.seek(ctx, checked, asked)
+		} else if sought != nil || err != nil {
 			return sought, err
 		}
 		current, err := c.entryToSeek(ctx, checked, request)

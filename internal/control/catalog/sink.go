@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -25,18 +26,23 @@ func (s *Subscription) PassedKeys() []*fairfeedv1.PassedKey { return s.head.Pass
 
 // SetSink gives a subscription another URI for the same destination, or removes its sink if uri
 // is empty. It fences every consumer and keeps the positions. The caller has checked uri.
-func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (*Subscription, error) {
+func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (_ *Subscription, err error) {
+	var x crossing
 	if uri == "" {
-		if err := c.handOver(ctx, entry{sub: checked, progress: c.Progress(checked)}); err != nil {
+		if x, err = c.handOver(ctx, entry{sub: checked, progress: c.Progress(checked)}); err != nil {
 			return nil, err
 		}
 	}
-	return c.modify(ctx, checked.Name, func(_ *Subscription, head *catalogv1.Head) error {
+	sub, err := c.modifyCrossing(ctx, checked.Name, x, func(_ *Subscription, head *catalogv1.Head) error {
 		if uri == "" && head.Spec.Sink == "" {
 			return nil
 		}
 		return checked.setSink(head, uri)
 	})
+	if errors.Is(err, errCrossed) {
+		return c.SetSink(ctx, checked, uri)
+	}
+	return sub, err
 }
 
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the
@@ -65,17 +71,22 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.
 func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.SinkIdentity, check func(*Subscription) error) (*Subscription, error) {
-	if err := c.outbidLeavers(ctx, name, found.Place); err != nil {
+	x, err := c.outbidLeavers(ctx, name, found.Place)
+	if err != nil {
 		return nil, err
 	}
 	defer c.tryRefillHeirs(ctx, name)
-	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+	bound, err := c.modifyCrossing(ctx, name, x, func(sub *Subscription, head *catalogv1.Head) error {
 		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place, found.Mark), found)
 		if IsAt(head.SinkIdentity, found.Place, found.Mark) {
 			head.SinkIdentity = withMark(head.SinkIdentity, found.Mark)
 		}
 		return check(sub)
 	})
+	if errors.Is(err, errCrossed) {
+		return c.BindSink(ctx, name, found, check)
+	}
+	return bound, err
 }
 
 // TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
