@@ -14,6 +14,6 @@ No further witness closes it:
 - A GC hold is in PD's etcd, and is lost or put back with it. The hold that `9d9df55` left beside a lost etcd expires.
 - The store's clock shows only that time has passed, as it does after any stop.
 - A key in TiKV would outlast PD. But fairfeed writes no key there, and subscriptions may follow any.
-- A destination or a consumer's position speaks for one subscription. A webhook has neither, nor has a consumer that only acknowledges. For those, a cluster that was put back and one that was stopped at the backup are the same in every byte that a puller can read.
+- A destination or a consumer's position speaks for one subscription, which is [mended if a consumer brings a later epoch](two-clusters-serve-one-copy.md). A webhook has neither, nor has a consumer that only acknowledges. For those, a cluster that was put back and one that was stopped at the backup are the same in every byte that a puller can read.
 
 **Test.** `catalog.TestTheLossOfEtcdAndOfEveryWitnessIsNoticed`, expected to fail.

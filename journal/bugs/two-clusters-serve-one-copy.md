@@ -9,14 +9,18 @@
 **Fix.** Mending at once would make two running sinks outbid one another for ever. So the witnesses also hear which sinks are running, and the upkeep mends a sink once the other is paused or deleted, or its cluster has been silent for two minutes.
 That costs a cluster with sinks a read of PD's notes every 10 s.
 
-[A consumer that comes back](unpaused-return-freezes-consumer.md) to a cluster where it was never paused is mended when it takes over.
+- **Another name.** The notes also have some of each topic's or receiver's keys, up to 256 bytes a sink. A sink with one of those keys at the same place is mended by the same rule, unless it has added or scanned them since.
+  Knowing a copy by its place alone was tried first, and refilled two neighbours at every restart of either cluster. An outline of the keys would do that to neighbours whose keys alternate, so the notes understate instead.
+  As within one cluster, two such sinks are taken to fill one copy. If they do not, one is refilled when the other stops.
+- **[A consumer that comes back](unpaused-return-freezes-consumer.md)** where it was never paused is mended when it takes over, unless others have read on here. So a position now speaks for itself: one of a later epoch than the subscription's has it mended.
 
-**Open** for a sink that had another name in the second cluster. So it is for a consumer that returns where it was not paused, if the other cluster's subscription was created afresh, or was read while this one's was.
+Both were played on real processes, before and after. So were two neighbours, which kept their epochs through three rounds of pauses and restarts.
 
-- Sinks of different names may share a place, each with its own keys. Knowing a copy by its place alone was tried. It passes the test below, but two neighbours with no key in common then refilled at every restart of either cluster: three times each in three rounds, on real processes.
-  To tell a rival from a neighbour, the notes need every sink's keys, of which there may be 54 MiB. A short outline of them would tell most apart, and is left to try.
-- One consumer that goes to and fro leaves the same records as two that take turns, each with a copy of its own. To mend for the first would refill the others at every turn. That is accepted only where an import says that the two are one subscription.
+**Open**
+
+- A consumer that brings no position, if it has read a namesake elsewhere, or another has read its part here meanwhile. One consumer that goes to and fro then leaves the same requests and records as two that take turns, each with a copy of its own, so no rule can tell them apart. To mend for the first would refill the others at every turn.
+- A sink of another name, if the shared keys are not among those that were told, or it removed them before it stopped. All of its keys may be 54 MiB, which every takeover would read. If the one that goes on takes only changes, it gets its later epoch, but not again the changes that lost before that.
 
 Keep the name, and pause the subscription in one cluster before it runs in another, or else seek it with a snapshot in the one that goes on.
 
-**Test.** `catalog.TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt`. `TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName` is expected to fail.
+**Test.** `catalog.TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt`, `TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName`, `TestAnotherClustersSinkThatSharesNoRowsIsNoRival` and `leg.TestAPositionOfALaterEpochGetsALaterOneStillAndItsRows`. `catalog.TestAConsumerThatHasReadANamesakeElsewhereIsMended` is expected to fail.

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // A consumer may come back to a cluster in which its subscription was never paused, and where no puller has started since. So a takeover
@@ -61,15 +63,38 @@ func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness) (_ serv
 	return lately.elsewhere, lately.failed
 }
 
-// mendBeforeTakeover leaves a paused subscription to its resume. If it could not ask, the takeover must store that.
+// asksAtTakeover leaves a paused subscription to its resume.
+func (s *Subscription) asksAtTakeover() bool { return !s.Paused && s.head.Spec.Sink == "" }
+
+// mendBeforeTakeover reports whether it could not ask, which the takeover must store.
 func (c *Catalog) mendBeforeTakeover(ctx context.Context, name string) (unasked bool, _ error) {
 	witness, isWitness := c.store.(Witness)
 	sub := c.Cached(name)
-	if !isWitness || sub == nil || sub.Paused || sub.head.Spec.Sink != "" {
+	if !isWitness || sub == nil || !sub.asksAtTakeover() {
 		return false, nil
 	}
 	elsewhere, failed := c.readLatelyServed(ctx, witness)
 	return failed, c.mendReturned(ctx, sub, elsewhere)
+}
+
+// MendForPosition is for a consumer that is about to take over sub. A position of a later epoch shows that its copy
+// was served elsewhere, whatever the witnesses have heard and whoever has read here meanwhile.
+func (c *Catalog) MendForPosition(ctx context.Context, sub *Subscription, token []byte) error {
+	issued, _, err := position.Decode(token)
+	isAhead := func(sub *Subscription) bool {
+		return issued.SubscriptionId == sub.ID && issued.Epoch > sub.Epoch && sub.asksAtTakeover()
+	}
+	if err != nil || !isAhead(sub) {
+		return err
+	}
+	if err := c.CheckPast(ctx, issued.Epoch); err != nil {
+		return err
+	}
+	e, err := c.refreshEntry(ctx, sub.Name)
+	if err != nil || !isAhead(e.sub) {
+		return err
+	}
+	return c.mendAll(ctx, c.overtakenAt(e, issued.Epoch, 0))
 }
 
 // readByArrival is readTS as of the first takeover that could not ask, since a later acknowledgement hides a return.

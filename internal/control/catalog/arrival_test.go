@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -175,4 +177,17 @@ func TestATakeoverThatCouldNotAskMendsNothingForOtherConsumers(t *testing.T) {
 			t.Fatal("it was mended")
 		}
 	}
+}
+
+func TestAConsumerThatHasReadANamesakeElsewhereIsMended(t *testing.T) {
+	here := newWorld(t)
+	here.create("orders", 1, span("a", "z"))
+	here.arrive()
+	there := here.withNewEtcd()
+	there.create("orders", 1, span("a", "z"))
+	var wrong error
+	if elsewhere, back := there.arrive(), here.arrive(); back < elsewhere {
+		wrong = fmt.Errorf("it reads under epoch %d, after %d", back, elsewhere)
+	}
+	testtool.KnownIssue(t, "two-clusters-serve-one-copy", wrong)
 }

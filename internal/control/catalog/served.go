@@ -31,6 +31,10 @@ func copyOf(name string, head *catalogv1.Head) uint64 {
 	if head.Spec.Sink != "" {
 		name += "\x00" + cmp.Or(head.SinkIdentity.GetPlace(), head.Spec.Sink) // A table has no identity here.
 	}
+	return hashOf(name)
+}
+
+func hashOf(name string) uint64 {
 	sum := sha256.Sum256([]byte(name))
 	return binary.BigEndian.Uint64(sum[:])
 }
@@ -132,8 +136,10 @@ type servedBook struct {
 	notes [servedNotes]served
 	// running lists, in order, the copies of each note to which a sink delivers.
 	running [servedNotes][]uint64
-	untold  map[uint64]bool
-	reached reaches
+	// delivered has the keys of those copies of each note that a sink of another name may share.
+	delivered [servedNotes]map[uint64]*catalogv1.Delivered
+	untold    map[uint64]bool
+	reached   reaches
 	// watched has, by id, the running sinks among those, and the subscriptions whose reach is behind its epoch.
 	watched map[uint64]watchedReach
 }
@@ -147,18 +153,23 @@ func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, e
 	notes, err := c.readNotes(ctx, witness)
 	known, told := c.servedIn(all, true), c.servedIn(notes, true)
 	book := &servedBook{untold: map[uint64]bool{}, reached: reaches{}, watched: map[uint64]watchedReach{}}
+	for i := range book.notes {
+		book.notes[i], book.delivered[i] = served{}, map[uint64]*catalogv1.Delivered{}
+	}
 	for _, seen := range all {
-		if seen.Served.GetCatalogId() == c.meta.CatalogId {
-			book.reached.add(seen.Served)
+		if note := seen.Served; note != nil && note.CatalogId == c.meta.CatalogId {
+			book.reached.add(note)
+			for id, delivered := range note.Delivered {
+				if note.Epochs[id] == known[id] {
+					book.delivered[id%servedNotes][id] = delivered
+				}
+			}
 		}
 	}
 	for _, seen := range notes {
 		if running := seen.Served.GetRunning(); len(running) > 0 && seen.Served.CatalogId == c.meta.CatalogId {
 			book.running[running[0]%servedNotes] = running
 		}
-	}
-	for i := range book.notes {
-		book.notes[i] = served{}
 	}
 	for id, used := range known {
 		if book.notes[id%servedNotes][id] = used; told[id] < used {
@@ -192,7 +203,7 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 			}
 		}
 		if note.add(id, used) {
-			book.untold[id%servedNotes] = true
+			book.untold[id%servedNotes], book.delivered[id%servedNotes][id] = true, sub.delivered()
 		}
 		book.enterConsumers(sub, note[id])
 	}
@@ -233,7 +244,8 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 		for i := range book.untold {
 			book.notes[i].forgetOldest()
 			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i], Running: book.running[i]}
-			note.Reached = book.reached.forNote(i)
+			maps.DeleteFunc(book.delivered[i], func(id uint64, keys *catalogv1.Delivered) bool { return keys == nil || note.Epochs[id] == 0 })
+			note.Reached, note.Delivered = book.reached.forNote(i), book.delivered[i]
 			if putNote(ctx, witness, fmt.Sprintf("%d-%02x", c.meta.CatalogId, i), &catalogv1.Testimony{Served: note}) != nil {
 				wait.Sleep(ctx, probeInterval)
 				break

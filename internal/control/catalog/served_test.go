@@ -1,14 +1,12 @@
 package catalog
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -169,17 +167,69 @@ func (w *world) awaitStopped() {
 }
 
 func TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName(t *testing.T) {
-	old := newWorld(t)
-	old.createAt("orders", span("a", "z"))
-	w := old.withNewEtcd()
-	w.createAt("renamed", span("a", "z"))
-	elsewhere := w.awaitServed("renamed")
-	check(t, w.Delete(w.ctx, "renamed"))
-	w.awaitStopped()
-	old.leadInformed(newUpkeep(old.Catalog), time.Minute)
-	var err error
-	if sub := old.settle("orders"); sub.Epoch < elsewhere.Epoch {
-		err = fmt.Errorf("it delivers under epoch %d, after %d", sub.Epoch, elsewhere.Epoch)
+	for name, followed := range map[string]keys.Set{"the same keys": {span("a", "z")}, "a few": {span("0", "1"), span("m", "n")}, "very many": scattered(1000)} {
+		t.Run(name, func(t *testing.T) {
+			old := newWorld(t)
+			old.createAt("orders", span("a", "z"))
+			w, k, epoch := old.withNewEtcd(), newUpkeep(old.Catalog), old.Cached("orders").Epoch
+			w.createAt("renamed", followed...)
+			elsewhere := w.awaitServed("renamed")
+			if old.leadInformed(k, time.Minute); old.Cached("orders").Epoch != epoch {
+				t.Fatal("it outbids a sink that is running")
+			}
+			check(t, w.Delete(w.ctx, "renamed"))
+			w.awaitStopped()
+			old.leadInformed(k, time.Minute)
+			mended := old.Cached("orders")
+			if mended.Epoch < elsewhere.Epoch || !mended.OwesRefill(old.Progress(mended)[0]) {
+				t.Errorf("it delivers under epoch %d, after %d", mended.Epoch, elsewhere.Epoch)
+			}
+			if old.leadInformed(k, time.Minute); old.Cached("orders").Epoch != mended.Epoch {
+				t.Error("there was a second alarm")
+			}
+		})
 	}
-	testtool.KnownIssue(t, "two-clusters-serve-one-copy", err)
+}
+
+func TestAPullerThatStartsKeepsTheNotesOfADeletedSinksKeys(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("orders", span("a", "z"))
+	sub := w.awaitServed("orders")
+	id := copyOf("orders", sub.head)
+	check(t, w.Delete(w.ctx, "orders"))
+	if kept := must(w.readBook(w.ctx, w.fake)).delivered[id%servedNotes][id]; !slices.Equal(keys.SetFromProto(kept.GetKeys()), sub.Ranges) {
+		t.Errorf("it knows of %v", kept)
+	}
+}
+
+func TestAnotherClustersSinkThatSharesNoRowsIsNoRival(t *testing.T) {
+	var even, odd keys.Set
+	for i, many := 0, scattered(1000); i < len(many); i += 2 {
+		even, odd = append(even, many[i]), append(odd, many[i+1])
+	}
+	for name, elsewhere := range map[string]func(old, w *world){
+		"its keys lie between": func(_, w *world) { w.createAt("other", odd...) },
+		"it has another place": func(_, w *world) {
+			w.createSink("other", fairfeedv1.SubscriptionSpec_SNAPSHOT, even...)
+			must(w.BindSink(w.ctx, "other", &fairfeedv1.SinkIdentity{Place: "there"}, func(*Subscription) error { return nil }))
+		},
+		"its keys were added here later": func(old, w *world) {
+			w.createAt("other", span("x", "z"))
+			old.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newWorld(t)
+			old.createAt("orders", even...)
+			w := old.withNewEtcd()
+			elsewhere(old, w)
+			epoch := old.Cached("orders").Epoch
+			w.awaitServed("other")
+			check(t, w.Delete(w.ctx, "other"))
+			w.awaitStopped()
+			if old.leadInformed(newUpkeep(old.Catalog), time.Minute); old.Cached("orders").Epoch != epoch {
+				t.Error("it was mended")
+			}
+		})
+	}
 }

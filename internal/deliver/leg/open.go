@@ -37,6 +37,11 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 			return nil, err
 		}
 	}
+	if takeOver && from != nil { // The position may be refused below, and its consumer come again without it.
+		if err := s.config.Catalog.MendForPosition(ctx, sub, request.Position); err != nil {
+			return nil, err
+		}
+	}
 	resuming := reader.Session != 0 && sub.IsCurrent(reader.Part, reader.Session)
 	mayHaveMoved := sub.Generation > 1 || sub.Division != 0
 	if from == nil && reader.Session != 0 && !resuming && mayHaveMoved { // Only a position says which generation and parts it knew.

@@ -57,6 +57,7 @@ type Catalog interface {
 	Get(ctx context.Context, name string) (*catalog.Subscription, error)
 	Refresh(ctx context.Context, name string) (*catalog.Subscription, error)
 	Identify(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error)
+	MendForPosition(ctx context.Context, sub *catalog.Subscription, token []byte) error
 	TakeOver(ctx context.Context, name string, part uint32, replaces *uint64) (*catalog.Subscription, error)
 	Renew(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error)
 	Resume(sub *catalog.Subscription, part uint32, from *position.Position, edition uint64) (catalog.Resumption, error)

@@ -3,6 +3,7 @@ package leg
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -368,5 +369,26 @@ func TestPositionsKeepTheirSubscriptionsDivision(t *testing.T) {
 	sub, reader := follow(catalog.Change{Add: keys.Set{{Start: "x", End: "y"}}, ChangesOnly: true})
 	if reader.Division != sub.Division {
 		t.Errorf("the running stream's positions have division %d, and the subscription has %d", reader.Division, sub.Division)
+	}
+}
+
+// No witness knows of that epoch, as when others have read here since, or all the witnesses were lost.
+func TestAPositionOfALaterEpochGetsALaterOneStillAndItsRows(t *testing.T) {
+	f := newFixture(t)
+	elsewhere := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	if again := f.open(&fairfeedv1.SubscribeRequest{Position: token(elsewhere, f.sub.StartTS)}); again.Reader.Epoch != f.sub.Epoch {
+		t.Fatal("a position of this epoch has ended it")
+	}
+	elsewhere.Epoch = math.MaxInt64
+	f.refuses(&fairfeedv1.SubscribeRequest{Position: token(elsewhere, f.sub.StartTS)}, codes.InvalidArgument, "future")
+
+	elsewhere.Epoch = catalogtest.Must(f.catalog.Now(t.Context()))
+	back := &fairfeedv1.SubscribeRequest{Position: token(elsewhere, f.sub.StartTS)}
+	plan := f.open(back)
+	if plan.Reader.Epoch < elsewhere.Epoch || len(plan.Unscanned) == 0 {
+		t.Errorf("after epoch %d the plan is %v", elsewhere.Epoch, plan)
+	}
+	if f.open(back).Reader.Epoch != plan.Reader.Epoch {
+		t.Error("it was mended twice")
 	}
 }

@@ -389,7 +389,9 @@ type Served struct {
 	// Those of them to which a sink of the catalog is still delivering.
 	Running []uint64 `protobuf:"fixed64,4,rep,packed,name=running,proto3" json:"running,omitempty"`
 	// By their ids, how far some subscriptions that take only changes had come.
-	Reached       map[uint64]*Reach `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Reached map[uint64]*Reach `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For those of them that are a topic or a receiver, what the sink delivered there at that time.
+	Delivered     map[uint64]*Delivered `protobuf:"bytes,11,rep,name=delivered,proto3" json:"delivered,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,67 @@ func (x *Served) GetReached() map[uint64]*Reach {
 	return nil
 }
 
+func (x *Served) GetDelivered() map[uint64]*Delivered {
+	if x != nil {
+		return x.Delivered
+	}
+	return nil
+}
+
+// Some of the keys that a sink delivers to a place, and no others.
+type Delivered struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the place.
+	Place         uint64         `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
+	Keys          []*v1.KeyRange `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivered) Reset() {
+	*x = Delivered{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivered) ProtoMessage() {}
+
+func (x *Delivered) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
+func (*Delivered) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Delivered) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Delivered) GetKeys() []*v1.KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // A position that a subscription's streams of that epoch have reached, or begin from.
 type Reach struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +533,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +545,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +558,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reach) GetEpoch() uint64 {
@@ -521,7 +584,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +596,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +609,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -644,7 +707,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +719,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +732,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Head) GetId() uint64 {
@@ -1008,7 +1071,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1083,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1096,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -1104,7 +1167,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1179,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1192,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1184,7 +1247,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1259,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1272,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1310,7 +1373,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1385,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1398,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1470,7 +1533,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1545,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1558,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1550,7 +1613,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1625,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1638,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1595,7 +1658,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1670,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1683,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1649,7 +1712,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1724,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1737,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1740,7 +1803,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aCeiling\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"\xf8\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"\xa0\x04\n" +
 	"\x06Served\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
@@ -1749,13 +1812,20 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x12\x18\n" +
 	"\arunning\x18\x04 \x03(\x06R\arunning\x12B\n" +
 	"\areached\x18\n" +
-	" \x03(\v2(.fairfeed.catalog.v1.Served.ReachedEntryR\areached\x1a9\n" +
+	" \x03(\v2(.fairfeed.catalog.v1.Served.ReachedEntryR\areached\x12H\n" +
+	"\tdelivered\x18\v \x03(\v2*.fairfeed.catalog.v1.Served.DeliveredEntryR\tdelivered\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aV\n" +
 	"\fReachedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.catalog.v1.ReachR\x05value:\x028\x01\"-\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.catalog.v1.ReachR\x05value:\x028\x01\x1a\\\n" +
+	"\x0eDeliveredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.fairfeed.catalog.v1.DeliveredR\x05value:\x028\x01\"L\n" +
+	"\tDelivered\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\x06R\x05place\x12)\n" +
+	"\x04keys\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04keys\"-\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
@@ -1901,71 +1971,76 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
 	(*Testimony)(nil),           // 1: fairfeed.catalog.v1.Testimony
 	(*Ceilings)(nil),            // 2: fairfeed.catalog.v1.Ceilings
 	(*Ceiling)(nil),             // 3: fairfeed.catalog.v1.Ceiling
 	(*Served)(nil),              // 4: fairfeed.catalog.v1.Served
-	(*Reach)(nil),               // 5: fairfeed.catalog.v1.Reach
-	(*Settings)(nil),            // 6: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                // 7: fairfeed.catalog.v1.Head
-	(*Shape)(nil),               // 8: fairfeed.catalog.v1.Shape
-	(*Census)(nil),              // 9: fairfeed.catalog.v1.Census
-	(*Progress)(nil),            // 10: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),           // 11: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                // 12: fairfeed.catalog.v1.Hold
-	nil,                         // 13: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                         // 14: fairfeed.catalog.v1.Served.ReachedEntry
-	nil,                         // 15: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),     // 16: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 17: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 18: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 19: fairfeed.catalog.v1.Census.Section
-	(*v1.SubscriptionSpec)(nil), // 20: fairfeed.v1.SubscriptionSpec
-	(*v11.EndedSessions)(nil),   // 21: fairfeed.puller.v1.EndedSessions
-	(*v1.SinkIdentity)(nil),     // 22: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 23: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 24: fairfeed.v1.SinkReceipts
-	(*v1.KeyRange)(nil),         // 25: fairfeed.v1.KeyRange
-	(*v1.Edit)(nil),             // 26: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 27: fairfeed.v1.SinkReceipt
+	(*Delivered)(nil),           // 5: fairfeed.catalog.v1.Delivered
+	(*Reach)(nil),               // 6: fairfeed.catalog.v1.Reach
+	(*Settings)(nil),            // 7: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                // 8: fairfeed.catalog.v1.Head
+	(*Shape)(nil),               // 9: fairfeed.catalog.v1.Shape
+	(*Census)(nil),              // 10: fairfeed.catalog.v1.Census
+	(*Progress)(nil),            // 11: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),           // 12: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                // 13: fairfeed.catalog.v1.Hold
+	nil,                         // 14: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                         // 15: fairfeed.catalog.v1.Served.ReachedEntry
+	nil,                         // 16: fairfeed.catalog.v1.Served.DeliveredEntry
+	nil,                         // 17: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),     // 18: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),         // 19: fairfeed.catalog.v1.Census.Mark
+	nil,                         // 20: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),      // 21: fairfeed.catalog.v1.Census.Section
+	(*v1.KeyRange)(nil),         // 22: fairfeed.v1.KeyRange
+	(*v1.SubscriptionSpec)(nil), // 23: fairfeed.v1.SubscriptionSpec
+	(*v11.EndedSessions)(nil),   // 24: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),     // 25: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),        // 26: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),     // 27: fairfeed.v1.SinkReceipts
+	(*v1.Edit)(nil),             // 28: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),      // 29: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
 	4,  // 1: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
 	2,  // 2: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
 	3,  // 3: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	13, // 4: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	14, // 5: fairfeed.catalog.v1.Served.reached:type_name -> fairfeed.catalog.v1.Served.ReachedEntry
-	20, // 6: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	15, // 7: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	21, // 8: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	22, // 9: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	23, // 10: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	24, // 11: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	22, // 12: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	25, // 13: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	9,  // 14: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	16, // 15: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	26, // 16: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	25, // 17: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	18, // 18: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	17, // 19: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	19, // 20: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	25, // 21: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	27, // 22: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	25, // 23: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	25, // 24: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	25, // 25: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	5,  // 26: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	25, // 27: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 4: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	15, // 5: fairfeed.catalog.v1.Served.reached:type_name -> fairfeed.catalog.v1.Served.ReachedEntry
+	16, // 6: fairfeed.catalog.v1.Served.delivered:type_name -> fairfeed.catalog.v1.Served.DeliveredEntry
+	22, // 7: fairfeed.catalog.v1.Delivered.keys:type_name -> fairfeed.v1.KeyRange
+	23, // 8: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	17, // 9: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	24, // 10: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	25, // 11: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	26, // 12: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	27, // 13: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	25, // 14: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	22, // 15: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	10, // 16: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	18, // 17: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	28, // 18: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	22, // 19: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	20, // 20: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	19, // 21: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	21, // 22: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	22, // 23: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	29, // 24: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	22, // 25: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	22, // 26: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	22, // 27: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	6,  // 28: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	5,  // 29: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
+	22, // 30: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -1974,14 +2049,14 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 		return
 	}
 	file_fairfeed_catalog_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[7].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
