@@ -64,7 +64,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - Seen twice: stray keys after an import through a puller of `9d9df55`. That was taken for that release's bug, and not confirmed.
 - A PostgreSQL copy is known by its whole URI, so a parameter that is changed in another cluster may hide the sink's return.
-- `import --current` may ignore a refill that a return from another cluster began.
 - A restore of PD's own etcd may go unnoticed if a puller with an empty disk starts first.
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.

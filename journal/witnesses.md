@@ -16,7 +16,7 @@ Further notes list the copies that the catalog has served, by name and place, ea
 | A catalog that was upgraded, at a later revision, and this one has no id, nor [shows itself to be another](bugs/second-cluster-taken-for-backup.md) | A backup from before the upgrade was restored |
 | Another catalog that has served a subscription's copy since this one created, imported or mended it | That subscription alone is mended as after a restore, when it is resumed, or a puller starts while it is not paused. A sink that has kept running is mended once the other has stopped, and a consumer that has read an import of it, when it takes over. Its tombstone vouches for no export |
 | Another catalog whose later sink, of any name, has delivered some of a sink's keys to its topic or receiver, and has stopped | That sink is mended |
-| A restore of an export's catalog, or an import of it that began a refill, after the export | `--current` is not believed |
+| A restore of an export's catalog, or an import of it that began a refill, or a mend of that subscription, after the export | `--current` is not believed |
 | A subscription that takes only changes, at an earlier position under a later epoch | An import or a mend [goes on from there](bugs/aborted-move-cuts-replay.md) |
 | A ceiling on a file sink's markers, from before an import or a restore | [The numbers up to it count as used](bugs/marker-numbers-lost-with-etcd.md) |
 | Another catalog of this store | Any copy may have rows, so every first snapshot begins with `Clear` |

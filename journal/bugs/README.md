@@ -210,6 +210,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A return went unnoticed if the consumer came back before the resume](early-consumer-hides-return.md)
 - [A consumer that returned to a cluster where it was never paused froze its copy](unpaused-return-freezes-consumer.md)
 - [A return went unnoticed if PD was slow at that moment](slow-pd-hides-return.md)
+- [After a restore of etcd and a later export, keys that were added for their changes lost some](later-export-skips-added-keys.md)
+- [`import --current` dropped the refill that a return had begun](current-ignores-refill-of-return.md)
+- [A later export did not undo the clear that an earlier one's import had sent](later-export-keeps-older-ones-clear.md)
 - [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)
 - [Upgrading a cluster refilled a consumer that had moved away from it](upgrade-of-first-cluster-refills-moved-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)

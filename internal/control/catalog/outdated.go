@@ -59,6 +59,11 @@ func (c *Catalog) doubtIfPlaceWasUsed(ctx context.Context, in *imported) error {
 // doubtIfServedSince is for a copy that may have been given other keys than the catalog last knew of.
 func (in *imported) doubtIfServedSince(readElsewhere func() (served, error)) error {
 	last := in.deleted
+	if last.Id == 0 && in.saidCurrent { // A refill clears first, so an export from before one vouches for rows that may be gone.
+		elsewhere, err := readElsewhere()
+		in.saidCurrent = elsewhere[mendOf(in.name, in.head.Id)] <= max(in.epoch, in.head.ExportedEpoch)
+		return err
+	}
 	if last.Id == 0 {
 		return nil
 	}

@@ -31,6 +31,20 @@ func (s *Subscription) Resumes(token []byte) bool {
 		reader.Division == s.Division && s.shape.editions.knows(reader.Edition)
 }
 
+// VouchedTS returns how far a position at ts is true of all s's keys, given its part's acknowledged one. A position from before an
+// import may be of a state that went on without the keys which the export had added. No scan makes up for those that take only changes.
+func (s *Subscription) VouchedTS(issued *pullerv1.Reader, ts, ackedTS uint64) uint64 {
+	if issued.SubscriptionId != s.ID || !s.ImportedAfter(issued.Epoch) {
+		return ts
+	}
+	for _, edit := range s.shape.editions.edits {
+		if edit.edition > issued.Edition && len(edit.unscannedAdds) > 0 {
+			return min(ts, max(edit.edition, ackedTS))
+		}
+	}
+	return ts
+}
+
 // ImportedAfter reports whether s was imported after a stream's epoch began. That ends the stream, though its positions stay valid.
 func (s *Subscription) ImportedAfter(epoch uint64) bool { return epoch < s.head.GetImportTs() }
 

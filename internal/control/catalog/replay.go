@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -173,7 +174,26 @@ func (in *imported) cutsReplay() bool {
 	return false
 }
 
-// carryReplayOn has in finish the replay that it would cut short, or send rows if that history is gone.
+// voidedFrom returns since when in's copy has lost changes to a clear by the state that in replaces, or else a time that never comes.
+func (in *imported) voidedFrom() uint64 {
+	from := uint64(math.MaxUint64)
+	if in.replaces == nil || in.needsRefill() {
+		return from
+	}
+	cleared, _ := in.replaces.shape.editions.since(max(in.epoch, in.head.ExportedEpoch))
+	cleared = cleared.Subtract(in.replaces.Ranges).Intersect(in.shape.ranges)
+	for _, edit := range slices.Backward(in.shape.editions.edits) {
+		if len(cleared.Intersect(edit.unscannedAdds)) > 0 {
+			cleared, from = cleared.Subtract(edit.unscannedAdds), edit.edition
+		}
+	}
+	if len(cleared) > 0 {
+		return min(from, in.head.StartTs)
+	}
+	return from
+}
+
+// carryReplayOn has in finish the replay that it would cut short, and replay what was voided, or send rows if that history is gone.
 func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches func() (reaches, error)) error {
 	if !wantsRows(in.head) {
 		heard, err := readReaches()
@@ -186,10 +206,14 @@ func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches f
 			in.witnessed = last
 		}
 	}
-	if in.head.OpenedEpoch = in.lastReach().epoch; !in.cutsReplay() {
+	in.head.OpenedEpoch = in.lastReach().epoch
+	cuts, voidedFrom := in.cutsReplay(), in.voidedFrom()
+	from := voidedFrom
+	if cuts {
+		from = min(from, in.lastReach().ts)
+	} else if !slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > from }) {
 		return nil
 	}
-	from := in.lastReach().ts
 	safepoint, err := c.safepoint(ctx)
 	if err != nil {
 		return err
@@ -200,7 +224,9 @@ func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches f
 	in.head.StartTs, in.sharedHold = min(in.head.StartTs, from), nil // A hold that is already placed may not reach so far.
 	for part, acked := range in.positions {
 		at := acked.position(in.shape.parts[part].Ranges)
-		at.TS = min(at.TS, in.replayedTo(part))
+		if at.TS = min(at.TS, voidedFrom); cuts {
+			at.TS = min(at.TS, in.replayedTo(part))
+		}
 		in.positions[part] = in.shape.positionOwing(part, at, acked.edition)
 	}
 	in.shape.noteScansIn(in.head, in.positions)

@@ -7,6 +7,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // exportTwice leaves the catalog with the earlier of two exports of a sink that takes only changes, and returns the later.
@@ -177,6 +178,34 @@ func TestEachPartGoesOnFromItsOwnReplay(t *testing.T) {
 			sub := must(w.Import(w.ctx, later, noCensus))[0]
 			for part, want := range replayed.Subscriptions[0].Parts {
 				wantPosition(t, w.Acked(sub, uint32(part)), want.CheckpointTs)
+			}
+		})
+	}
+}
+
+// addUnscanned returns the edition that adds keys to "events" for their changes only.
+func (w *world) addUnscanned() uint64 {
+	return w.change(Change{Name: "events", Add: keys.Set{span("0", "9")}, ChangesOnly: true}).Edition
+}
+
+func TestALaterExportReplaysTheKeysThatAnEarlierOnesImportCleared(t *testing.T) {
+	for name, historyIsGone := range map[string]bool{"from their add": false, "or sends rows": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			earlier, added := must(w.Export(w.ctx)), w.addUnscanned()
+			w.settle("events")
+			later := must(w.Export(w.ctx))
+			check(t, w.Delete(w.ctx, "events"))
+			must(w.Import(w.ctx, earlier, noCensus))
+			w.settle("events")
+			if historyIsGone {
+				w.leadInformed(newUpkeep(w.Catalog), 2*provisionalTTL)
+				w.fake.Collect(added + 1)
+			}
+			sub := must(w.Import(w.ctx, later, noCensus))[0]
+			if at := w.Acked(sub, 0); historyIsGone != at.Unscanned.Contains("5") || !historyIsGone && at.TS != added {
+				t.Errorf("the keys were added at %d, and it goes on from %v", added, at)
 			}
 		})
 	}

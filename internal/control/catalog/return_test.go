@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -250,5 +251,25 @@ func TestAFileSinkThatIsSoughtOnItsReturnGoesOn(t *testing.T) {
 	old.setPaused(false)
 	if sub := old.Cached("orders"); sub.ImportUndid(stored) {
 		t.Errorf("it stops in generation %d, at the folder's %d", sub.Generation, w.Cached("orders").Generation)
+	}
+}
+
+func TestAnExportFromBeforeTheRefillOfAReturnIsNotCurrent(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	old.create("stays", 1, span("a", "z"))
+	old.moveOrders().setPaused(true)
+	before := must(old.Export(old.ctx))
+	old.serve()
+	after, mended := must(old.Export(old.ctx)), old.Cached("orders")
+	eventually(func() bool { return old.toldThrough.Load() >= mended.revision })
+	for _, export := range []*fairfeedv1.Export{after, before} {
+		refills := export == before
+		export.Current = true
+		for _, sub := range must(old.withNewEtcd().Import(old.ctx, export, noCensus)) {
+			if refilled := sub.Edition == sub.Epoch; refilled != (refills && sub.Name == "orders") {
+				t.Errorf("%s is refilled: %t, from an export before the return: %t", sub.Name, refilled, refills)
+			}
+		}
 	}
 }

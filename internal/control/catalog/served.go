@@ -206,8 +206,22 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 			book.untold[id%servedNotes], book.delivered[id%servedNotes][id] = true, sub.delivered()
 		}
 		book.enterConsumers(sub, note[id])
+		book.enterMend(sub)
 	}
 	return nil
+}
+
+// mendOf stands, among the copies, for the last mend of a subscription.
+func mendOf(name string, id uint64) uint64 { return hashOf(fmt.Sprintf("%s\x00mend\x00%d", name, id)) }
+
+// enterMend tells of a refill that no operator has asked for, and that one who calls an export current may not know of.
+func (b *servedBook) enterMend(sub *Subscription) {
+	if sub.head.RestoredEpoch == 0 || !sub.WantsRows() || !mayTakeTheWord(sub.head.Spec.Sink) {
+		return
+	}
+	if id := mendOf(sub.Name, sub.ID); b.notes[id%servedNotes].add(id, sub.ImportTS()) {
+		b.untold[id%servedNotes] = true
+	}
 }
 
 func (b *servedBook) listRunning(subs []*Subscription) {

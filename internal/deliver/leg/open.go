@@ -33,7 +33,7 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	}
 	var from *position.Position
 	if len(request.Position) > 0 {
-		if from, err = s.readPosition(ctx, request, reader); err != nil {
+		if from, err = s.readPosition(ctx, request, sub, reader); err != nil {
 			return nil, err
 		}
 	}
@@ -143,7 +143,7 @@ func (s *Service) enter(ctx context.Context, reader *pullerv1.Reader, sub *catal
 }
 
 // readPosition decodes the request's position, and makes reader of its generation, edition and division.
-func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.SubscribeRequest, reader *pullerv1.Reader) (*position.Position, error) {
+func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.SubscribeRequest, sub *catalog.Subscription, reader *pullerv1.Reader) (*position.Position, error) {
 	issued, at, err := position.Decode(request.Position)
 	switch {
 	case err != nil:
@@ -158,6 +158,9 @@ func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.Subscrib
 	// The feed's clock spares most streams the placement server, which may be away.
 	if at.TS > s.config.Feed.Now() {
 		err = s.config.Catalog.CheckPast(ctx, at.TS)
+	}
+	if acked := s.config.Catalog.Progress(sub); int(issued.Part) < len(acked) {
+		at.TS = sub.VouchedTS(issued, at.TS, acked[issued.Part].TS)
 	}
 	return &at, err
 }

@@ -392,3 +392,31 @@ func TestAPositionOfALaterEpochGetsALaterOneStillAndItsRows(t *testing.T) {
 		t.Error("it was mended twice")
 	}
 }
+
+func TestAPositionThatWentOnWithoutAnExportsAddedKeysGoesBackForThem(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	noCensus := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
+	without := f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Add: keys.Set{{Start: "x", End: "z"}}, ChangesOnly: true}, noCensus))
+	with := proto.CloneOf(without)
+	with.Edition = f.catalog.Cached("orders").Edition
+	exportedTS := catalogtest.Must(f.catalog.Now(ctx))
+	if err := f.catalog.Ack(ctx, "orders", token(with, exportedTS)); err != nil {
+		t.Fatal(err)
+	}
+	export, laterTS := catalogtest.Must(f.catalog.Export(ctx)), catalogtest.Must(f.catalog.Now(ctx))
+	wantResume := func(issued *pullerv1.Reader, want uint64) {
+		t.Helper()
+		if plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(issued, laterTS)}); plan.ResumeTs != want {
+			t.Errorf("it resumes at %d, want %d", plan.ResumeTs, want)
+		}
+	}
+	wantResume(without, laterTS)
+
+	if err := f.catalog.Delete(ctx, "orders"); err != nil {
+		t.Fatal(err)
+	}
+	catalogtest.Must(f.catalog.Import(ctx, export, noCensus))
+	wantResume(without, exportedTS)
+	wantResume(with, laterTS)
+}
