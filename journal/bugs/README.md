@@ -213,6 +213,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a restore of etcd and a later export, keys that were added for their changes lost some](later-export-skips-added-keys.md)
 - [`import --current` dropped the refill that a return had begun](current-ignores-refill-of-return.md)
 - [A later export did not undo the clear that an earlier one's import had sent](later-export-keeps-older-ones-clear.md)
+- [An import cut short the replay of a namesake that the restore had brought back](namesakes-replay-is-cut.md)
+- [A replay in a second cluster was ignored if the first had read on past that import](early-import-hides-replay.md)
 - [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)
 - [Upgrading a cluster refilled a consumer that had moved away from it](upgrade-of-first-cluster-refills-moved-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -21,8 +22,10 @@ import (
 const arrivalPatience, restAfterFailure = time.Second, 5 * time.Second
 
 // consumersOf stands, among the copies, for the consumers of a subscription and of its imports.
-func consumersOf(sub *Subscription) uint64 {
-	return copyOf(fmt.Sprintf("%s\x00\x00%d", sub.Name, sub.ID), sub.head)
+func consumersOf(sub *Subscription) uint64 { return consumersIn(sub.Name, sub.head) }
+
+func consumersIn(name string, head *catalogv1.Head) uint64 {
+	return copyOf(fmt.Sprintf("%s\x00\x00%d", name, head.Id), head)
 }
 
 // enterConsumers takes the time that the book has for sub's copy.

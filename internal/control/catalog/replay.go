@@ -143,9 +143,9 @@ func (r reaches) forNote(note uint64) map[uint64]*catalogv1.Reach {
 	return kept
 }
 
-// lastReach returns the latest that is known of in's subscription.
+// lastReach returns the latest that is known of in's subscription, or of a namesake that filled its copy.
 func (in *imported) lastReach() reach {
-	if last := in.deleted; last.Id == in.head.Id {
+	if last := in.deleted; last.Id == in.head.Id || last.SinkPlace == in.head.SinkIdentity.GetPlace() {
 		return in.witnessed.or(reach{last.OpenedEpoch, last.AckedTs})
 	}
 	return in.witnessed
@@ -194,15 +194,22 @@ func (in *imported) voidedFrom() uint64 {
 }
 
 // carryReplayOn has in finish the replay that it would cut short, and replay what was voided, or send rows if that history is gone.
-func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches func() (reaches, error)) error {
+func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches func() (reaches, error), readElsewhere func() (served, error)) error {
 	if !wantsRows(in.head) {
 		heard, err := readReaches()
 		if err != nil {
 			return err
 		}
-		// If it has read on past that epoch, those were other consumers, unless it is known to have been overtaken.
+		var elsewhere served
+		if in.mendsBefore == 0 { // Each mend would read all the notes anew.
+			if elsewhere, err = readElsewhere(); err != nil {
+				return err
+			}
+		}
+		came := elsewhere[consumersIn(in.name, in.head)]
+		// If it has read on past that epoch and its consumers' coming, those were other consumers, unless it is known to have been overtaken.
 		overtaken := in.mendsBefore != 0 && in.mendsBefore != c.meta.RestoredTs
-		if last := heard[in.head.Id]; overtaken || last.epoch > in.positions.Slowest().TS {
+		if last := heard[in.head.Id]; overtaken || max(last.epoch, came) > in.positions.Slowest().TS {
 			in.witnessed = last
 		}
 	}

@@ -210,3 +210,50 @@ func TestALaterExportReplaysTheKeysThatAnEarlierOnesImportCleared(t *testing.T) 
 		})
 	}
 }
+
+func TestAnImportGoesOnFromTheReplayOfANamesakeAtItsPlace(t *testing.T) {
+	for place, goesBack := range map[string]bool{"here": true, "there": false} {
+		t.Run(place, func(t *testing.T) {
+			w := newWorld(t)
+			want := w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z")).StartTS
+			must(w.BindSink(w.ctx, "events", &fairfeedv1.SinkIdentity{Place: place}, func(*Subscription) error { return nil }))
+			former := must(w.Export(w.ctx))
+			check(t, w.Delete(w.ctx, "events"))
+			w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			w.bindHere("events")
+			if exported := w.Acked(w.settle("events"), 0).TS; !goesBack {
+				want = exported
+			}
+			later := must(w.Export(w.ctx))
+			check(t, w.Delete(w.ctx, "events"))
+			must(w.Import(w.ctx, former, noCensus))
+			w.startEvents()
+			check(t, w.Delete(w.ctx, "events"))
+			wantPosition(t, w.Acked(must(w.Import(w.ctx, later, noCensus))[0], 0), want)
+		})
+	}
+}
+
+func TestAReplayElsewhereCountsFromWhenItsConsumerCame(t *testing.T) {
+	for name, cameLast := range map[string]bool{"after the last position here": true, "before it, as another does": false} {
+		t.Run(name, func(t *testing.T) {
+			old, request := newWorld(t), spec("orders", 1, span("a", "z"))
+			request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
+			must(old.Create(old.ctx, request, admission.Census{}))
+			old.arrive()
+			want, w := old.entry("orders").progress[0].TS, old.withNewEtcd()
+			w.importOrders(old)
+			if cameLast {
+				old.settle("orders")
+			}
+			sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
+			eventually(func() bool { return w.toldThrough.Load() >= sub.revision })
+			if !cameLast {
+				want = old.Acked(old.settle("orders"), 0).TS
+			}
+			next := old.withNewEtcd()
+			next.importOrders(old)
+			wantPosition(t, next.Acked(next.Cached("orders"), 0), want)
+		})
+	}
+}

@@ -148,7 +148,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 		if err := c.recallCopy(ctx, in, elsewhere); err != nil {
 			return err
 		}
-		return c.carryReplayOn(ctx, in, reached)
+		return c.carryReplayOn(ctx, in, reached, elsewhere)
 	}); err != nil {
 		return err
 	}
