@@ -8,7 +8,10 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -69,6 +72,22 @@ func TestAConsumerWhoseLeaseIsAtASilentPullerCountsAsConnected(t *testing.T) {
 	connected := make(chan bool, 1)
 	go func() { connected <- w.a.Connected(t.Context(), sub, 0) }()
 	time.Sleep(partingTime)
+	w.hold(w.a, reader)
+	if !<-connected {
+		t.Error("its part was called vacant")
+	}
+}
+
+func TestAConsumerCountsAsConnectedAfterAChangeInPlace(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	reader := w.takeOver(0)
+	w.hold(w.b, reader)
+	rescan := catalog.Change{Name: "orders", Rescan: keys.Set{keys.Everything}}
+	sub := catalogtest.Must(w.a.catalog.Change(t.Context(), rescan, func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }))
+	w.separate(w.a)
+	connected := make(chan bool, 1)
+	go func() { connected <- w.a.Connected(t.Context(), sub, 0) }()
+	time.Sleep(arrivalTime + 4*partingTime)
 	w.hold(w.a, reader)
 	if !<-connected {
 		t.Error("its part was called vacant")

@@ -134,7 +134,7 @@ func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part
 			return answer.GetMayReturn() && answer.GetLeftSession() == session
 		})
 		moving := (silent || returning || s.peersLeftLately(s.config.Peers())) && time.Now().Before(moves)
-		if !sub.HasHadConsumer() || !arriving && !moving || !wait.Sleep(ctx, partingTime/5) {
+		if session == 0 || !arriving && !moving || !wait.Sleep(ctx, partingTime/5) {
 			return false
 		}
 	}
