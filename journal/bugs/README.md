@@ -182,6 +182,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that was deleted in a rolling snapshot left a shared copy nearly empty](leaver-in-snapshot-leaves-copy-empty.md)
 - [The second of two sinks that left a receiver took its unsent changes with it](second-leaver-loses-changes.md)
 - [A plain consumer's large position cleared keys that the acknowledged one did not owe](wide-position-clears-keys-not-owed.md)
+- [A tombstone vouched for an export although the copy was in the middle of a scan](tombstone-forgets-unfinished-scan.md)
 - [A sink that first opened a receiver just as another left it was missed by both](first-open-races-hand-over.md)
 - [A late acknowledgement dropped keys that a widened position had cleared](late-ack-drops-cleared-keys.md)
 - [A rebuilt copy kept keys that had changed parts with no scan](rebuilt-copy-keeps-keys-moved-with-no-scan.md)

@@ -56,6 +56,15 @@ func (c *Catalog) doubtIfPlaceWasUsed(ctx context.Context, in *imported) error {
 	return nil
 }
 
+// doubtIfOwedMore is for a copy that has gone back into a scan since the export, as after the import of an earlier one. It may have cleared those keys.
+func (in *imported) doubtIfOwedMore() {
+	for part, owed := range in.deleted.PartsOwed[:min(len(in.deleted.PartsOwed), len(in.positions))] {
+		if len(keys.SetFromProto(owed.Ranges).Intersect(in.shape.parts[part].Ranges).Subtract(in.positions[part].Owed)) > 0 {
+			doubt(in.deleted)
+		}
+	}
+}
+
 // doubtIfServedSince is for a copy that may have been given other keys than the catalog last knew of.
 func (in *imported) doubtIfServedSince(readElsewhere func() (served, error)) error {
 	last := in.deleted

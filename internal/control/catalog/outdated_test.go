@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -98,4 +101,27 @@ func TestATombstoneDoesNotVouchForACopyThatItsSinkNoLongerKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATombstoneVouchesOnlyForAnExportThatOwesAllThatItDid(t *testing.T) {
+	w := newWorld(t)
+	must(w.SeekRolling(w.ctx, w.consume("orders"), 0, admission.Census{}))
+	sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
+	rest := sub.Ranges.Intersect(keys.Set{span("m", "n")})
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second), rest...)))
+	inMidScan := must(w.Export(w.ctx))
+	replaceBy := func(export *fairfeedv1.Export, wantOwed keys.Set) {
+		t.Helper()
+		w.fake.Advance(time.Second)
+		check(t, w.Delete(w.ctx, "orders"))
+		if owed := w.OwedAt(must(w.Import(w.ctx, export, noCensus))[0], 0); !slices.Equal(owed, wantOwed) {
+			t.Fatalf("it owes %v, want %v", owed, wantOwed)
+		}
+	}
+	w.settle("orders")
+	scanned := must(w.Export(w.ctx))
+	replaceBy(scanned, nil)
+	replaceBy(inMidScan, rest)
+	replaceBy(inMidScan, rest)
+	replaceBy(scanned, sub.Ranges)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -40,8 +41,15 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch, MarkerNumbers: e.markerNumbers(),
 		AckedTs: e.progress.Slowest().TS, OpenedEpoch: sub.openedEpoch(),
 	}
-	for _, part := range e.progress {
-		tombstone.PartsAckedTs = append(tombstone.PartsAckedTs, part.TS)
+	listed := 0
+	for part, acked := range e.progress {
+		owed := sub.Parts[part].Territory.Bounds().Outline(acked.Owed)
+		tombstone.PartsAckedTs = append(tombstone.PartsAckedTs, acked.TS)
+		tombstone.PartsOwed, listed = append(tombstone.PartsOwed, &fairfeedv1.Keys{Ranges: owed.Proto()}), listed+keyBytes(owed)
+	}
+	if listed > maxTombstoneBytes {
+		tombstone.PartsOwed = nil
+		doubt(tombstone)
 	}
 	if c.isUnmended(sub) {
 		tombstone.EverFollowed = nil

@@ -200,6 +200,7 @@ func (c *Catalog) recallCopy(ctx context.Context, in *imported, elsewhere func()
 		if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
 			return err
 		}
+		in.doubtIfOwedMore()
 		if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
 			return err
 		}

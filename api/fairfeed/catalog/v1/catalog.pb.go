@@ -1366,7 +1366,9 @@ type Tombstone struct {
 	AckedTs     uint64 `protobuf:"varint,20,opt,name=acked_ts,json=ackedTs,proto3" json:"acked_ts,omitempty"`
 	OpenedEpoch uint64 `protobuf:"varint,21,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
 	// The position of each of its parts.
-	PartsAckedTs  []uint64 `protobuf:"varint,22,rep,packed,name=parts_acked_ts,json=partsAckedTs,proto3" json:"parts_acked_ts,omitempty"`
+	PartsAckedTs []uint64 `protobuf:"varint,22,rep,packed,name=parts_acked_ts,json=partsAckedTs,proto3" json:"parts_acked_ts,omitempty"`
+	// The rows that each of its parts was still owed, in ranges. If those are too many to list, it matches no export.
+	PartsOwed     []*v1.Keys `protobuf:"bytes,40,rep,name=parts_owed,json=partsOwed,proto3" json:"parts_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1509,6 +1511,13 @@ func (x *Tombstone) GetOpenedEpoch() uint64 {
 func (x *Tombstone) GetPartsAckedTs() []uint64 {
 	if x != nil {
 		return x.PartsAckedTs
+	}
+	return nil
+}
+
+func (x *Tombstone) GetPartsOwed() []*v1.Keys {
+	if x != nil {
+		return x.PartsOwed
 	}
 	return nil
 }
@@ -1928,7 +1937,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xb9\x04\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xeb\x04\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1950,7 +1959,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esink_kept_copy\x18\x1e \x01(\bR\fsinkKeptCopy\x12\x19\n" +
 	"\backed_ts\x18\x14 \x01(\x04R\aackedTs\x12!\n" +
 	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\x12$\n" +
-	"\x0eparts_acked_ts\x18\x16 \x03(\x04R\fpartsAckedTs\"\xb9\x01\n" +
+	"\x0eparts_acked_ts\x18\x16 \x03(\x04R\fpartsAckedTs\x120\n" +
+	"\n" +
+	"parts_owed\x18( \x03(\v2\x11.fairfeed.v1.KeysR\tpartsOwed\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -2003,6 +2014,7 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*v1.SinkReceipts)(nil),     // 27: fairfeed.v1.SinkReceipts
 	(*v1.Edit)(nil),             // 28: fairfeed.v1.Edit
 	(*v1.SinkReceipt)(nil),      // 29: fairfeed.v1.SinkReceipt
+	(*v1.Keys)(nil),             // 30: fairfeed.v1.Keys
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
@@ -2033,14 +2045,15 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	22, // 25: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
 	22, // 26: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
 	22, // 27: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	6,  // 28: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	5,  // 29: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
-	22, // 30: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 28: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
+	6,  // 29: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	5,  // 30: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
+	22, // 31: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
