@@ -41,4 +41,4 @@ A testimony is read before the catalog is, and was itself read from etcd. So an 
 
 ## What it cannot do
 
-It cannot prove that an export is current, since a testimony may understate. So `import --current` [still refills Kafka and webhook sinks](bugs/wrong-current-import.md). Only about the latest 16,000 copies are listed. A copy that [two clusters serve at once](bugs/two-clusters-serve-one-copy.md) can freeze. And [every witness can be lost](bugs/etcd-lost-with-every-witness.md).
+It cannot prove that an export is current, since a testimony may understate. So `import --current` [still refills Kafka and webhook sinks](bugs/wrong-current-import.md). Only [about 16,000 copies](bugs/many-consumers-hide-return.md) are listed. A copy that [two clusters serve at once](bugs/two-clusters-serve-one-copy.md) can freeze. And [every witness can be lost](bugs/etcd-lost-with-every-witness.md).

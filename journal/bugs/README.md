@@ -38,6 +38,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
+- [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md) (partly fixed)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
@@ -216,6 +217,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A later export did not undo the clear that an earlier one's import had sent](later-export-keeps-older-ones-clear.md)
 - [An import cut short the replay of a namesake that the restore had brought back](namesakes-replay-is-cut.md)
 - [A replay in a second cluster was ignored if the first had read on past that import](early-import-hides-replay.md)
+- [A change before the resume hid the replay of a move that was called off](change-before-resume-cuts-replay.md)
 - [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)
 - [Upgrading a cluster refilled a consumer that had moved away from it](upgrade-of-first-cluster-refills-moved-consumer.md)
 - [A tombstone vouched for a topic in which another sink had cleared the keys](tombstone-vouches-for-shared-place.md)

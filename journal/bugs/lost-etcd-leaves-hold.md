@@ -16,6 +16,7 @@ At first that missed a hold which was renamed after the export, by a restart. A 
 Nothing before that step differs, and the old cluster's consumer is still promised its history. This was played on real processes. With the hold kept, that consumer got both changes that it had missed. With it released, the consumer got neither, and the subscription failed.
 
 So evidence cannot help: the same data directory, the same address, the old cluster's silence and the subscription's going on elsewhere are all there in both. In those steps the old catalog even stands whole in PD's etcd, ready to run.
+Even an etcd that is seen to be empty proves nothing: its volume may yet be put back, and the restored subscriptions then need that history.
 Refusing an import that does not say which is meant would stop the restore scripts of `9d9df55`, to save a day's disk.
 
 **Test** `TestAPlainImportEndsTheHoldOfAClusterThatIsGone`, which is expected to fail, `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord` and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.

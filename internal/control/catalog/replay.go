@@ -161,9 +161,18 @@ func (in *imported) replayedTo(part int) uint64 {
 	return last.ts
 }
 
+// ownEpoch returns the latest epoch whose replay in's positions account for. A change raises
+// the epoch of one that was overtaken too, but if nothing has run since, that has undone no replay elsewhere.
+func (in *imported) ownEpoch() uint64 {
+	if old := in.replaces; in.mendsBefore != 0 && in.witnessed.epoch > max(old.openedEpoch(), old.ID, old.ImportTS()) && in.witnessed.epoch < old.Epoch {
+		return 0
+	}
+	return max(in.epoch, in.head.ExportedEpoch)
+}
+
 // cutsReplay reports whether the import's positions would leave such a replay unfinished.
 func (in *imported) cutsReplay() bool {
-	if in.lastReach().epoch <= max(in.epoch, in.head.ExportedEpoch) || in.needsRefill() {
+	if in.lastReach().epoch <= in.ownEpoch() || in.needsRefill() {
 		return false
 	}
 	for part, acked := range in.positions {

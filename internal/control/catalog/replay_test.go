@@ -257,3 +257,15 @@ func TestAReplayElsewhereCountsFromWhenItsConsumerCame(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeBeforeTheResumeHidesNoReplayElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+	w.bindHere("orders")
+	want := w.Acked(w.settle("orders"), 0).TS
+	replaying, back := w.beginMove()
+	replaying.awaitServed("orders")
+	replaying.awaitReach("orders")
+	w.change(Change{Name: "orders", Add: keys.Set{span("0", "9")}, ChangesOnly: true})
+	wantPosition(t, back().Acked(w.Cached("orders"), 0), want)
+}

@@ -136,6 +136,8 @@ type servedBook struct {
 	notes [servedNotes]served
 	// running lists, in order, the copies of each note to which a sink delivers.
 	running [servedNotes][]uint64
+	// imported has those of the copies whose subscriptions came by an import.
+	imported map[uint64]bool
 	// delivered has the keys of those copies of each note that a sink of another name may share.
 	delivered [servedNotes]map[uint64]*catalogv1.Delivered
 	untold    map[uint64]bool
@@ -152,7 +154,7 @@ func (c *Catalog) readBook(ctx context.Context, witness Witness) (*servedBook, e
 	}
 	notes, err := c.readNotes(ctx, witness)
 	known, told := c.servedIn(all, true), c.servedIn(notes, true)
-	book := &servedBook{untold: map[uint64]bool{}, reached: reaches{}, watched: map[uint64]watchedReach{}}
+	book := &servedBook{imported: map[uint64]bool{}, untold: map[uint64]bool{}, reached: reaches{}, watched: map[uint64]watchedReach{}}
 	for i := range book.notes {
 		book.notes[i], book.delivered[i] = served{}, map[uint64]*catalogv1.Delivered{}
 	}
@@ -207,8 +209,20 @@ func (c *Catalog) enterInBook(ctx context.Context, book *servedBook, after int64
 		}
 		book.enterConsumers(sub, note[id])
 		book.enterMend(sub)
+		book.markImported(sub)
 	}
 	return nil
+}
+
+func (b *servedBook) markImported(sub *Subscription) {
+	if sub.ImportTS() == 0 {
+		return
+	}
+	for _, id := range []uint64{copyOf(sub.Name, sub.head), consumersOf(sub)} {
+		if b.notes[id%servedNotes][id] != 0 {
+			b.imported[id] = true
+		}
+	}
 }
 
 // mendOf stands, among the copies, for the last mend of a subscription.
@@ -256,7 +270,7 @@ func (c *Catalog) keepTellingOfCopies(ctx context.Context, witness Witness) {
 		}
 		book.renewReaches(c.entry)
 		for i := range book.untold {
-			book.notes[i].forgetOldest()
+			book.forgetOldest(i)
 			note := &catalogv1.Served{ClusterId: c.store.ClusterID(), CatalogId: c.meta.CatalogId, Epochs: book.notes[i], Running: book.running[i]}
 			maps.DeleteFunc(book.delivered[i], func(id uint64, keys *catalogv1.Delivered) bool { return keys == nil || note.Epochs[id] == 0 })
 			note.Reached, note.Delivered = book.reached.forNote(i), book.delivered[i]
@@ -281,9 +295,20 @@ func (c *Catalog) awaitTold(ctx context.Context, revision int64) {
 	}
 }
 
-func (s served) forgetOldest() {
-	ids := slices.SortedFunc(maps.Keys(s), func(a, b uint64) int { return cmp.Compare(s[b], s[a]) })
+// forgetOldest forgets imported copies last, since those are the likeliest to go back.
+func (b *servedBook) forgetOldest(i uint64) {
+	note := b.notes[i]
+	ids := slices.SortedFunc(maps.Keys(note), func(x, y uint64) int {
+		switch {
+		case b.imported[x] == b.imported[y]:
+			return cmp.Compare(note[y], note[x])
+		case b.imported[x]:
+			return -1
+		}
+		return 1
+	})
 	for _, id := range ids[min(len(ids), copiesPerNote):] {
-		delete(s, id)
+		delete(note, id)
+		delete(b.imported, id)
 	}
 }

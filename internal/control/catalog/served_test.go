@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -232,4 +234,38 @@ func TestAnotherClustersSinkThatSharesNoRowsIsNoRival(t *testing.T) {
 			}
 		})
 	}
+}
+
+// crowdOut reports whether a full note forgets an imported copy for later ones.
+func crowdOut(t *testing.T, laterAreImported bool) bool {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	w := old.moveOrders()
+	sub, book := w.Cached("orders"), must(w.readBook(w.ctx, w.fake))
+	check(t, w.enterInBook(w.ctx, book, 0))
+	return slices.ContainsFunc([]uint64{copyOf("orders", sub.head), consumersOf(sub)}, func(id uint64) bool {
+		note := book.notes[id%servedNotes]
+		for i := range uint64(2 * copiesPerNote) {
+			later := id + servedNotes*(i+1)
+			note[later], book.imported[later] = w.fake.Advance(time.Millisecond), laterAreImported
+		}
+		if book.forgetOldest(id % servedNotes); len(note) != copiesPerNote {
+			t.Errorf("it has %d copies", len(note))
+		}
+		return note[id] == 0
+	})
+}
+
+func TestAFullNoteKeepsTheCopiesThatWereImported(t *testing.T) {
+	if crowdOut(t, false) {
+		t.Error("it was forgotten")
+	}
+}
+
+func TestTheNotesKeepEveryCopyThatWasImported(t *testing.T) {
+	var wrong error
+	if crowdOut(t, true) {
+		wrong = errors.New("it was forgotten")
+	}
+	testtool.KnownIssue(t, "many-consumers-hide-return", wrong)
 }
