@@ -44,7 +44,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Consumers, takeovers and gateways
 
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
-- [A consumer that was taken over is told to subscribe again, if it was away for many changes](later-change-hides-takeover.md) (partly fixed)
+- [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 
 ### Kafka and webhooks
 

@@ -9,9 +9,12 @@
 **Fix.** Each such change records the sessions that it ends. A lower one of that time had been taken over. Fences carry the record, so a lease ends with the same words.
 One mark for each part, of the last session that was taken over, was rejected. It would have stopped a consumer that had rightly subscribed again, when a late answer for its old session came.
 
-**Cost.** Up to about 120 bytes in the head of a subscription that has had such changes, and 4 more for each part. Since each takeover rewrites that, only the last four are kept.
+At first only the last four records were kept, and none outlasted a delete. Now the older ones are merged into such a mark, which is safe there: a late answer would have to come four changes after its consumer had subscribed again.
+A part that had no consumer in between sets no mark, so one that was merely away is still told to subscribe again. A tombstone carries the records to an import.
 
-**Open** for a consumer that is away for more, or until after a delete or a loss of etcd and an import. It is still told to subscribe again, and so displaces its successor. Nothing is lost.
-No further fix was tried. A longer record would only move the limit, and an export has none.
+**Cost.** Up to about 160 bytes in the head of a subscription that has had such changes, and 6 or more for each part.
 
-**Test.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`. `TestATakeoverIsNamedThoughItsRecordIsGone` is expected to fail.
+**Open** for a consumer that is away until an import that finds no tombstone: after a loss of etcd, or over a day after a delete. It is told to subscribe again, and so displaces its successor. Nothing is lost.
+If the takeover came after the export, nothing that is left tells it from a history in which there was none, where that answer is right. One from before the export could be carried in the export. That was not built.
+
+**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.

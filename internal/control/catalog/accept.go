@@ -125,9 +125,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	}
 	acceptTS := a.head.AcceptTs
 	a.head.HeardEdition = a.heardEdition()
-	if previous != nil {
-		a.head.Ended = previous.endedBy(a.head)
-	}
+	noteEnded(a.head, previous)
 	ops := append(slices.Concat(putHeadOps(a.name, a.head), a.also), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
 	if hold := a.sharedHold; hold != nil {

@@ -224,31 +224,46 @@ func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
 	}
 }
 
-func TestATakeoverIsNamedThoughItsRecordIsGone(t *testing.T) {
-	for name, follow := range map[string]func(*world){
-		"five seeks": func(w *world) {
-			for range maxEnded + 1 {
-				must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
-			}
-		},
-		"a delete and an import": func(w *world) {
-			export := must(w.Export(w.ctx))
-			w.fake.Advance(time.Second)
-			check(w.t, w.Delete(w.ctx, "orders"))
-			must(w.Import(w.ctx, export, noCensus))
-		},
-	} {
+func TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 2, span("a", "z"))
+	displaced, away := must(w.TakeOver(w.ctx, "orders", 0, nil)), must(w.TakeOver(w.ctx, "orders", 1, nil))
+	for seeks := range 3 * maxEnded {
+		last := must(w.TakeOver(w.ctx, "orders", 0, nil))
+		sub := must(w.Seek(w.ctx, last, 0, false, admission.Census{}))
+		wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
+		wantError(t, w.Ack(w.ctx, "orders", token(away, 1, away.StartTS)), codes.Aborted, "subscribe again")
+		wantError(t, w.Ack(w.ctx, "orders", token(last, 0, last.StartTS)), codes.Aborted, "subscribe again")
+		if len(sub.head.Ended) > maxEnded+1 {
+			t.Fatalf("after %d seeks it has %d records", seeks+1, len(sub.head.Ended))
+		}
+	}
+}
+
+func TestATakeoverIsNamedAfterAnEarlierExportIsImported(t *testing.T) {
+	for name, losesEtcd := range map[string]bool{"after a delete": false, "after a loss of etcd": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			displaced := w.consume("orders")
-			must(w.TakeOver(w.ctx, "orders", 0, nil))
-			follow(w)
+			export := must(w.Export(w.ctx))
+			successor := must(w.TakeOver(w.ctx, "orders", 0, nil))
+			w.fake.Advance(time.Second)
+			check(t, w.Delete(w.ctx, "orders"))
+			if losesEtcd {
+				must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+			}
+			must(w.Import(w.ctx, export, noCensus))
+			wantError(t, w.Ack(w.ctx, "orders", token(successor, 0, successor.StartTS)), codes.Aborted, "subscribe again")
 			wrong := w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS))
 			wantError(t, wrong, codes.Aborted, "")
 			if strings.Contains(wrong.Error(), "taken over") {
 				wrong = nil
 			}
-			testtool.KnownIssue(t, "later-change-hides-takeover", wrong)
+			if losesEtcd {
+				testtool.KnownIssue(t, "later-change-hides-takeover", wrong)
+			} else {
+				check(t, wrong)
+			}
 		})
 	}
 }

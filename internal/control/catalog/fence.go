@@ -8,6 +8,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -73,24 +74,66 @@ func (s *Subscription) Fence() *pullerv1.Fence {
 	return fence
 }
 
-// maxEnded keeps the head small, since each takeover rewrites it.
+// maxEnded keeps the head small, since each takeover rewrites it. Older records are merged into one.
 const maxEnded = 4
 
-// endedBy returns Head.Ended for an acceptance that replaces s.
-func (s *Subscription) endedBy(next *catalogv1.Head) []*pullerv1.EndedSessions {
-	if slices.Equal(next.Sessions, s.head.Sessions) || slices.Max(s.head.Sessions) == 0 || s.head.Spec.Sink != "" {
+// noteEnded completes the head of an acceptance that replaces previous, which is nil for a new name.
+func noteEnded(next *catalogv1.Head, previous *Subscription) {
+	switch {
+	case previous == nil:
+	case slices.Equal(next.Sessions, previous.head.Sessions):
+		next.Ended = previous.head.Ended
+		return
+	default:
+		next.Ended = previous.ended()
+	}
+	if next.UnusedSessions = nil; next.Spec.Sink == "" {
+		next.UnusedSessions = packSessions(next.Sessions)
+	}
+}
+
+// ended returns Head.Ended for when s's sessions are over.
+func (s *Subscription) ended() []*pullerv1.EndedSessions {
+	used := slices.Clone(s.head.Sessions)
+	for part, session := range used {
+		if session == position.SessionIn(s.head.UnusedSessions, part) {
+			used[part] = 0
+		} else if s.SessionOf(uint32(part), session-1) == session { // Its consumer may not have heard of the renewal.
+			used[part]--
+		}
+	}
+	last := packSessions(used)
+	if last == nil || s.head.Spec.Sink != "" {
 		return s.head.Ended
 	}
-	ended := &pullerv1.EndedSessions{Generation: s.Generation, Divided: s.Division, ImportedSession: s.Fence().ImportedSession}
-	ended.Base = slices.Min(slices.DeleteFunc(slices.Clone(s.head.Sessions), func(session uint64) bool { return session == 0 })) - 1
-	for part, session := range s.head.Sessions {
-		if s.SessionOf(uint32(part), session-1) == session { // Its consumer may not have heard of the renewal.
-			session--
-		}
-		ended.Offsets = append(ended.Offsets, max(session, ended.Base)-ended.Base)
+	last.Generation, last.Divided, last.ImportedSession = s.Generation, s.Division, s.Fence().ImportedSession
+	all := append(slices.Clone(s.head.Ended), last)
+	if len(all) <= maxEnded {
+		return all
 	}
-	all := append(slices.Clone(s.head.Ended), ended)
-	return all[max(len(all)-maxEnded, 0):]
+	// Whatever ended an older session than these, its part has had another consumer since.
+	old, recent := all[:len(all)-maxEnded], all[len(all)-maxEnded:]
+	var latest []uint64
+	for _, ended := range old {
+		latest = append(latest, make([]uint64, max(len(ended.GetOffsets())-len(latest), 0))...)
+		for part := range ended.GetOffsets() {
+			latest[part] = max(latest[part], position.SessionIn(ended, part))
+		}
+	}
+	return slices.Concat([]*pullerv1.EndedSessions{packSessions(latest)}, recent)
+}
+
+// packSessions returns nil if all are 0.
+func packSessions(sessions []uint64) *pullerv1.EndedSessions {
+	given := slices.DeleteFunc(slices.Clone(sessions), func(session uint64) bool { return session == 0 })
+	if len(given) == 0 {
+		return nil
+	}
+	packed := &pullerv1.EndedSessions{Base: slices.Min(given) - 1}
+	for _, session := range sessions {
+		packed.Offsets = append(packed.Offsets, max(session, packed.Base)-packed.Base)
+	}
+	return packed
 }
 
 // FencesAfter returns the sessions of the subscriptions that were written after revision.

@@ -39,7 +39,7 @@ func (c *Catalog) tombstoneOf(e entry) *catalogv1.Tombstone {
 		Id: sub.ID, Generation: sub.Generation, Edition: sub.Edition, HadSnapshot: sub.WantsRows(), Lost: sub.Lost,
 		EverFollowed: covering(sub.Ranges.Union(sub.shape.editions.everCleared())).Proto(), SinkPlace: sub.SinkIdentity().GetPlace(),
 		RestoredTs: c.meta.RestoredTs, Epoch: sub.Epoch, MarkerNumbers: e.markerNumbers(),
-		AckedTs: e.progress.Slowest().TS, OpenedEpoch: sub.openedEpoch(),
+		AckedTs: e.progress.Slowest().TS, OpenedEpoch: sub.openedEpoch(), Ended: sub.ended(),
 	}
 	listed := 0
 	for part, acked := range e.progress {

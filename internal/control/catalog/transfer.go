@@ -200,6 +200,9 @@ func (c *Catalog) recallCopy(ctx context.Context, in *imported, elsewhere func()
 		if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
 			return err
 		}
+		if in.deleted.Id == in.head.Id {
+			in.head.Ended = in.deleted.Ended
+		}
 		in.doubtIfOwedMore()
 		if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
 			return err

@@ -29,9 +29,17 @@ func EndingOf(reader *pullerv1.Reader, fence *pullerv1.Fence) pullerv1.Ending {
 // WasTakenOverEarlier reports whether reader had a successor by the time of a seek, an import or a change of parts.
 func WasTakenOverEarlier(reader *pullerv1.Reader, fence *pullerv1.Fence) bool {
 	return slices.ContainsFunc(fence.Ended, func(ended *pullerv1.EndedSessions) bool {
-		return reader.Generation == ended.Generation && reader.Division == ended.Divided && int(reader.Part) < len(ended.Offsets) &&
-			reader.Session > ended.ImportedSession && reader.Session < ended.Base+ended.Offsets[reader.Part]
+		ofThatTime := ended.GetGeneration() == 0 || reader.Generation == ended.Generation && reader.Division == ended.Divided
+		return ofThatTime && reader.Session > ended.GetImportedSession() && reader.Session < SessionIn(ended, int(reader.Part))
 	})
+}
+
+// SessionIn returns a part's session, or 0 if ended has none.
+func SessionIn(ended *pullerv1.EndedSessions, part int) uint64 {
+	if part >= len(ended.GetOffsets()) || ended.Offsets[part] == 0 {
+		return 0
+	}
+	return ended.Base + ended.Offsets[part]
 }
 
 // Ended is the error for a reader whose session is over. Its consumer must stop after a takeover, and only then.

@@ -686,6 +686,8 @@ type Head struct {
 	SkippedFromTs  uint64 `protobuf:"varint,82,opt,name=skipped_from_ts,json=skippedFromTs,proto3" json:"skipped_from_ts,omitempty"`
 	// As in a Fence.
 	Ended []*v11.EndedSessions `protobuf:"bytes,83,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The sessions as the last seek, import or change of parts left them. No consumer has had these.
+	UnusedSessions *v11.EndedSessions `protobuf:"bytes,84,opt,name=unused_sessions,json=unusedSessions,proto3" json:"unused_sessions,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// When it was last resumed, by the store's clock.
@@ -990,6 +992,13 @@ func (x *Head) GetSkippedFromTs() uint64 {
 func (x *Head) GetEnded() []*v11.EndedSessions {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *Head) GetUnusedSessions() *v11.EndedSessions {
+	if x != nil {
+		return x.UnusedSessions
 	}
 	return nil
 }
@@ -1368,7 +1377,9 @@ type Tombstone struct {
 	// The position of each of its parts.
 	PartsAckedTs []uint64 `protobuf:"varint,22,rep,packed,name=parts_acked_ts,json=partsAckedTs,proto3" json:"parts_acked_ts,omitempty"`
 	// The rows that each of its parts was still owed, in ranges. If those are too many to list, it matches no export.
-	PartsOwed     []*v1.Keys `protobuf:"bytes,40,rep,name=parts_owed,json=partsOwed,proto3" json:"parts_owed,omitempty"`
+	PartsOwed []*v1.Keys `protobuf:"bytes,40,rep,name=parts_owed,json=partsOwed,proto3" json:"parts_owed,omitempty"`
+	// As in a Fence, with the sessions that the delete ended.
+	Ended         []*v11.EndedSessions `protobuf:"bytes,41,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1529,13 @@ func (x *Tombstone) GetPartsAckedTs() []uint64 {
 func (x *Tombstone) GetPartsOwed() []*v1.Keys {
 	if x != nil {
 		return x.PartsOwed
+	}
+	return nil
+}
+
+func (x *Tombstone) GetEnded() []*v11.EndedSessions {
+	if x != nil {
+		return x.Ended
 	}
 	return nil
 }
@@ -1839,7 +1857,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa4\x0e\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf0\x0e\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1881,7 +1899,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fopened_epoch\x18P \x01(\x04R\vopenedEpoch\x12(\n" +
 	"\x10unbroken_from_ts\x18Q \x01(\x04R\x0eunbrokenFromTs\x12&\n" +
 	"\x0fskipped_from_ts\x18R \x01(\x04R\rskippedFromTs\x127\n" +
-	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12$\n" +
+	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12J\n" +
+	"\x0funused_sessions\x18T \x01(\v2!.fairfeed.puller.v1.EndedSessionsR\x0eunusedSessions\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12\x1d\n" +
 	"\n" +
 	"resumed_ts\x18Z \x01(\x04R\tresumedTs\x12+\n" +
@@ -1937,7 +1956,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xeb\x04\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xa4\x05\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1961,7 +1980,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\x12$\n" +
 	"\x0eparts_acked_ts\x18\x16 \x03(\x04R\fpartsAckedTs\x120\n" +
 	"\n" +
-	"parts_owed\x18( \x03(\v2\x11.fairfeed.v1.KeysR\tpartsOwed\"\xb9\x01\n" +
+	"parts_owed\x18( \x03(\v2\x11.fairfeed.v1.KeysR\tpartsOwed\x127\n" +
+	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -2028,32 +2048,34 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	23, // 8: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
 	17, // 9: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
 	24, // 10: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	25, // 11: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	26, // 12: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	27, // 13: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	25, // 14: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	22, // 15: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	10, // 16: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	18, // 17: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	28, // 18: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	22, // 19: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	20, // 20: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	19, // 21: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	21, // 22: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	22, // 23: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	29, // 24: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	22, // 25: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	22, // 26: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	22, // 27: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	30, // 28: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
-	6,  // 29: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	5,  // 30: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
-	22, // 31: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 11: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	25, // 12: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	26, // 13: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	27, // 14: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	25, // 15: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	22, // 16: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	10, // 17: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	18, // 18: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	28, // 19: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	22, // 20: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	20, // 21: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	19, // 22: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	21, // 23: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	22, // 24: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	29, // 25: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	22, // 26: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	22, // 27: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	22, // 28: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	30, // 29: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
+	24, // 30: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	6,  // 31: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	5,  // 32: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
+	22, // 33: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

@@ -430,11 +430,11 @@ func (x *Fence) GetEnded() []*EndedSessions {
 // The sessions that a seek, an import or a change of parts has ended. Lower ones of that time had been taken over.
 type EndedSessions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in the Fence before it.
+	// As in the Fence before it. With no generation, it stands for many such times, and has each part's last consumer in them.
 	Generation      uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Divided         uint64 `protobuf:"varint,2,opt,name=divided,proto3" json:"divided,omitempty"`
 	ImportedSession uint64 `protobuf:"varint,3,opt,name=imported_session,json=importedSession,proto3" json:"imported_session,omitempty"`
-	// A part's session was base plus its offset, which is short.
+	// A part's session was base plus its offset, which is short, or 0 if it had no consumer.
 	Base          uint64   `protobuf:"varint,4,opt,name=base,proto3" json:"base,omitempty"`
 	Offsets       []uint64 `protobuf:"varint,5,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
