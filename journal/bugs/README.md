@@ -15,6 +15,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
+- [Late consumers of large rows, on narrow links, make a healthy subscription fall behind](slow-links-starve-others.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)

@@ -93,6 +93,8 @@ type conn struct {
 
 	// probation is how many more large messages it counts as slow for.
 	probation atomic.Int64
+	// largeAt is when it began on its oldest large message.
+	largeAt moment
 
 	mu sync.Mutex
 	// large is the part of held that is for large messages. share, which is of the guard's slowShare, is at most that, and overdraft at most the rest.
@@ -160,6 +162,9 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 	}
 	c.held, c.share, c.overdraft = c.held+bytes, c.share+share, c.overdraft+overdraft
 	if bytes > ordinaryBytes {
+		if c.large == 0 {
+			c.largeAt.set()
+		}
 		c.large += bytes
 	}
 	return bytes, nil
@@ -188,6 +193,7 @@ func (c *conn) giveBackLocked(bytes int64) {
 	}
 	if bytes > ordinaryBytes {
 		c.large = max(c.large-bytes, 0)
+		c.timeLargeLocked()
 	}
 	c.held -= bytes
 	c.large = min(c.large, c.held)

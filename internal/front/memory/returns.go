@@ -19,8 +19,8 @@ const (
 	evictionMemory    = 5 * time.Minute
 	// maxNameBytes keeps a request that will be refused from being remembered.
 	maxNameBytes = 128
-	// A connection is slow until it has taken probationMessages large ones in a row without need of what it has earned.
-	probationMessages = 4
+	// A connection is slow until it has taken probationMessages large ones in a row without need of what it has earned, and in slowMessage each.
+	probationMessages, slowMessage = 4, maxPatience / 2
 )
 
 // seat names a consumer across its connections.
@@ -61,6 +61,15 @@ func (c *conn) overdue(usual time.Duration) bool {
 	}
 	c.probation.Store(probationMessages)
 	return stalled > c.patience(usual)
+}
+
+// timeLargeLocked follows a large message. A consumer on a slow link never stalls, and keeps others waiting all the same.
+// Only plain consumers are judged. Legs wait for each other, and those of a relay have many consumers.
+func (c *conn) timeLargeLocked() {
+	if g := c.guard; c.seat != (seat{}) && c.largeAt.age() > slowMessage && g.wanted.Load()+g.room.asked.Load() > 0 {
+		c.probation.Store(probationMessages)
+	}
+	c.largeAt.set()
 }
 
 // promptWaits counts the waits for memory of connections that are not slow.

@@ -126,3 +126,23 @@ func TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestReadersOnSlowLinksKeepNoLargeRowFromTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		guard, _, _ := newQueueingStream(ctx, 0)
+		guard.heap.footprint = func() footprint { return footprint{} }
+		for range 20 { // The guard does not run, so they are never taken to have stalled.
+			_, slow := connect(ctx, guard, 0)
+			go func() { _ = slow.deliver(guard, 100, 0, 10*time.Second) }()
+		}
+		time.Sleep(45 * time.Second)
+		soon, giveUp := context.WithTimeout(ctx, time.Second)
+		defer giveUp()
+		_, healthy := connect(soon, guard, 0)
+		if err := healthy.deliver(guard, 10, messageBytes, time.Millisecond); err != nil {
+			t.Error(err)
+		}
+	})
+}
