@@ -243,11 +243,12 @@ func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
 			w := f.begin(params, 9)
 			// The first change is from before the clear, and every try replays it.
 			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2), deliver(w, "z=1", "k1=new"))
-			w = f.begin(params, 9)
-			must(t, deliver(w, "k1=replayed"))
 			want := f.ops()
-			must(t, w.Clear(prefix("k"), 2))
-			f.expectOps(want...)
+			if w = f.begin(params, 9); w.watermarks {
+				want = append(want, slices.Repeat([]string{clearOp}, int(w.partitionCount.Load()))...) // Each writer announces its epoch.
+			}
+			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2))
+			f.expectOps(append(want, "put")...)
 		})
 	}
 }
