@@ -9,6 +9,6 @@
 **Fix.** The lanes share a suspected limit, below the size that kept failing while an empty batch passed. A batch above it is cut at its first failure.
 The files' limit of that kind lasts ten minutes. That would not do here: a receiver whose database is down gives the same answers, and would get one row at a time for long after. So it lasts 15 s, and twice as long whenever it is found again soon after it has lapsed, up to ten minutes.
 
-**Cost.** After such an outage, batches stay small for 15 s. A real limit costs a few seconds each time that it is tried again. By reading, outages that follow each other closely can pass for a limit, and keep batches small for longer.
+**Cost.** After such an outage, batches stay small for 15 s. A real limit costs a few seconds each time that it is tried again. Outages that followed each other closely [passed for a limit](brief-outages-pass-for-a-limit.md).
 
 **Test.** `webhook.TestBatchesStayBelowTheSizeAtWhichAProxyFails`, and `TestBatchesSoonGrowAgainAfterAnOutageThatLookedLikeALimit` for the cost.

@@ -31,8 +31,9 @@ func (s *sender) nextBounds(maxRows int) bounds {
 
 // sendAll returns once each of rows has been accepted, or is on record as refused.
 func (s *sender) sendAll(rows []byte) error {
-	for maxRows := s.batchRows; len(rows) > 0; {
-		within := s.nextBounds(maxRows)
+	for maxRows, nextRows := s.batchRows, s.batchRows; len(rows) > 0; {
+		within := s.nextBounds(min(maxRows, nextRows))
+		nextRows = s.batchRows
 		b, err := newBatch(s.notice, s.encoder, rows, within)
 		if err != nil {
 			if rows, err = s.refuseFirst(rows, err); err != nil {
@@ -49,7 +50,8 @@ func (s *sender) sendAll(rows []byte) error {
 		case err == nil:
 			rows, s.caution = rows[b.takenBytes:], max(s.caution-1, 0)
 		case errors.Is(err, errTimeout):
-			// The pace has fallen, so the next batch is smaller.
+			// The pace has fallen, but a last row may pass that, and the same body must not come under another id.
+			nextRows = b.rows - 1
 			if len(b.body) > within.enoughBytes {
 				s.lastCaution = min(max(2*s.lastCaution, firstCaution), mostCaution)
 				s.caution = s.lastCaution

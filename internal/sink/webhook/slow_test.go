@@ -141,3 +141,38 @@ func TestBatchesSoonGrowAgainAfterAnOutageThatLookedLikeALimit(t *testing.T) {
 		t.Errorf("1,000 rows took %d requests", p.answered)
 	}
 }
+
+func TestOutagesThatKeepComingBackDoNotPassForALimit(t *testing.T) {
+	p := &proxy{slowReceiver: slowReceiver{roundTrip: 2 * time.Second}}
+	p.fails = func(body []byte) bool { return time.Now().Unix()%30 >= 20 && bytes.Contains(body, []byte(`"op"`)) }
+	if p.takeThrough(t, p, 3000); p.answered > 450 {
+		t.Errorf("3,000 rows took %d requests", p.answered)
+	}
+}
+
+// lateGateway answers 504 to the first request, and notes the ids under which each body comes.
+type lateGateway map[string][]string
+
+func (g lateGateway) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
+	if len(g) == 0 {
+		response.StatusCode = http.StatusGatewayTimeout
+	}
+	body, _ := io.ReadAll(request.Body)
+	g[string(body)] = append(g[string(body)], request.Header.Get("webhook-id"))
+	return response, nil
+}
+
+func TestABatchThatTimedOutDoesNotComeAgainUnderAnotherID(t *testing.T) {
+	d, g := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&value-format=text"), lateGateway{}
+	synctest.Test(t, func(t *testing.T) {
+		w := sinktest.Open(t, d, destination.Environment{}, sinktest.Part(1)).(*writer)
+		w.endpoint.transport.RegisterProtocol("http", g)
+		must(t, w.Write(sinktest.Changes("a=1", "b="+strings.Repeat("x", firstBatchBytes/2))), w.Flush(destination.Checkpoint{}))
+	})
+	for body, ids := range g {
+		if len(slices.Compact(ids)) != 1 || ids[0] == "" {
+			t.Errorf("a body of %d bytes came under the ids %q", len(body), ids)
+		}
+	}
+}

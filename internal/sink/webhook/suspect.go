@@ -15,6 +15,17 @@ type suspectedLimit struct {
 	bytes    int
 	until    time.Time
 	lifetime time.Duration
+	// passed is the largest size that has lately been accepted. A limit cannot be below that.
+	passed   int
+	passedAt time.Time
+}
+
+func (l *suspectedLimit) accepted(size int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if size >= l.passed || time.Since(l.passedAt) > longestSuspicion {
+		l.passed, l.passedAt = size, time.Now()
+	}
 }
 
 func (l *suspectedLimit) size() int {
@@ -29,10 +40,16 @@ func (l *suspectedLimit) size() int {
 func (l *suspectedLimit) lowerBelow(failed int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if time.Since(l.passedAt) > longestSuspicion {
+		l.passed = 0
+	}
+	if failed <= l.passed {
+		return
+	}
 	if lapsed := time.Since(l.until); lapsed > l.lifetime {
 		l.bytes, l.lifetime = math.MaxInt, firstSuspicion
 	} else if lapsed > 0 {
 		l.bytes, l.lifetime = math.MaxInt, min(2*l.lifetime, longestSuspicion)
 	}
-	l.bytes, l.until = min(l.bytes, failed*3/4), time.Now().Add(l.lifetime)
+	l.bytes, l.until = min(l.bytes, max(failed*3/4, l.passed)), time.Now().Add(l.lifetime)
 }

@@ -187,6 +187,7 @@ func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
 	if retryAfter, err = w.endpoint.post(w.ctx, b); err == nil && b.rows > 0 {
 		w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
 		w.bulk.succeeded(b.rows, time.Since(began))
+		w.limit.accepted(len(b.body))
 		w.tookRowsAt.Store(new(time.Now()))
 	}
 	if until := time.Now().Add(retryAfter); err != nil && until.After(*w.quietUntil.Load()) {
