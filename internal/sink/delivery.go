@@ -99,7 +99,8 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	p := newPump(target.FlushInterval(), tso.Time(turn.AckedTS), d.retrying)
 	writer, err := target.Open(ctx, d.host.Environment, destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
-		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying, AckedSequence: turn.Dues[d.part].Sequence, Ceiling: turn.Dues[d.part].Ceiling,
+		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,
+		AckedSequence: turn.Dues[d.part].Sequence, Ceiling: turn.Dues[d.part].Ceiling, Forgotten: turn.Dues[d.part].Forgotten,
 		Confirm: func(ctx context.Context) error { return d.host.Catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
 		Vouch:   func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
 		Reserve: func(ctx context.Context, through uint64) (func(context.Context, uint64), error) {

@@ -357,6 +357,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A webhook's good rows were refused as a receiver that answered 400 to everything recovered](good-row-refused-as-receiver-recovers.md)
 - [At a webhook that limits its rate, a bad row was never refused](rate-limited-receiver-never-refuses.md)
 - [Behind a proxy that answered 502 to large bodies, a webhook sent about one row a second](webhook-never-learns-a-proxys-limit.md)
+- [Brief, repeated outages held a webhook at one row for each request](brief-outages-pass-for-a-limit.md)
+- [After a timeout, a webhook sent the same body under a new id](same-body-new-webhook-id.md)
 
 ### PostgreSQL, files and their readers
 
@@ -372,6 +374,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [If a folder was restored and etcd had lost its numbers too, they were used again](marker-numbers-lost-with-etcd.md)
 - [After a crash and a restore, the numbers of unacknowledged markers were used again](unacknowledged-markers-reused.md)
 - [After an import, a former owner's late marker was taken for a backup's](ceiling-taken-for-restore.md)
+- [After a loss of etcd, a file sink removed a marker that the folder's restore had just brought](forgotten-acks-hide-restore.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)

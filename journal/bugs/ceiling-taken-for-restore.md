@@ -6,6 +6,6 @@
 
 **Cause.** [An earlier fix](marker-numbers-lost-with-etcd.md) passed the witnesses' ceiling off as the acknowledged number. A chain that ends below that number has been restored, so every import put an intact place [on trial](sink-eats-restore-in-progress.md).
 
-**Fix.** They are two numbers. The ceiling says only how far to fill.
+**Fix.** They are two numbers. The ceiling says only how far to fill, [unless acknowledgements were lost](forgotten-acks-hide-restore.md).
 
 **Test.** `files.TestACeilingDoesNotMakeALateMarkerPassForABackups`, and `catalog.TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost`, which now wants the acknowledged number left alone.

@@ -53,6 +53,9 @@ func (c *Catalog) addCeilings(ctx context.Context, e entry, dues []position.Due)
 		for _, ceiling := range seen.Ceilings.GetChains() {
 			if part, found := unsure[ceiling.Chain]; found && ceiling.Epoch < since {
 				dues[part].Ceiling = max(dues[part].Ceiling, ceiling.Number)
+				// Only a tombstone of this catalog, and since any restore, has told the import of the last acknowledgement.
+				told := e.sub.head.HasPredecessor && seen.Ceilings.CatalogId == c.meta.CatalogId && ceiling.Epoch >= c.meta.RestoredTs
+				dues[part].Forgotten = dues[part].Forgotten || !told
 			}
 		}
 	}

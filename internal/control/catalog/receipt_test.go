@@ -154,6 +154,7 @@ func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
 }
 
 func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
+	const undelete = "an import with a tombstone"
 	for name, recoverFrom := range map[string]func(sinkWorld, *fairfeedv1.Export, *clientv3.Client) *Catalog{
 		"an import into a new etcd": func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
 			successor := w.withNewEtcd()
@@ -161,6 +162,11 @@ func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			return successor.Catalog
 		},
 		"a restore of etcd": func(w sinkWorld, _ *fairfeedv1.Export, backup *clientv3.Client) *Catalog { return w.openOn(backup) },
+		undelete: func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
+			check(w.t, w.Delete(w.ctx, "orders"))
+			must(w.Import(w.ctx, export, noCensus))
+			return w.Catalog
+		},
 		"an import with no tombstone": func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
 			check(w.t, w.Delete(w.ctx, "orders"))
 			must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
@@ -184,7 +190,11 @@ func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			}
 			w.awaitTestimony()
 			c := recoverFrom(w, export, backup)
-			if dues := must(c.Dues(w.ctx, c.Cached("orders"))); dues[0].Ceiling != 0 || dues[1].Sequence != 7 || dues[1].Ceiling < 500 || dues[1].Ceiling > 500+2*ceilingStep {
+			dues, acked := must(c.Dues(w.ctx, c.Cached("orders"))), uint64(7)
+			if name == undelete {
+				acked = 500
+			}
+			if dues[1].Forgotten != (acked == 7) || dues[0].Ceiling != 0 || dues[1].Sequence != acked || dues[1].Ceiling < 500 || dues[1].Ceiling > 500+2*ceilingStep {
 				t.Errorf("the dues are %+v", dues)
 			}
 		})

@@ -71,4 +71,6 @@ type Due struct {
 	Generation uint64
 	// Ceiling is a number up to which markers may have been added, beyond Sequence. The destination need not hold them.
 	Ceiling uint64
+	// Forgotten says that the catalog has lost acknowledgements, so any number up to Ceiling may have had one.
+	Forgotten bool
 }

@@ -141,6 +141,8 @@ type Part struct {
 	AckedSequence uint64
 	// Ceiling, unless 0, is a number up to which a Chain's readers may have come. It is a guess, and no sign that anything is lost.
 	Ceiling uint64
+	// Forgotten says that the catalog has lost acknowledgements, so any number up to Ceiling may have had one.
+	Forgotten bool
 	// Reserve must cover each number before a Chain uses it, and sets the next owner's Ceiling. It fails unless Session is still the owner.
 	// release lowers that to used, once the writer has ended.
 	Reserve func(ctx context.Context, through uint64) (release func(ctx context.Context, used uint64), _ error)

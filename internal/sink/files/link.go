@@ -70,7 +70,7 @@ func (w *writer) findEnd() (err error) {
 	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err == nil && len(strays) > 0 {
 		err = w.removeStrays(strays)
 	}
-	if err == nil && w.foundBehind() {
+	if err == nil && w.mayBeBehind() {
 		err = w.noteRestore(notes)
 	}
 	if err != nil || w.found.Sequence == 0 {
@@ -93,7 +93,7 @@ func (w *writer) withdrawStray(ctx context.Context) error {
 	}); err != nil || follows && intended {
 		return err
 	}
-	if intended && w.next.isFiller() && w.foundBehind() {
+	if intended && w.next.isFiller() && w.mayBeBehind() {
 		return nil // The restore has replaced its predecessor, and may be about to replace it.
 	}
 	stray, err := w.isStray(ctx, follows, intended)

@@ -49,6 +49,21 @@ func (w *writer) noteRestore(earlier []string) error {
 
 func (w *writer) foundBehind() bool { return w.found.Sequence < w.part.AckedSequence }
 
+// mostAcked returns the highest number that may have been acknowledged.
+func (w *writer) mostAcked() uint64 {
+	if w.part.Forgotten {
+		return max(w.part.AckedSequence, w.part.Ceiling)
+	}
+	return w.part.AckedSequence
+}
+
+func (w *writer) mayBeBehind() bool { return w.found.Sequence < w.mostAcked() }
+
+// mayBeIntact reports whether the writer is on trial only because acknowledgements were forgotten.
+func (w *writer) mayBeIntact() bool {
+	return w.mayBeBehind() && !w.foundBehind() && len(w.fillers) == 0 && w.found.Sequence > 0
+}
+
 // isFiller reports whether m tells a reader nothing.
 func (m marker) isFiller() bool {
 	return len(m.Files)+len(m.Clear)+len(m.LeftOut) == 0 && m.Watermark == 0
@@ -64,7 +79,7 @@ func (w *writer) trialSince() uint64 {
 	switch {
 	case len(w.fillers) > 0 && w.fillers[0].Sequence == w.found.Sequence+1:
 		return w.fillers[0].Session
-	case len(w.fillers) > 0 || w.foundBehind():
+	case len(w.fillers) > 0 || w.mayBeBehind():
 		return w.part.Session
 	}
 	return 0
@@ -141,8 +156,14 @@ func (c chain) mayBeRestored(name string, sequence uint64) bool {
 	return err == nil && session < c.restoredBefore
 }
 
-// isDisplacedBy reports whether the marker that is stored at t's number is the backup's, and has replaced the writer's.
-func (t takeover) isDisplacedBy(stored marker) bool { return stored.Session < t.TrialSince }
+// isDisplaced reports whether the marker that is stored at t's number is the backup's, and has replaced the writer's.
+// In an intact place it is a former owner's, which can land only once readers have deleted the writer's, and so its predecessor.
+func (c chain) isDisplaced(ctx context.Context, t takeover, stored marker) (bool, error) {
+	if earlier := stored.Session < t.TrialSince; !earlier || !t.MayBeIntact {
+		return earlier, nil
+	}
+	return exists(ctx, c.place, c.name(t.Sequence-1))
+}
 
 // isVoid reports whether m follows a marker that a restore has displaced.
 func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
@@ -150,20 +171,24 @@ func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
 		if t.TrialSince == 0 {
 			continue
 		}
+		var displaced bool
 		stored, err := c.read(ctx, c.name(t.Sequence))
-		if ignoreMissing(err) != nil || err == nil && t.isDisplacedBy(stored) {
-			return err == nil, err
+		if err == nil {
+			displaced, err = c.isDisplaced(ctx, t, stored)
+		}
+		if displaced || ignoreMissing(err) != nil {
+			return displaced, err
 		}
 	}
 	return false, nil
 }
 
-// removeStrays removes the markers above the chain's end, unless one was acknowledged, and so may be the backup's, with its other files still to come.
+// removeStrays removes the markers above the chain's end, unless one may have been acknowledged, and so may be the backup's, with its other files still to come.
 func (w *writer) removeStrays(strays []stray) error {
 	for last := len(strays) - 1; last >= 0 && strays[last].void && strays[last].isFiller(); last-- {
 		w.fillers, strays = append(w.fillers, strays[last].marker), strays[:last]
 	}
-	if at := slices.IndexFunc(strays, func(s stray) bool { return !s.void && s.Sequence <= w.part.AckedSequence }); at >= 0 {
+	if at := slices.IndexFunc(strays, func(s stray) bool { return !s.void && s.Sequence <= w.mostAcked() }); at >= 0 {
 		return fmt.Errorf("%s lacks its files or its predecessor, as while a backup is being restored; if the restore is over, delete that marker", w.chain.name(strays[at].Sequence))
 	}
 	// A successor may have added a marker of its own under such a name.

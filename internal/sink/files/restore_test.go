@@ -28,6 +28,8 @@ type counter struct {
 	// acked is the number of the last marker that was acknowledged.
 	acked   uint64
 	ceiling uint64
+	// forgotten holds until the next acknowledgement.
+	forgotten bool
 	// reserve, unless nil, is the part's Reserve.
 	reserve func(context.Context, uint64) (func(context.Context, uint64), error)
 }
@@ -55,14 +57,14 @@ func (c *counter) step() (err error) {
 		c.stop()
 		return err
 	}
-	c.written, c.acked = c.now, c.w.Sequence()
+	c.written, c.acked, c.forgotten = c.now, c.w.Sequence(), false
 	return nil
 }
 
 func (c *counter) takeOver() error {
 	c.session++
 	part := sinktest.Part(c.session)
-	part.AckedSequence, part.Ceiling = c.acked, c.ceiling
+	part.AckedSequence, part.Ceiling, part.Forgotten = c.acked, c.ceiling, c.forgotten
 	if c.reserve != nil {
 		part.Reserve = c.reserve
 	}
@@ -121,6 +123,17 @@ func filesOf(t *testing.T, folder string) (names []string) {
 
 // Even seeds restore in the order of the names. The part writes now and then, and sometimes outruns the restore.
 func TestASinkThatRunsWhileItsPlaceIsRestoredEndsWithEachChangeOnce(t *testing.T) {
+	runWhileRestored(t, func(*counter) {})
+}
+
+func TestASinkWhoseAcknowledgementsAreLostTooRemovesNothingThatARestoreBrings(t *testing.T) {
+	runWhileRestored(t, func(c *counter) {
+		c.stop()
+		c.acked, c.ceiling, c.forgotten = 1, 12, true
+	})
+}
+
+func runWhileRestored(t *testing.T, atLoss func(*counter)) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -130,6 +143,7 @@ func TestASinkThatRunsWhileItsPlaceIsRestoredEndsWithEachChangeOnce(t *testing.T
 				must(t, c.step())
 			}
 			must(t, os.CopyFS(backup, os.DirFS(c.path(""))), c.step(), c.step(), os.RemoveAll(c.path("")))
+			atLoss(c)
 			names := slices.DeleteFunc(filesOf(t, backup), func(name string) bool { return name == nameFile })
 			if seed%2 == 1 {
 				random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
@@ -301,12 +315,17 @@ func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
 }
 
 func TestACeilingDoesNotMakeALateMarkerPassForABackups(t *testing.T) {
+	landLateMarkerUnderCeiling(t, false)
+	landLateMarkerUnderCeiling(t, true)
+}
+
+func landLateMarkerUnderCeiling(t *testing.T, forgotten bool) {
 	c := &counter{fixture: newFixture(t, "")}
 	defer c.stop()
 	must(t, c.step(), c.step())
 	dead := c.w
 	dead.chain.place = intercepted{dead.chain.place, func(create func() error) error {
-		c.w, c.ceiling = nil, 10
+		c.w, c.ceiling, c.forgotten = nil, 10, forgotten
 		must(t, c.step())
 		for sequence := range uint64(3) {
 			must(t, os.Remove(c.path(dead.chain.name(sequence+1))))

@@ -23,6 +23,8 @@ type takeover struct {
 	Time     time.Time `json:"time"`
 	// TrialSince is set if the writer found its chain behind. A marker of an earlier session at Sequence is then the backup's.
 	TrialSince uint64 `json:"trial_since,omitempty"`
+	// MayBeIntact says that the writer could not tell whether it was behind.
+	MayBeIntact bool `json:"may_be_intact,omitempty"`
 }
 
 // takeovers returns those that the next marker lists, which end with the writer's own.
@@ -30,7 +32,7 @@ func (w *writer) takeovers(now time.Time) []takeover {
 	known := slices.Clone(w.last.Takeovers)
 	if w.last.Sequence == w.found.Sequence {
 		// However old they are, nobody may have looked there yet.
-		return append(known[max(0, len(known)+1-mostTakeovers):], takeover{w.next.Sequence, w.part.Session, now, w.trialSince()})
+		return append(known[max(0, len(known)+1-mostTakeovers):], takeover{w.next.Sequence, w.part.Session, now, w.trialSince(), w.mayBeIntact()})
 	}
 	return slices.DeleteFunc(known, func(t takeover) bool {
 		return t.Session != w.part.Session && w.last.Time.Sub(t.Time) > takeoverAge
@@ -47,11 +49,14 @@ func (c chain) removeLateMarkers(ctx context.Context, m marker) error {
 				return c.sweep(ctx, t.Sequence)
 			}
 			stored, err := c.read(ctx, c.name(t.Sequence))
-			switch {
-			case err == nil && t.isDisplacedBy(stored):
-				return errStillRestoring
-			case err != nil || stored.Session >= t.Session || t.TrialSince != 0:
+			if err != nil {
 				return ignoreMissing(err)
+			}
+			switch displaced, err := c.isDisplaced(ctx, t, stored); {
+			case displaced:
+				return errStillRestoring
+			case err != nil || stored.Session >= t.Session || t.TrialSince != 0 && !t.MayBeIntact:
+				return err
 			}
 			return c.place.Remove(ctx, c.name(t.Sequence))
 		})
