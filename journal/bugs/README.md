@@ -375,6 +375,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a crash and a restore, the numbers of unacknowledged markers were used again](unacknowledged-markers-reused.md)
 - [After an import, a former owner's late marker was taken for a backup's](ceiling-taken-for-restore.md)
 - [After a loss of etcd, a file sink removed a marker that the folder's restore had just brought](forgotten-acks-hide-restore.md)
+- [A restore that kept existing files left the sink's fillers in the place of its markers](restore-skips-fillers.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)

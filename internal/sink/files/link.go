@@ -70,6 +70,9 @@ func (w *writer) findEnd() (err error) {
 	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err == nil && len(strays) > 0 {
 		err = w.removeStrays(strays)
 	}
+	if err == nil {
+		err = w.checkNoFillerIsOvertaken()
+	}
 	if err == nil && w.mayBeBehind() {
 		err = w.noteRestore(notes)
 	}

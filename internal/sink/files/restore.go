@@ -183,6 +183,30 @@ func (c chain) isVoid(ctx context.Context, m marker) (bool, error) {
 	return false, nil
 }
 
+// checkNoFillerIsOvertaken fails while a later session's marker lies below the end that was found. The restore has then yet to
+// replace it, or has skipped it, and the chain lacks the backup's rows of that number. A writer's last marker is at or just below its last intent.
+func (w *writer) checkNoFillerIsOvertaken() error {
+	c := w.chain
+	if w.found.Session >= c.restoredBefore {
+		return nil
+	}
+	intents, err := c.place.List(w.ctx, "", c.intentPrefix())
+	for _, intent := range intents {
+		intended, session, _ := c.readIntent(intent)
+		for sequence := intended - 1; session > w.found.Session && sequence <= min(intended, w.found.Sequence); sequence++ {
+			stored, err := c.read(w.ctx, c.name(sequence))
+			if ignoreMissing(err) != nil {
+				return err
+			}
+			if stored.Session > w.found.Session {
+				return fmt.Errorf("%s was added while a backup was being restored, and stands in the place of the backup's; "+
+					"if the restore is over, run it again so that it overwrites existing files", c.name(sequence))
+			}
+		}
+	}
+	return err
+}
+
 // removeStrays removes the markers above the chain's end, unless one may have been acknowledged, and so may be the backup's, with its other files still to come.
 func (w *writer) removeStrays(strays []stray) error {
 	for last := len(strays) - 1; last >= 0 && strays[last].void && strays[last].isFiller(); last-- {

@@ -269,6 +269,39 @@ func TestAFillerStaysThoughARestoreHasReplacedItsPredecessor(t *testing.T) {
 	c.expectEachChangeOnce()
 }
 
+func TestASinkWaitsWhileARestoreHasSkippedItsFillers(t *testing.T) {
+	// The second fill ends just where the older intents are removed.
+	for _, found := range []uint64{2, intentsPerRemoval - 3} {
+		c, backup := &counter{fixture: newFixture(t, "")}, t.TempDir()
+		for range found + 5 {
+			must(t, c.step())
+		}
+		c.stop()
+		aside := func(sequence uint64) string { return filepath.Join(backup, fmt.Sprint(sequence)) }
+		bring := func(from, to uint64) {
+			for sequence := from; sequence <= to; sequence++ {
+				must(t, os.Rename(aside(sequence), c.path(chain{}.name(sequence))))
+			}
+		}
+		for sequence := found + 1; sequence <= found+5; sequence++ {
+			must(t, os.Rename(c.path(chain{}.name(sequence)), aside(sequence)))
+		}
+		must(t, c.takeOver())
+		c.w.chain.place = racing{c.w.chain.place, func(name string) error {
+			if name == (chain{}).name(found+3) {
+				bring(found+3, found+5)
+			}
+			return nil
+		}}
+		sinktest.Fails(t, c.step(), "another writer")
+		sinktest.Fails(t, c.step(), "overwrites existing files")
+		bring(found+1, found+2)
+		must(t, c.step())
+		c.stop()
+		c.expectEachChangeOnce()
+	}
+}
+
 // The dead writer's marker follows number last. A successor fills that number only if the acknowledgements had kept up.
 func TestADeadWritersLateMarkerGoesThoughTheChainIsBehind(t *testing.T) {
 	const last = mostUnacknowledged + 4
