@@ -188,13 +188,16 @@ func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			if must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{})); w.usedNumbers()[1] != 500 {
 				t.Errorf("with nothing lost, the parts are said to have used %d", w.usedNumbers())
 			}
+			if dues := must(w.Dues(w.ctx, w.sub())); dues[1].Ceiling != 0 {
+				t.Errorf("with nothing lost, the dues are %+v", dues)
+			}
 			w.awaitTestimony()
 			c := recoverFrom(w, export, backup)
 			dues, acked := must(c.Dues(w.ctx, c.Cached("orders"))), uint64(7)
 			if name == undelete {
 				acked = 500
 			}
-			if dues[1].Forgotten != (acked == 7) || dues[0].Ceiling != 0 || dues[1].Sequence != acked || dues[1].Ceiling < 500 || dues[1].Ceiling > 500+2*ceilingStep {
+			if dues[1].Forgotten != (acked == 7) || dues[0].Sequence+dues[0].Ceiling != 0 || dues[1].Sequence != acked || dues[1].Ceiling < 500 || dues[1].Ceiling > 500+2*ceilingStep {
 				t.Errorf("the dues are %+v", dues)
 			}
 		})
