@@ -13,7 +13,12 @@
 **Cost.** Some sound tables lose their watermark until a seek with a snapshot: those that began with no rows, were filled by a seek, and then scanned more keys, or whose filling edit has been forgotten.
 No rule could spare them. Two tables were made with `9d9df55` and `--snapshot=no`, sought, and given a second prefix. Only one's seek had a snapshot. One table had both rows and the other had one, and their exports differed only in names, timestamps and sessions.
 
-**Open** for a table that began with its rows, which is trusted still. That release left no trace of a row that it left out, nor of whether a seek went forward or back. So any might lack rows, and only distrusting every upgraded table would catch them all.
-Distrusting those whose last seek had no snapshot would catch some, and sound replays with them. That was not tried. The changelog lists the steps after which a table must be rebuilt.
+**Second fix.** A table that began with its rows was still trusted, whatever that release had done since. Now the rule goes by the last generation, so a seek that cannot be seen to have had a snapshot counts as one forward. A dead-letter place, or a key that was passed in this generation, counts as a row left out.
+A create, and the first `update` or `pass`, record the answer, so that this release's own dead letters are judged by the table's list.
 
-**Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`. `TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole` is expected to fail.
+More sound tables lose their watermark for that: those last sought back, sought and then given more keys, with an unused dead-letter place, or whose passed key has since been written.
+
+**Open** where that release erased the last trace: a dead-letter place was removed from the URI, a pass was lost in its export, or a later change forgot an edit with `--changes-only`.
+The first leaves only a higher version of the sink, as every `resume` does. The second leaves an export like any other. No rule can tell these from sound tables, so only taking the watermark from nearly every upgraded table would catch them. That was not done. The changelog lists the steps after which a table must be rebuilt.
+
+**Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`, `TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole` and `TestATableThatAnEarlierReleaseMayHaveLeftARowOutOfIsNotWhole`. `TestATableWhoseDeadLetterPlaceAnEarlierReleaseRemovedIsNotWhole` is expected to fail.

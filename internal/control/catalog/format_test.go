@@ -64,8 +64,7 @@ func TestStoredFormat(t *testing.T) {
 	if !want.Subscriptions[1].SkippedRows {
 		t.Error("the export has forgotten the seek forward")
 	}
-	want.Subscriptions[1].SkippedRows = false // nor did it record that
-	want.Subscriptions[0].UpdateUnixMs = 0    // or the time of the pause
+	want.Subscriptions[0].UpdateUnixMs = 0 // nor did it record the time of the pause
 	want.CatalogId = old.meta.CatalogId
 	if got := must(old.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)

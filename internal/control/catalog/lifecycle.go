@@ -52,6 +52,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		StartTs:           spec.Options.StartTs,
 		Snapshot:          spec.Snapshot(),
 		Rolling:           spec.Rolling(),
+		SkippedRows:       new(!startsWithRows(spec.Options)),
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}

@@ -72,16 +72,19 @@ func TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat(t *testing.T) {
 		steps
 		beginsWithRows, whole bool
 	}{
-		"keys added":                   {steps: steps{add}},
-		"keys added, and an import":    {steps: steps{add, undelete}},
-		"some keys scanned again":      {steps: steps{rescan(first)}},
-		"a bare seek, and keys added":  {steps: steps{seek(false), add}},
-		"keys added, and a bare seek":  {steps: steps{add, finishScan, seek(false)}},
-		"a snapshot, and bare keys":    {steps: steps{seek(true), addForChanges}},
-		"first rows, and bare keys":    {steps: steps{addForChanges}, beginsWithRows: true},
-		"first rows, and keys added":   {steps: steps{add}, beginsWithRows: true, whole: true},
-		"a snapshot":                   {steps: steps{seek(true)}, whole: true},
-		"all keys scanned, then added": {steps: steps{rescan(first.Union(second)), add}, whole: true},
+		"keys added":                              {steps: steps{add}},
+		"keys added, and an import":               {steps: steps{add, undelete}},
+		"some keys scanned again":                 {steps: steps{rescan(first)}},
+		"a bare seek, and keys added":             {steps: steps{seek(false), add}},
+		"keys added, and a bare seek":             {steps: steps{add, finishScan, seek(false)}},
+		"a snapshot, and bare keys":               {steps: steps{seek(true), addForChanges}},
+		"first rows, and bare keys":               {steps: steps{addForChanges}, beginsWithRows: true},
+		"first rows, and a bare seek":             {steps: steps{finishScan, seek(false)}, beginsWithRows: true},
+		"first rows, a bare seek, and keys added": {steps: steps{finishScan, seek(false), add}, beginsWithRows: true},
+		"first rows, a bare seek, and a snapshot": {steps: steps{finishScan, seek(false), seek(true)}, beginsWithRows: true, whole: true},
+		"first rows, and keys added":              {steps: steps{add}, beginsWithRows: true, whole: true},
+		"a snapshot":                              {steps: steps{seek(true)}, whole: true},
+		"all keys scanned, then added":            {steps: steps{rescan(first.Union(second)), add}, whole: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, request := newWorld(t), spec("s", 1, first[0], second[0])
@@ -120,9 +123,66 @@ func TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole(t *testing.T) {
 	sub := w.settle("s")
 	w.fake.Advance(time.Second)
 	w.forgetSkippedRows(must(w.Seek(w.ctx, sub, 0, false, admission.Census{})))
+	if !w.openOn(w.etcd).Cached("s").SkippedRows() {
+		t.Error("it lacks the changes of a second, and is whole after the upgrade")
+	}
+}
+
+const plainTable, forgivingTable = "postgres://db/shop?table=s", "postgres://db/shop?table=s&dead-letter=file:letters"
+
+func (w *world) createTable(uri string) {
+	request := spec("s", 1, span("a", "z"))
+	request.Options.Start, request.Options.Sink = fairfeedv1.SubscriptionSpec_ROLLING, uri
+	must(w.Create(w.ctx, request, admission.Census{}))
+	w.settle("s")
+}
+
+func TestATableThatAnEarlierReleaseMayHaveLeftARowOutOfIsNotWhole(t *testing.T) {
+	pass := func(w *world) { must(w.PassKey(w.ctx, "s", []byte("k"))) }
+	update := func(uri string) func(*world) {
+		return func(w *world) { must(w.SetSink(w.ctx, w.Cached("s"), uri)) }
+	}
+	refill := func(w *world) {
+		w.fake.Advance(time.Second)
+		must(w.SeekRolling(w.ctx, w.Cached("s"), 0, admission.Census{}))
+	}
+	upgrade := func(w *world) { w.forgetSkippedRows(w.Cached("s")); must(w.Refresh(w.ctx, "s")) }
+	type steps = []func(*world)
+	for name, c := range map[string]struct {
+		uri string
+		steps
+		whole bool
+	}{
+		"a pass":                            {plainTable, steps{pass, upgrade}, false},
+		"dead letters":                      {forgivingTable, steps{upgrade}, false},
+		"dead letters, until the upgrade":   {forgivingTable, steps{upgrade, update(plainTable)}, false},
+		"a pass, and a snapshot":            {plainTable, steps{pass, refill, upgrade}, true},
+		"dead letters, and a snapshot":      {forgivingTable, steps{upgrade, refill}, true},
+		"a pass since the upgrade":          {plainTable, steps{upgrade, pass}, true},
+		"dead letters since the upgrade":    {plainTable, steps{upgrade, update(forgivingTable)}, true},
+		"dead letters of this release only": {forgivingTable, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createTable(c.uri)
+			for _, step := range c.steps {
+				step(w)
+			}
+			if w.Cached("s").SkippedRows() == c.whole {
+				t.Errorf("it is whole: %t", !c.whole)
+			}
+		})
+	}
+}
+
+// Its record is that of any table which that release has paused and resumed.
+func TestATableWhoseDeadLetterPlaceAnEarlierReleaseRemovedIsNotWhole(t *testing.T) {
+	w := newWorld(t)
+	w.createTable(forgivingTable)
+	w.forgetSkippedRows(must(w.SetSink(w.ctx, w.Cached("s"), plainTable)))
 	var wrong error
 	if !w.openOn(w.etcd).Cached("s").SkippedRows() {
-		wrong = errors.New("it lacks the changes of a second, and is whole after the upgrade")
+		wrong = errors.New("it may lack a row, and is whole after the upgrade")
 	}
 	testtool.KnownIssue(t, "upgraded-table-without-snapshot-reads-whole", wrong)
 }

@@ -662,7 +662,7 @@ type Head struct {
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
 	// Whether it was asked to do without some rows or changes, and has not been asked for all its rows since.
-	// Unset if only a create, or an earlier release, has had a say.
+	// Unset if only an earlier release has had a say.
 	SkippedRows *bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3,oneof" json:"skipped_rows,omitempty"`
 	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
