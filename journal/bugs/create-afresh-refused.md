@@ -14,6 +14,8 @@
 - The place may hold what the store no longer has, which is why the export is too old: a folder's past changes, or the rows of keys that the new subscription does not follow. A chain that simply went on would also hide its gap from readers who keep every change.
 - `9d9df55` refused too, and its manual promised that: "The table belongs to another subscription, even a deleted one of the same name", with `TRUNCATE` as the remedy, and "A place takes one subscription's files".
 
+Letting a folder take a subscription of its owner's name was built, and dropped. In a trial with the owner still alive, the namesake put its rows into the owner's chain, and the owner went on after them. It was not built for tables, to which the same reasons apply.
+
 An option that gives the operator's word would be no shorter than emptying the place, which gives it already.
 The manual's step now says so, and the import's hint names its own remedies.
 
