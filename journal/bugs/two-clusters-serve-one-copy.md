@@ -12,9 +12,9 @@ That costs a cluster with sinks a read of PD's notes every 10 s.
 - **Another name.** The notes also have some of each topic's or receiver's keys, up to 256 bytes a sink. A sink with one of those keys at the same place is mended by the same rule, unless it has added or scanned them since.
   Knowing a copy by its place alone was tried first, and refilled two neighbours at every restart of either cluster. An outline of the keys would do that to neighbours whose keys alternate, so the notes understate instead.
   As within one cluster, two such sinks are taken to fill one copy. If they do not, one is refilled when the other stops.
-- **[A consumer that comes back](unpaused-return-freezes-consumer.md)** where it was never paused is mended when it takes over, unless others have read on here. So a position now speaks for itself: one of a later epoch than the subscription's has it mended.
+- **[A consumer that comes back](unpaused-return-freezes-consumer.md)** where it was never paused is mended when it takes over, unless another has read its part here since. At first any part's progress hid it. And a position speaks for itself: one of a later epoch than the subscription's has it mended.
 
-Both were played on real processes, before and after. So were two neighbours, which kept their epochs through three rounds of pauses and restarts.
+The other name and the position were played on real processes, before and after. So were two neighbours, after, which kept their epochs through three rounds of pauses and restarts.
 
 **Open**
 
@@ -23,4 +23,4 @@ Both were played on real processes, before and after. So were two neighbours, wh
 
 Keep the name, and pause the subscription in one cluster before it runs in another, or else seek it with a snapshot in the one that goes on.
 
-**Test.** `catalog.TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt`, `TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName`, `TestAnotherClustersSinkThatSharesNoRowsIsNoRival` and `leg.TestAPositionOfALaterEpochGetsALaterOneStillAndItsRows`. `catalog.TestAConsumerThatHasReadANamesakeElsewhereIsMended` is expected to fail.
+**Test.** `catalog.TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt`, `TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName`, `TestAnotherClustersSinkThatSharesNoRowsIsNoRival`, `TestAPartThatStayedHidesNoOtherPartsReturn` and `leg.TestAPositionOfALaterEpochGetsALaterOneStillAndItsRows`. `catalog.TestAConsumerThatHasReadANamesakeElsewhereIsMended` is expected to fail.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -70,14 +71,14 @@ func (c *Catalog) readLatelyServed(ctx context.Context, witness Witness) (_ serv
 func (s *Subscription) asksAtTakeover() bool { return !s.Paused && s.head.Spec.Sink == "" }
 
 // mendBeforeTakeover reports whether it could not ask, which the takeover must store.
-func (c *Catalog) mendBeforeTakeover(ctx context.Context, name string) (unasked bool, _ error) {
+func (c *Catalog) mendBeforeTakeover(ctx context.Context, name string, part uint32) (unasked bool, _ error) {
 	witness, isWitness := c.store.(Witness)
 	sub := c.Cached(name)
 	if !isWitness || sub == nil || !sub.asksAtTakeover() {
 		return false, nil
 	}
 	elsewhere, failed := c.readLatelyServed(ctx, witness)
-	return failed, c.mendReturned(ctx, sub, elsewhere)
+	return failed, c.mendReturned(ctx, sub, part, elsewhere)
 }
 
 // MendForPosition is for a consumer that is about to take over sub. A position of a later epoch shows that its copy
@@ -100,12 +101,20 @@ func (c *Catalog) MendForPosition(ctx context.Context, sub *Subscription, token 
 	return c.mendAll(ctx, c.overtakenAt(e, issued.Epoch, 0))
 }
 
-// readByArrival is readTS as of the first takeover that could not ask, since a later acknowledgement hides a return.
-func (e entry) readByArrival() uint64 {
+// noPart stands for no takeover but those that are stored.
+const noPart = math.MaxUint32
+
+// readByArrival is the readTS of the part that takes over, or of one whose takeover could not ask, as it was then.
+// A later acknowledgement would hide a return, and so would another part's.
+func (e entry) readByArrival(part uint32) uint64 {
+	ts := uint64(math.MaxUint64)
 	if then := e.sub.head.UnaskedReadTs; then != nil {
-		return *then
+		ts = *then
 	}
-	return e.readTS()
+	if uint64(part) < uint64(len(e.progress)) {
+		ts = min(ts, entry{sub: e.sub, progress: e.progress[part : part+1]}.readTS())
+	}
+	return ts
 }
 
 // mendUnasked asks for the takeovers that could not.
@@ -120,7 +129,7 @@ func (c *Catalog) mendUnasked(ctx context.Context) error {
 		return err
 	}
 	return forEach(ctx, unasked[:min(len(unasked), roundCalls)], func(ctx context.Context, e entry) error {
-		switch err := c.mendReturned(ctx, e.sub, elsewhere); {
+		switch err := c.mendReturned(ctx, e.sub, noPart, elsewhere); {
 		case status.Code(err) == codes.NotFound:
 			return nil
 		case err != nil || c.budget.heads.isLow(): // What is left of it is for takeovers.
@@ -133,7 +142,7 @@ func (c *Catalog) mendUnasked(ctx context.Context) error {
 	})
 }
 
-func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, elsewhere served) error {
+func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, part uint32, elsewhere served) error {
 	used := elsewhere[consumersOf(sub)]
 	if used <= sub.ImportTS() {
 		return nil
@@ -142,5 +151,5 @@ func (c *Catalog) mendReturned(ctx context.Context, sub *Subscription, elsewhere
 	if err != nil {
 		return err
 	}
-	return c.mendAll(ctx, c.overtakenAt(e, used, e.readByArrival()))
+	return c.mendAll(ctx, c.overtakenAt(e, used, e.readByArrival(part)))
 }

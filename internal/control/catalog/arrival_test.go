@@ -191,3 +191,19 @@ func TestAConsumerThatHasReadANamesakeElsewhereIsMended(t *testing.T) {
 	}
 	testtool.KnownIssue(t, "two-clusters-serve-one-copy", wrong)
 }
+
+func TestAPartThatStayedHidesNoOtherPartsReturn(t *testing.T) {
+	here := newWorld(t)
+	epoch := here.create("orders", 2, span("a", "z")).Epoch
+	here.settle("orders")
+	here.awaitServed("orders")
+	there := here.withNewEtcd()
+	there.importOrders(here)
+	there.arrive()
+	check(t, here.Ack(here.ctx, "orders", token(here.Cached("orders"), 1, here.fake.Advance(time.Second))))
+	if must(here.TakeOver(here.ctx, "orders", 1, nil)).Epoch != epoch {
+		t.Fatal("it was mended for the part that stayed")
+	}
+	must(here.TakeOver(here.ctx, "orders", 0, nil))
+	wantMended(t, here.Catalog, there)
+}

@@ -146,7 +146,7 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
-	unasked, err := c.mendBeforeTakeover(ctx, name)
+	unasked, err := c.mendBeforeTakeover(ctx, name, part)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, sessio
 	})
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if unasked {
-			head.UnaskedReadTs = new(entry{sub: sub, progress: c.Progress(sub)}.readByArrival())
+			head.UnaskedReadTs = new(entry{sub: sub, progress: c.Progress(sub)}.readByArrival(part))
 		}
 		return takeOver(sub, head)
 	})
