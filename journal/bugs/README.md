@@ -136,6 +136,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A few slow consumers of large rows made a healthy subscription fall ever further behind](slow-readers-of-large-rows-starve-others.md)
 - [Slow consumers that had earned patience made a healthy subscription fall ever further behind](earned-patience-starves-others.md)
 - [Steady readers of small rows kept another subscription's large row waiting for ever](large-row-starved-by-overdraft.md)
+- [A Go consumer on a slow link never got a large row](go-consumer-on-slow-link-gets-no-row.md)
 
 ### Memory
 

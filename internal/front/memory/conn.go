@@ -88,6 +88,7 @@ type conn struct {
 	usedAt moment
 	// writeTime is how long its finished writes have taken.
 	writeTime atomic.Int64
+	writing   atomic.Bool
 	// work is what its present JSON request has been promised.
 	work promises
 
@@ -101,7 +102,7 @@ type conn struct {
 	held, large, share, overdraft int64
 	// holders is the calls whose messages have some of held.
 	holders map[*call]struct{}
-	// seat is that of its last plain consumer, and earned how long that may take over a large row.
+	// seat is that of its last consumer, and earned how long that may take over a large row.
 	seat   seat
 	earned time.Duration
 	// queued is the messages that gRPC has yet to write to it.
@@ -240,6 +241,8 @@ func (c *conn) heldByStalledStreams() (bytes int64) {
 }
 
 func (c *conn) Write(p []byte) (written int, err error) {
+	c.writing.Store(true)
+	defer c.writing.Store(false)
 	for written < len(p) && err == nil {
 		var n int
 		began := time.Now()

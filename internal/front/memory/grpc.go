@@ -230,7 +230,9 @@ func (c *call) receive(request any) error {
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		return status.Errorf(codes.InvalidArgument, "the request is not a %s: %v", message.ProtoReflect().Descriptor().Name(), err)
 	}
-	c.conn.recognize(request)
+	if !c.announces { // A relay's connection has many consumers.
+		c.conn.recognize(request)
+	}
 	return c.promise(c.guard.config.Copies(request), copyCost)
 }
 

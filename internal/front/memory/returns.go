@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
@@ -27,6 +28,8 @@ const (
 type seat struct {
 	name string
 	part uint32
+	// legs is set for a Go consumer.
+	legs bool
 }
 
 type eviction struct {
@@ -35,11 +38,21 @@ type eviction struct {
 }
 
 func (c *conn) recognize(request any) {
-	subscribe, ok := request.(*fairfeedv1.SubscribeRequest)
-	if !ok || subscribe.Peek || len(subscribe.Name) > maxNameBytes { // Peeks cannot be told apart.
+	var at seat
+	switch r := request.(type) { // Peeks cannot be told apart.
+	case *fairfeedv1.SubscribeRequest:
+		if !r.Peek {
+			at = seat{name: r.Name, part: r.Part}
+		}
+	case *pullerv1.ReadRequest:
+		if reader := r.GetLeg().GetReader(); reader.GetSession() != 0 {
+			at = seat{name: reader.Name, part: reader.Part, legs: true}
+		}
+	}
+	if at.name == "" || len(at.name) > maxNameBytes {
 		return
 	}
-	at, g := seat{subscribe.Name, subscribe.Part}, c.guard
+	g := c.guard
 	g.mu.Lock()
 	earned := g.evicted[at].earned
 	g.mu.Unlock()
@@ -64,9 +77,9 @@ func (c *conn) overdue(usual time.Duration) bool {
 }
 
 // timeLargeLocked follows a large message. A consumer on a slow link never stalls, and keeps others waiting all the same.
-// Only plain consumers are judged. Legs wait for each other, and those of a relay have many consumers.
+// Legs may only be waiting for each other, so they are judged once their link has been found slow.
 func (c *conn) timeLargeLocked() {
-	if g := c.guard; c.seat != (seat{}) && c.largeAt.age() > slowMessage && g.wanted.Load()+g.room.asked.Load() > 0 {
+	if g := c.guard; c.seat != (seat{}) && (!c.seat.legs || c.earned > 0) && c.largeAt.age() > slowMessage && g.wanted.Load()+g.room.asked.Load() > 0 {
 		c.probation.Store(probationMessages)
 	}
 	c.largeAt.set()
@@ -107,7 +120,8 @@ func (g *Guard) noteEviction(c *conn) {
 	c.mu.Lock()
 	at, earned := c.seat, min(2*max(c.earned, maxPatience), maxEarnedPatience)
 	c.mu.Unlock()
-	if at != (seat{}) {
+	// A Go consumer that pauses keeps what it has received. Only one that is closed in the midst of a write starts again.
+	if at != (seat{}) && (!at.legs || c.writing.Load()) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.evicted[at] = eviction{time.Now(), earned}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -145,4 +146,33 @@ func TestReadersOnSlowLinksKeepNoLargeRowFromTheOthers(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAGoConsumerEarnsPatienceOnlyForItsLink(t *testing.T) {
+	for _, slowLink := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			guard, _, _ := newQueueingStream(t.Context(), 0)
+			guard.wanted.Add(1) // Memory is always short.
+			go guard.Run(t.Context())
+			delivered := false
+			for try := 0; try < 5 && !delivered; try++ {
+				pipe, _ := net.Pipe()
+				c := guard.enrol(slowConn{pipe, 3 * maxPatience})
+				c.recognize(&pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Name: "s", Session: 1}}})
+				if _, err := c.take(t.Context(), messageBytes, heapBytes); err != nil {
+					t.Fatal(err)
+				}
+				if slowLink {
+					_, _ = c.Write(make([]byte, writeStep))
+				} else {
+					time.Sleep(3 * maxPatience)
+				}
+				delivered = c.open.Err() == nil
+				_ = c.Close()
+			}
+			if delivered != slowLink {
+				t.Errorf("slow link %t: delivered is %t", slowLink, delivered)
+			}
+		})
+	}
 }
