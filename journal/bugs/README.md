@@ -360,6 +360,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Behind a proxy that answered 502 to large bodies, a webhook sent about one row a second](webhook-never-learns-a-proxys-limit.md)
 - [Brief, repeated outages held a webhook at one row for each request](brief-outages-pass-for-a-limit.md)
 - [After a timeout, a webhook sent the same body under a new id](same-body-new-webhook-id.md)
+- [A webhook never heard a 413 that came before its body was read](early-413-is-never-heard.md)
 
 ### PostgreSQL, files and their readers
 

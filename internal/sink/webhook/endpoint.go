@@ -12,12 +12,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/version"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -27,6 +29,8 @@ const (
 	// A reply is read up to maxReplyBytes, so that its connection can be used again.
 	maxReplyBytes = 64 << 10
 	maxRetryAfter = time.Hour
+	// earlyAnswerWait is well over the 50 ms for which net/http holds back an answer that comes before the request is written.
+	earlyAnswerWait = 250 * time.Millisecond
 )
 
 // endpoint makes single requests. It is safe for concurrent use.
@@ -82,7 +86,13 @@ func newMessageID() string { return "msg_" + rand.Text() }
 func (e *endpoint) post(ctx context.Context, b *batch) (retryAfter time.Duration, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, e.timeout, fmt.Errorf("%w within %s", errTimeout, e.timeout))
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url.String(), bytes.NewReader(b.body))
+	// A receiver may answer and hang up before it has read the body. The write's error must not hide that answer.
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(wrote httptrace.WroteRequestInfo) {
+		if wrote.Err != nil {
+			wait.Sleep(ctx, earlyAnswerWait)
+		}
+	}})
+	request, err := http.NewRequestWithContext(traced, http.MethodPost, e.url.String(), bytes.NewReader(b.body))
 	if err != nil {
 		return 0, errors.Unwrap(err) // The wrapper quotes the URL, with its secret path and query.
 	}

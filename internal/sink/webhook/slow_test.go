@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -174,5 +175,58 @@ func TestABatchThatTimedOutDoesNotComeAgainUnderAnotherID(t *testing.T) {
 		if len(slices.Compact(ids)) != 1 || ids[0] == "" {
 			t.Errorf("a body of %d bytes came under the ids %q", len(body), ids)
 		}
+	}
+}
+
+// spacedReceiver answers 503 within gap of the last request that it let in, and refuses every row.
+type spacedReceiver struct {
+	gap  time.Duration
+	last time.Time
+}
+
+func (r *spacedReceiver) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}
+	if body, _ := io.ReadAll(request.Body); time.Since(r.last) >= r.gap {
+		if r.last, response.StatusCode = time.Now(), http.StatusOK; bytes.Contains(body, []byte(`"op"`)) {
+			response.StatusCode = http.StatusBadRequest
+		}
+	}
+	return response, nil
+}
+
+func TestABadRowIsFoundAtAReceiverThatTakesFewRequestsAMinute(t *testing.T) {
+	for _, gap := range []time.Duration{6 * time.Second, 10 * time.Second, 20 * time.Second} {
+		d := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&key-format=text")
+		synctest.Test(t, func(t *testing.T) {
+			part := sinktest.Part(1)
+			refused := sinktest.PassRefused(&part)
+			w := sinktest.Open(t, d, destination.Environment{}, part).(*writer)
+			w.endpoint.transport.RegisterProtocol("http", &spacedReceiver{gap: gap})
+			defer time.AfterFunc(time.Hour, func() { w.fail(errors.New("an hour has passed")) }).Stop()
+			if err := cmp.Or(w.Write(sinktest.Changes("bad=1")), w.Flush(destination.Checkpoint{})); err != nil || len(refused()) != 1 {
+				t.Errorf("at one request in %s, %q were refused: %v", gap, refused(), err)
+			}
+		})
+	}
+}
+
+func TestARefusalIsHeardThoughTheReceiverHangsUpOnTheBody(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.ContentLength < 1<<20 {
+			return
+		}
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = io.WriteString(conn, "HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n")
+			time.Sleep(5 * time.Millisecond)
+			_ = conn.Close()
+		}
+	}))
+	defer server.Close()
+	part := sinktest.Part(1)
+	refused := sinktest.PassRefused(&part)
+	w := sinktest.Open(t, sinktest.Parse(t, Parse, server.URL+"?key-format=text&value-format=text"), destination.Environment{}, part).(*writer)
+	defer time.AfterFunc(time.Minute, func() { w.fail(errors.New("a minute has passed")) }).Stop()
+	if err := cmp.Or(w.Write(sinktest.Changes("large="+strings.Repeat("x", 16<<20))), w.Flush(destination.Checkpoint{})); err != nil || len(refused()) != 1 {
+		t.Errorf("%q were refused: %v", refused(), err)
 	}
 }

@@ -23,8 +23,8 @@ const firstBatchBytes = 16 << 10
 // stuckAfter is how long a receiver may take no rows, and yet batches without any, before the size of the batches is blamed.
 const stuckAfter = 2 * time.Second
 
-// verdictRetries outwaits a limit on rate that answers 503, as nginx's does.
-const verdictRetries = 5
+// verdictRetries outwaits a limit on rate that answers 503, as nginx's does. Its pauses must grow as long as a row's, or the row takes every turn.
+const verdictRetries = 12
 
 // writer spreads keys over lanes. A lane has one request in flight, which keeps each key in order.
 type writer struct {
