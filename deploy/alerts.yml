@@ -13,6 +13,8 @@ groups:
 
       # What is not yet sent, plus what is sent and not acknowledged. The first stays small while a blocked consumer's buffers fill.
       # A scan has no watermark, so only the second counts there.
+      # Both start afresh with each connection, so a consumer that keeps restarting shows only in its position.
+      # That gets two minutes, since acknowledgements may wait their turn. Parts that nobody tries to read are left to FairfeedNoConsumer.
       - alert: FairfeedConsumerLags
         expr: >
           min without (instance) (
@@ -20,10 +22,16 @@ groups:
             and ignoring (state) fairfeed_subscription_state{state=~"running|scanning"}
             unless fairfeed_sink_lag_seconds unless fairfeed_scan_rolling == 0
           ) > 30
+          or min without (instance) (
+            fairfeed_checkpoint_lag_seconds - fairfeed_resolved_lag_seconds
+            and max_over_time(fairfeed_connected_consumers[5m]) >= fairfeed_parts
+            unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}
+            unless fairfeed_sink_lag_seconds unless fairfeed_scan_rolling == 0 unless on (job) fairfeed_etcd_failing == 1
+          ) > 120
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The consumer of {{ $labels.subscription }} is over 30 seconds behind the pullers. It is slow or blocked, or it does not acknowledge."
+          summary: "The consumer of {{ $labels.subscription }} is over 30 seconds behind the pullers. It is slow or blocked, keeps restarting, or does not acknowledge."
 
       # By Prometheus's clock, so it fires even if the store's stands still. A scan has no watermark,
       # so there it goes by what the pullers have received.

@@ -11,6 +11,7 @@
 **Cost.** The twelve together get about 4 MB/s at 256 MiB, and 23 at the default limit. A healthy consumer that takes as long over its own large messages has its turns with them.
 
 **Open.** At 256 MiB the healthy one still falls behind if the twelve have 12 MB/s each, and so take just under half a second. Go consumers count as slow only [once they have been closed for their link](go-consumer-on-slow-link-gets-no-row.md), and relays and gateways never do, since they serve many consumers.
+Twelve late Go consumers on narrow links made it fall behind at the default limit of 2 GiB.
 It falls behind too beside eighty consumers of 400 KB rows at 200 KB/s each, since only messages of over 512 KiB are timed.
 A lower threshold would catch healthy consumers on a busy machine. Left to try: turns that are fair by bytes, and not by messages.
 

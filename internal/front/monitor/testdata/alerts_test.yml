@@ -189,3 +189,67 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="FairfeedEtcdFailing",severity="critical"}', value: 1 }
+
+  - name: consumers that keep restarting
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="looping",state="running"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="looping"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="looping"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="looping"}', values: 0+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="looping"}', values: 1x12 }
+      - { series: 'fairfeed_consumer_delay_seconds{job="fairfeed",instance="a",subscription="looping"}', values: 0x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="awaiting-its-turn",state="running"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="awaiting-its-turn"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="awaiting-its-turn"}', values: 1x12 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="awaiting-its-turn"}', values: 80x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="awaiting-its-turn"}', values: 1x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="gone",state="running"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="gone"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="gone"}', values: 1 0x11 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="gone"}', values: 0+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="gone"}', values: 1x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="held",state="running"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="held"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="held"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="held"}', values: 1+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="held"}', values: 0+60x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="paused",state="paused"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="paused"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="paused"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="paused"}', values: 0+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="paused"}', values: 1x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="exact",state="scanning"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="exact"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="exact"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="exact"}', values: 0+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="exact"}', values: 1x12 }
+      - { series: 'fairfeed_scan_rolling{job="fairfeed",instance="a",subscription="exact"}', values: 0x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed",instance="a",subscription="sink",state="running"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed",instance="a",subscription="sink"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed",instance="a",subscription="sink"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed",instance="a",subscription="sink"}', values: 0+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed",instance="a",subscription="sink"}', values: 1x12 }
+      - { series: 'fairfeed_sink_lag_seconds{job="fairfeed",instance="a",subscription="sink"}', values: 0+60x12 }
+
+      - { series: 'fairfeed_subscription_state{job="fairfeed-2",instance="a",subscription="no-etcd",state="running"}', values: 1x12 }
+      - { series: 'fairfeed_parts{job="fairfeed-2",instance="a",subscription="no-etcd"}', values: 1x12 }
+      - { series: 'fairfeed_connected_consumers{job="fairfeed-2",instance="a",subscription="no-etcd"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'fairfeed_checkpoint_lag_seconds{job="fairfeed-2",instance="a",subscription="no-etcd"}', values: 0+60x12 }
+      - { series: 'fairfeed_resolved_lag_seconds{job="fairfeed-2",instance="a",subscription="no-etcd"}', values: 1x12 }
+      - { series: 'fairfeed_etcd_failing{job="fairfeed-2",instance="a",puller="a"}', values: 1x12 }
+    promql_expr_test:
+      - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="FairfeedConsumerLags",subscription="looping"}', value: 1 }
+          - { labels: '{alertname="FairfeedNoConsumer",subscription="gone"}', value: 1 }
+          - { labels: '{alertname="FairfeedPullersLag",subscription="held"}', value: 1 }
+          - { labels: '{alertname="FairfeedSinkLags",subscription="sink"}', value: 1 }
+          - { labels: '{alertname="FairfeedEtcdFailing"}', value: 1 }

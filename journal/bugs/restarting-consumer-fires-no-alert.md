@@ -1,0 +1,13 @@
+# A consumer in a crash loop fired no alert
+
+**Found by** an independent model-run test of the operator's tools, with a real Prometheus.
+
+**How it showed.** A consumer hung on one row, gave up after 30 s, and was started again 5 s later. After nine minutes its lag was as long, and no rule had fired. The first would have been `HoldExpiring`, after 20 hours.
+
+**Cause.** No rule read the acknowledged position. `consumer_delay_seconds` starts from 0 with each connection, which reset the wait of `ConsumerLags` and `ConsumerStalled`. Each connection reset that of `NoConsumer` too.
+
+**Fix.** `ConsumerLags` also goes by how far the position is behind what the pullers have received. That holds whenever all parts had a consumer at some scrape of the last five minutes, and otherwise `NoConsumer` fires. The limit is two minutes, since with 20,000 consumers a healthy acknowledgement waits 40 s for its turn.
+
+**Not covered.** During an exact snapshot the position's time stays at the start by design, so a crash loop there is still first named by `HoldExpiring`.
+
+**Test.** `monitor.TestAlertRules`, the case "consumers that keep restarting".
