@@ -224,6 +224,30 @@ func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
 	}
 }
 
+func TestATakeoverIsNamedThoughNobodyHasSubscribedSince(t *testing.T) {
+	for name, follow := range map[string]func(*world){
+		"many seeks": func(w *world) {
+			for range maxEnded + 1 {
+				must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
+			}
+		},
+		"a delete and an import": func(w *world) {
+			export := must(w.Export(w.ctx))
+			w.fake.Advance(time.Second)
+			check(w.t, w.Delete(w.ctx, "orders"))
+			must(w.Import(w.ctx, export, noCensus))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			displaced := w.consume("orders")
+			must(w.TakeOver(w.ctx, "orders", 0, nil))
+			follow(w)
+			wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
+		})
+	}
+}
+
 func TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 2, span("a", "z"))
