@@ -6,6 +6,9 @@
 
 **Cause.** [The witnesses' word](aborted-move-cuts-replay.md) was taken to be of other consumers, since the export had read past the second cluster's epoch. That is the time of its import, and its consumer came later.
 
-**Fix.** An import compares with the time at which the consumer came, as a return does. The mend after a restore of etcd still goes by the epoch alone.
+**Fix.** An import compares with the time at which the consumer came, as a return does.
+The first fix left out the mend after a restore of etcd, which would have read all the notes anew for each subscription. The mends now share one reading, and follow the same rule.
+
+**Cost.** A puller that mends such subscriptions after a restore reads the witnesses' notes once more.
 
 **Test.** `catalog.TestAReplayElsewhereCountsFromWhenItsConsumerCame`.

@@ -49,9 +49,17 @@ func (e entry) reach() reach {
 // reaches are by subscription id. The witnesses keep them, since a replay may have run in another etcd, or be undone by a restore.
 type reaches map[uint64]reach
 
-// readReachesOnce is readReaches for all the subscriptions of an import or a mend.
-func (c *Catalog) readReachesOnce(ctx context.Context) func() (reaches, error) {
-	return sync.OnceValues(func() (reaches, error) { return c.readReaches(ctx) })
+// inquiry asks the witnesses each question once at most, for all the subscriptions of an import or a mend.
+type inquiry struct {
+	reaches   func() (reaches, error)
+	elsewhere func() (served, error)
+}
+
+func (c *Catalog) newInquiry(ctx context.Context) inquiry {
+	return inquiry{
+		reaches:   sync.OnceValues(func() (reaches, error) { return c.readReaches(ctx) }),
+		elsewhere: sync.OnceValues(func() (served, error) { return c.readServedElsewhere(ctx) }),
+	}
 }
 
 // readReaches returns what the witnesses have heard of any catalog of this store.
@@ -203,21 +211,21 @@ func (in *imported) voidedFrom() uint64 {
 }
 
 // carryReplayOn has in finish the replay that it would cut short, and replay what was voided, or send rows if that history is gone.
-func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, readReaches func() (reaches, error), readElsewhere func() (served, error)) error {
+func (c *Catalog) carryReplayOn(ctx context.Context, in *imported, ask inquiry) error {
 	if !wantsRows(in.head) {
-		heard, err := readReaches()
+		heard, err := ask.reaches()
 		if err != nil {
 			return err
 		}
+		overtaken := in.mendsBefore != 0 && in.mendsBefore != c.meta.RestoredTs
 		var elsewhere served
-		if in.mendsBefore == 0 { // Each mend would read all the notes anew.
-			if elsewhere, err = readElsewhere(); err != nil {
+		if !overtaken {
+			if elsewhere, err = ask.elsewhere(); err != nil {
 				return err
 			}
 		}
 		came := elsewhere[consumersIn(in.name, in.head)]
 		// If it has read on past that epoch and its consumers' coming, those were other consumers, unless it is known to have been overtaken.
-		overtaken := in.mendsBefore != 0 && in.mendsBefore != c.meta.RestoredTs
 		if last := heard[in.head.Id]; overtaken || max(last.epoch, came) > in.positions.Slowest().TS {
 			in.witnessed = last
 		}

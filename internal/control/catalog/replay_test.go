@@ -235,26 +235,43 @@ func TestAnImportGoesOnFromTheReplayOfANamesakeAtItsPlace(t *testing.T) {
 }
 
 func TestAReplayElsewhereCountsFromWhenItsConsumerCame(t *testing.T) {
-	for name, cameLast := range map[string]bool{"after the last position here": true, "before it, as another does": false} {
-		t.Run(name, func(t *testing.T) {
-			old, request := newWorld(t), spec("orders", 1, span("a", "z"))
-			request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
-			must(old.Create(old.ctx, request, admission.Census{}))
-			old.arrive()
-			want, w := old.entry("orders").progress[0].TS, old.withNewEtcd()
-			w.importOrders(old)
-			if cameLast {
-				old.settle("orders")
-			}
-			sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
-			eventually(func() bool { return w.toldThrough.Load() >= sub.revision })
-			if !cameLast {
-				want = old.Acked(old.settle("orders"), 0).TS
-			}
+	for how, goOn := range map[string]func(old *world) *Catalog{
+		"an import": func(old *world) *Catalog {
 			next := old.withNewEtcd()
 			next.importOrders(old)
-			wantPosition(t, next.Acked(next.Cached("orders"), 0), want)
-		})
+			return next.Catalog
+		},
+		"a restore of etcd": func(old *world) *Catalog {
+			backup := old.backUpVolume()
+			old.create("later", 1, span("a", "z"))
+			old.awaitTestimony()
+			restored := old.openOn(backup)
+			if restored.meta.RestoredTs == 0 {
+				old.t.Fatal("the restore went unnoticed")
+			}
+			return restored
+		},
+	} {
+		for name, cameLast := range map[string]bool{"after the last position here": true, "before it, as another does": false} {
+			t.Run(how+", "+name, func(t *testing.T) {
+				old, request := newWorld(t), spec("orders", 1, span("a", "z"))
+				request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
+				must(old.Create(old.ctx, request, admission.Census{}))
+				old.arrive()
+				want, w := old.entry("orders").progress[0].TS, old.withNewEtcd()
+				w.importOrders(old)
+				if cameLast {
+					old.settle("orders")
+				}
+				sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
+				eventually(func() bool { return w.toldThrough.Load() >= sub.revision })
+				if !cameLast {
+					want = old.Acked(old.settle("orders"), 0).TS
+				}
+				next := goOn(old)
+				wantPosition(t, next.Acked(next.Cached("orders"), 0), want)
+			})
+		}
 	}
 }
 

@@ -162,18 +162,18 @@ func (c *Catalog) mendAll(ctx context.Context, mends []mend) error {
 		return err
 	}
 	defer c.endSharedHold(ctx, hold, true)
-	reached := c.readReachesOnce(ctx)
-	return forEach(ctx, mends, func(ctx context.Context, m mend) error { return c.mendOlder(ctx, m, hold, reached) })
+	ask := c.newInquiry(ctx)
+	return forEach(ctx, mends, func(ctx context.Context, m mend) error { return c.mendOlder(ctx, m, hold, ask) })
 }
 
-func (c *Catalog) mendOlder(ctx context.Context, m mend, hold *sharedHold, reached func() (reaches, error)) error {
+func (c *Catalog) mendOlder(ctx context.Context, m mend, hold *sharedHold, ask inquiry) error {
 	e, ts := m.entry, m.ts
 	if e.sub.Lost && (ts == c.meta.RestoredTs || ts <= e.sub.head.OvertakenTs) {
 		return nil
 	}
 	var err error
 	if !e.sub.Lost {
-		if err = c.importOverItself(ctx, e, ts, hold, reached); err == nil || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted || ctx.Err() != nil {
+		if err = c.importOverItself(ctx, e, ts, hold, ask); err == nil || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -197,7 +197,7 @@ func (c *Catalog) mendOlder(ctx context.Context, m mend, hold *sharedHold, reach
 	return err
 }
 
-func (c *Catalog) importOverItself(ctx context.Context, e entry, before uint64, hold *sharedHold, reached func() (reaches, error)) error {
+func (c *Catalog) importOverItself(ctx context.Context, e entry, before uint64, hold *sharedHold, ask inquiry) error {
 	in, err := parseExported(e.export())
 	if err != nil {
 		return err
@@ -206,7 +206,7 @@ func (c *Catalog) importOverItself(ctx context.Context, e entry, before uint64, 
 	if present, err := c.findImported(ctx, in); present != nil || in.replaces == nil {
 		return err // Another puller was first, or it has been deleted.
 	}
-	return c.restore(ctx, []*imported{in}, uncounted, reached)
+	return c.restore(ctx, []*imported{in}, uncounted, ask)
 }
 
 // uncounted is for scans that nobody has asked for. They only lack a forecast.

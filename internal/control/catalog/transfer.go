@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -116,7 +115,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		return nil, err
 	}
 	missing := slices.DeleteFunc(slices.Clone(all), func(in *imported) bool { return in.result != nil })
-	if err := c.restore(ctx, missing, count, c.readReachesOnce(ctx)); err != nil {
+	if err := c.restore(ctx, missing, count, c.newInquiry(ctx)); err != nil {
 		// A store that is down would hold this up for long, and then the holds expire anyway.
 		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		defer cancel()
@@ -142,13 +141,12 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 }
 
 // restore publishes nothing until the history of all is held.
-func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards, reached func() (reaches, error)) error {
-	elsewhere := sync.OnceValues(func() (served, error) { return c.readServedElsewhere(ctx) })
+func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards, ask inquiry) error {
 	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) error {
-		if err := c.recallCopy(ctx, in, elsewhere); err != nil {
+		if err := c.recallCopy(ctx, in, ask.elsewhere); err != nil {
 			return err
 		}
-		return c.carryReplayOn(ctx, in, reached, elsewhere)
+		return c.carryReplayOn(ctx, in, ask)
 	}); err != nil {
 		return err
 	}
