@@ -27,7 +27,8 @@ func TestOnlyWrittenRowsAreAcknowledged(t *testing.T) {
 		sh.equals(unread, "acks/1", "acks/2")
 	}
 	sh.fails(`fairfeed consume acks --ack > /dev/full`, "no space left")
-	sh.equals(`mkfifo unread; exec 4<>unread 3>unread 4<&-; fairfeed consume acks --ack 2>&1 >&3`)
+	// A closed pipe is no error. A note that the stream waits only says that the machine is busy.
+	sh.equals(`mkfifo unread; exec 4<>unread 3>unread 4<&-; fairfeed consume acks --ack 2>&1 >&3 | sed '/^Waiting for /d'`)
 	sh.equals(`fairfeed consume acks --ack -n 1 | cut -f4`, "acks/1")
 	sh.prints(unread, "acks/2")
 

@@ -465,4 +465,5 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The conformance test could miss the middle of a snapshot](conformance-misses-its-snapshot.md)
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [A test's process could escape the cut that was meant for it](host-escapes-its-cut.md)
+- [A test of `consume` allowed its snapshot no wait](closed-pipe-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
