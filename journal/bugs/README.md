@@ -30,6 +30,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
+- [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
 
 ### What a copy is owed
 

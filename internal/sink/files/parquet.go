@@ -27,8 +27,10 @@ const (
 const (
 	// Rows go to the columns in runs, which end at runRows or writeBytes.
 	runRows = 512
-	// rowGroupBytes bounds the writer's memory, since a row group is held until it is whole.
-	rowGroupBytes = 16 << 20
+	// A row group is held until it is whole, so it should be small. But its least and greatest values are held
+	// until the file ends, so large rows need few groups. Within these sizes, it is groupRows times its largest row.
+	minGroupBytes, maxGroupBytes = 4 << 20, 16 << 20
+	groupRows                    = 512
 	// rowOverheadBytes stands for the columns of fixed size.
 	rowOverheadBytes = 16
 )
@@ -42,7 +44,7 @@ type parquetWriter struct {
 
 	run [columnCount][]parquet.Value
 	// These count the rows' bytes before compression.
-	runBytes, groupBytes int
+	runBytes, groupBytes, largestRowBytes int
 }
 
 type countingWriter struct {
@@ -113,14 +115,15 @@ func (w *parquetWriter) write(c *change.Change) error {
 	for column := range row {
 		w.run[column] = append(w.run[column], row[column])
 	}
-	w.runBytes += len(fields.Key) + len(fields.Value) + len(fields.Previous) + rowOverheadBytes
+	rowBytes := len(fields.Key) + len(fields.Value) + len(fields.Previous) + rowOverheadBytes
+	w.runBytes, w.largestRowBytes = w.runBytes+rowBytes, max(w.largestRowBytes, rowBytes)
 	if len(w.run[keyColumn]) < runRows && w.runBytes < writeBytes {
 		return nil
 	}
-	if err := w.endRun(); err != nil || w.groupBytes < rowGroupBytes {
+	if err := w.endRun(); err != nil || w.groupBytes < min(max(groupRows*w.largestRowBytes, minGroupBytes), maxGroupBytes) {
 		return err
 	}
-	w.groupBytes = 0
+	w.groupBytes, w.largestRowBytes = 0, 0
 	return w.writer.Flush()
 }
 
@@ -150,6 +153,6 @@ func (w *parquetWriter) end() error {
 	if err := w.endRun(); err != nil {
 		return err
 	}
-	w.groupBytes = 0
+	w.groupBytes, w.largestRowBytes = 0, 0
 	return w.writer.Close()
 }
