@@ -40,6 +40,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
+- [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
 - [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md) (partly fixed)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
@@ -217,8 +218,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A return went unnoticed if PD was slow at that moment](slow-pd-hides-return.md)
 - [After a restore of etcd and a later export, keys that were added for their changes lost some](later-export-skips-added-keys.md)
 - [`import --current` dropped the refill that a return had begun](current-ignores-refill-of-return.md)
+- [A mend that nobody read made `import --current` refill](idle-clusters-mend-voids-current.md)
 - [A later export did not undo the clear that an earlier one's import had sent](later-export-keeps-older-ones-clear.md)
 - [An import cut short the replay of a namesake that the restore had brought back](namesakes-replay-is-cut.md)
+- [A namesake hid the replay that an import had to finish](namesake-hides-replay.md)
+- [A deleted namesake with other keys sent an import back](unrelated-namesake-rewinds-import.md)
 - [A replay in a second cluster was ignored if the first had read on past that import](early-import-hides-replay.md)
 - [A change before the resume hid the replay of a move that was called off](change-before-resume-cuts-replay.md)
 - [A change that a consumer stayed connected for hid its return](connected-change-hides-return.md)

@@ -19,7 +19,7 @@ The other name and the position were played on real processes, before and after.
 **Open**
 
 - A consumer that brings no position, if it has read a namesake elsewhere, or another has read its part here meanwhile. One consumer that goes to and fro then leaves the same requests and records as two that take turns, each with a copy of its own, so no rule can tell them apart. To mend for the first would refill the others at every turn.
-- A sink of another name, if the shared keys are not among those that were told, or it removed them before it stopped. All of its keys may be 54 MiB, which every takeover would read. If the one that goes on takes only changes, it gets its later epoch, but not again the changes that lost before that.
+- A sink of another name, if the shared keys are not among those that were told, or it removed them before it stopped. All of its keys may be 54 MiB, which every takeover would read. If the one that goes on takes only changes, it gets its later epoch, but [not again the changes that lost before that](changes-only-rival-loses-changes.md).
 
 Keep the name, and pause the subscription in one cluster before it runs in another, or else seek it with a snapshot in the one that goes on.
 

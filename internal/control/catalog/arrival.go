@@ -29,10 +29,15 @@ func consumersIn(name string, head *catalogv1.Head) uint64 {
 	return copyOf(fmt.Sprintf("%s\x00\x00%d", name, head.Id), head)
 }
 
+// awaitsFirstConsumer reports whether s has no sink, and nobody has taken over since it was created or imported.
+// A consumer that stays connected through a change goes on under its epoch with no takeover.
+func (s *Subscription) awaitsFirstConsumer() bool {
+	return s.head.Spec.Sink == "" && s.openedEpoch() < max(s.ID, s.ImportTS())
+}
+
 // enterConsumers takes the time that the book has for sub's copy.
 func (b *servedBook) enterConsumers(sub *Subscription, used uint64) {
-	// A consumer that stays connected through a change goes on under its epoch with no takeover.
-	if sub.head.Spec.Sink != "" || sub.openedEpoch() < max(sub.ID, sub.ImportTS()) {
+	if sub.head.Spec.Sink != "" || sub.awaitsFirstConsumer() {
 		return
 	}
 	if id := consumersOf(sub); b.notes[id%servedNotes].add(id, used) {

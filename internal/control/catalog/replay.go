@@ -12,6 +12,7 @@ import (
 	"time"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -153,10 +154,21 @@ func (r reaches) forNote(note uint64) map[uint64]*catalogv1.Reach {
 
 // lastReach returns the latest that is known of in's subscription, or of a namesake that filled its copy.
 func (in *imported) lastReach() reach {
-	if last := in.deleted; last.Id == in.head.Id || last.SinkPlace == in.head.SinkIdentity.GetPlace() {
-		return in.witnessed.or(reach{last.OpenedEpoch, last.AckedTs})
+	left := reach{in.deleted.OpenedEpoch, in.deleted.AckedTs}
+	switch {
+	case in.deleted.Id == in.head.Id:
+	case !in.sharesCopyWithDeleted():
+		return in.witnessed
+	case min(in.witnessed.epoch, left.epoch) > in.ownEpoch(): // The later of two subscriptions has not carried on the other's replay.
+		return reach{max(in.witnessed.epoch, left.epoch), min(in.witnessed.ts, left.ts)}
 	}
-	return in.witnessed
+	return in.witnessed.or(left)
+}
+
+// sharesCopyWithDeleted takes keys that were too many to list for any.
+func (in *imported) sharesCopyWithDeleted() bool {
+	delivered := keys.SetFromProto(in.deleted.Delivered)
+	return in.deleted.SinkPlace == in.head.SinkIdentity.GetPlace() && (len(delivered) == 0 || slices.ContainsFunc(delivered, in.shape.ranges.Overlaps))
 }
 
 // replayedTo returns how far the last reach has brought a part's keys. If those may have been in another part, the slowest counts.

@@ -234,6 +234,53 @@ func TestAnImportGoesOnFromTheReplayOfANamesakeAtItsPlace(t *testing.T) {
 	}
 }
 
+func TestANamesakeHidesNoReplayThatTheWitnessesKnowOf(t *testing.T) {
+	for name, replays := range map[string]bool{"in another etcd": true, "unless there was none": false} {
+		t.Run(name, func(t *testing.T) {
+			old := newWorld(t)
+			old.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			old.bindHere("orders")
+			want := old.Acked(old.settle("orders"), 0).TS
+			if replays {
+				replaying, _ := old.beginMove()
+				replaying.awaitReach("orders")
+			} else {
+				want = old.Acked(old.settle("orders"), 0).TS
+			}
+			w := old.withNewEtcd()
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			w.bindHere("orders")
+			w.settle("orders")
+			check(t, w.Delete(w.ctx, "orders"))
+			w.importOrders(old)
+			wantPosition(t, w.Acked(w.Cached("orders"), 0), want)
+		})
+	}
+}
+
+func TestAnImportGoesBackOnlyForANamesakeThatHadItsKeys(t *testing.T) {
+	for name, followed := range map[string]keys.Range{"some": span("0", "b"), "none": span("0", "9")} {
+		t.Run(name, func(t *testing.T) {
+			consume := func(w *world, r keys.Range) uint64 {
+				request := spec("orders", 1, r)
+				request.Options.Start = fairfeedv1.SubscriptionSpec_NOW
+				must(w.Create(w.ctx, request, admission.Census{}))
+				return w.Acked(w.settle("orders"), 0).TS
+			}
+			old := newWorld(t)
+			consume(old, span("a", "z"))
+			w := old.withNewEtcd()
+			want := consume(w, followed)
+			check(t, w.Delete(w.ctx, "orders"))
+			if exported := old.Acked(old.settle("orders"), 0).TS; name == "none" {
+				want = exported
+			}
+			w.importOrders(old)
+			wantPosition(t, w.Acked(w.Cached("orders"), 0), want)
+		})
+	}
+}
+
 func TestAReplayElsewhereCountsFromWhenItsConsumerCame(t *testing.T) {
 	for how, goOn := range map[string]func(old *world) *Catalog{
 		"an import": func(old *world) *Catalog {

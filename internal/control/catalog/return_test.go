@@ -273,3 +273,20 @@ func TestAnExportFromBeforeTheRefillOfAReturnIsNotCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestAMendThatNobodyReadLeavesAnExportCurrent(t *testing.T) {
+	old := newWorld(t)
+	old.create("orders", 1, span("a", "z"))
+	w := old.moveOrders()
+	old.setPaused(false)
+	mended := old.Cached("orders")
+	if mended.Epoch < w.Cached("orders").Epoch {
+		t.Fatal("it was not mended")
+	}
+	eventually(func() bool { return old.toldThrough.Load() >= mended.revision })
+	export := must(w.Export(w.ctx))
+	export.Current = true
+	if sub := must(w.withNewEtcd().Import(w.ctx, export, noCensus))[0]; sub.Edition == sub.Epoch {
+		t.Error("it is refilled")
+	}
+}

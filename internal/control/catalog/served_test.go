@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -191,6 +192,31 @@ func TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestASinkThatTakesOnlyChangesGoesBackToWhereItsRivalStopped(t *testing.T) {
+	start := func(w *world, name string) {
+		w.createSink(name, fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+		w.bindHere(name)
+	}
+	old := newWorld(t)
+	start(old, "orders")
+	w := old.withNewEtcd()
+	start(w, "renamed")
+	stopped, elsewhere := w.Acked(w.settle("renamed"), 0).TS, w.awaitServed("renamed")
+	check(t, w.Delete(w.ctx, "renamed"))
+	w.awaitStopped()
+	old.settle("orders")
+	old.leadInformed(newUpkeep(old.Catalog), time.Minute)
+	mended := old.Cached("orders")
+	if mended.Epoch < elsewhere.Epoch {
+		t.Fatal("it was not mended")
+	}
+	var wrong error
+	if at := old.Acked(mended, 0); at.TS > stopped && len(at.Unscanned) == 0 {
+		wrong = fmt.Errorf("it goes on from %d, and the other stopped at %d", at.TS, stopped)
+	}
+	testtool.KnownIssue(t, "changes-only-rival-loses-changes", wrong)
 }
 
 func TestAPullerThatStartsKeepsTheNotesOfADeletedSinksKeys(t *testing.T) {
