@@ -185,7 +185,7 @@ func (r *workroom) addLocked(to *call, bytes int64) {
 // fitsLocked lets in a message of any size once the room is nearly empty.
 func (g *Guard) fitsLocked(bytes int64, slow bool) bool {
 	used, limit := g.room.used-g.room.overdraft+g.wanted.Load(), g.room.limit.Load()
-	if used > limit/8 && (used+bytes > limit || slow && used+bytes > limit/2) {
+	if used > limit/8 && (used+bytes > limit || slow && g.reserve.charge(used+bytes) > limit/2) {
 		return false
 	}
 	if bytes < largeClaimBytes {

@@ -131,7 +131,7 @@ func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error)
 	slow := c.slow()
 	if slow && bytes > ordinaryBytes {
 		c.probation.Add(-1)
-		if share = min(bytes, g.transitBytes/2); !g.slowShare.TryAcquire(share) {
+		if share = min(g.reserve.charge(bytes), g.transitBytes/2); !g.slowShare.TryAcquire(share) {
 			if err := g.queue(bytes, queueBytes, slow, func() error { return g.slowShare.Acquire(ctx, share) }); err != nil {
 				return 0, err
 			}
@@ -199,7 +199,7 @@ func (c *conn) giveBackLocked(bytes int64) {
 	c.held -= bytes
 	c.large = min(c.large, c.held)
 	// The overdraft is repaid last. A reader that always has a message under way would otherwise give nothing to those in line.
-	repaid, spare := max(c.overdraft-(c.held-c.large), 0), max(c.share-c.large, 0)
+	repaid, spare := max(c.overdraft-(c.held-c.large), 0), max(c.share-c.guard.reserve.charge(c.large), 0)
 	c.overdraft, c.share = c.overdraft-repaid, c.share-spare
 	c.guard.transit.giveBack(bytes, repaid)
 	c.guard.slowShare.Release(spare)

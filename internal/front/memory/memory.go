@@ -68,6 +68,7 @@ type Guard struct {
 	room   workroom
 	// slowShare comes before the transit budget, for the large messages of slow connections.
 	slowShare   *semaphore.Weighted
+	reserve     reserve
 	promptWaits promptWaits
 	// uploads is for requests that are arriving.
 	uploads         *budget.Bytes

@@ -18,6 +18,7 @@ import (
 const (
 	maxEarnedPatience = 16 * time.Second
 	evictionMemory    = 5 * time.Minute
+	reserveMemory     = time.Minute
 	// maxNameBytes keeps a request that will be refused from being remembered.
 	maxNameBytes = 128
 	// A connection is slow until it has taken probationMessages large ones in a row without need of what it has earned, and in slowMessage each.
@@ -60,6 +61,7 @@ func (c *conn) recognize(request any) {
 	defer c.mu.Unlock()
 	c.seat, c.earned = at, max(c.earned, earned)
 	if earned > 0 {
+		g.reserve.renew()
 		c.probation.Store(probationMessages)
 	}
 }
@@ -79,10 +81,32 @@ func (c *conn) overdue(usual time.Duration) bool {
 // timeLargeLocked follows a large message. A consumer on a slow link never stalls, and keeps others waiting all the same.
 // Legs may only be waiting for each other, so they are judged once their link has been found slow.
 func (c *conn) timeLargeLocked() {
-	if g := c.guard; c.seat != (seat{}) && (!c.seat.legs || c.earned > 0) && c.largeAt.age() > slowMessage && g.wanted.Load()+g.room.asked.Load() > 0 {
+	g := c.guard
+	lingered := c.seat != (seat{}) && (!c.seat.legs || c.earned > 0) && c.largeAt.age() > slowMessage
+	if lingered && g.wanted.Load()+g.room.asked.Load() > 0 {
 		c.probation.Store(probationMessages)
 	}
+	if !lingered || c.earned > 0 {
+		g.reserve.renew()
+	}
 	c.largeAt.set()
+}
+
+// reserve is the half of each budget that slow connections leave to the others. It shrinks to an eighth unless someone
+// has lately taken a large message promptly, or has earned patience, which it would lose if others had to wait.
+type reserve struct {
+	needed   atomic.Bool
+	neededAt moment
+}
+
+func (r *reserve) renew() { r.neededAt.set(); r.needed.Store(true) }
+
+// charge returns what bytes count against the slow connections' half.
+func (r *reserve) charge(bytes int64) int64 {
+	if r.needed.Load() && r.neededAt.age() < reserveMemory {
+		return bytes
+	}
+	return bytes * 4 / 7
 }
 
 // promptWaits counts the waits for memory of connections that are not slow.

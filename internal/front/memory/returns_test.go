@@ -176,3 +176,39 @@ func TestAGoConsumerEarnsPatienceOnlyForItsLink(t *testing.T) {
 		})
 	}
 }
+
+func TestReadersOnSlowLinksGetMoreThanHalfWhileNobodyElseNeedsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		guard, _, _ := newQueueingStream(ctx, 0)
+		guard.heap.footprint = func() footprint { return footprint{} }
+		var slow []*conn
+		for range 20 {
+			c, stream := connect(ctx, guard, 0)
+			slow = append(slow, c)
+			go func() { _ = stream.deliver(guard, 100, 0, 10*time.Second) }()
+		}
+		wantOverHalf := func(want bool) {
+			t.Helper()
+			time.Sleep(45 * time.Second)
+			synctest.Wait()
+			var held int64
+			for _, c := range slow {
+				c.mu.Lock()
+				held += c.held
+				c.mu.Unlock()
+			}
+			if held > guard.transitBytes/2 != want {
+				t.Errorf("they hold %d of %d bytes", held, guard.transitBytes)
+			}
+		}
+		wantOverHalf(true)
+		_, healthy := connect(ctx, guard, 0)
+		if err := healthy.deliver(guard, 1, messageBytes, time.Millisecond); err != nil {
+			t.Fatal(err)
+		}
+		wantOverHalf(false)
+		wantOverHalf(true)
+	})
+}
