@@ -16,6 +16,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
 - [Late consumers of large rows, on narrow links, make a healthy subscription fall behind](slow-links-starve-others.md)
+- [Consumers that had kept up fall behind once they count as slow](slow-share-starves-current-consumers.md) (partly fixed)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
@@ -138,6 +139,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A few slow consumers of large rows made a healthy subscription fall ever further behind](slow-readers-of-large-rows-starve-others.md)
 - [Slow consumers that had earned patience made a healthy subscription fall ever further behind](earned-patience-starves-others.md)
 - [Steady readers of small rows kept another subscription's large row waiting for ever](large-row-starved-by-overdraft.md)
+- [A fast consumer that was closed once waited in line with the slow ones](one-pause-starves-fast-consumer.md)
 - [A Go consumer on a slow link never got a large row](go-consumer-on-slow-link-gets-no-row.md)
 
 ### Memory

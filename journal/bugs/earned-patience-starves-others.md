@@ -15,6 +15,6 @@
 The healthy consumer's worst lag is now 0.2 s: in both runs, at 128 MiB, with three pullers, and with rows of 5 MB of its own. The slow ones are closed only until they have earned enough.
 
 **Cost.** Slow consumers have half the memory, so fewer read at once. Where the other half is too little for the rest, they are closed as they were before they earned anything.
-A healthy consumer that was closed once takes its next four large messages in turn with the slow ones. One that needs over 16 s for a message of over a quarter of the budget is closed even if it is alone.
+A healthy consumer that was [closed twice](one-pause-starves-fast-consumer.md) takes its next four large messages in turn with the slow ones. One that needs over 16 s for a message of over a quarter of the budget is closed even if it is alone.
 
 **Tests.** `memory.TestSlowReadersKeepNoLargeRowFromTheOthers` and `TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore`.

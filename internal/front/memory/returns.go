@@ -16,9 +16,10 @@ import (
 // they have earned does not count while another stream waits all the same.
 
 const (
-	maxEarnedPatience = 16 * time.Second
-	evictionMemory    = 5 * time.Minute
-	reserveMemory     = time.Minute
+	firstEarnedPatience = 2 * maxPatience
+	maxEarnedPatience   = 16 * time.Second
+	evictionMemory      = 5 * time.Minute
+	reserveMemory       = time.Minute
 	// maxNameBytes keeps a request that will be refused from being remembered.
 	maxNameBytes = 128
 	// A connection is slow until it has taken probationMessages large ones in a row without need of what it has earned, and in slowMessage each.
@@ -62,6 +63,8 @@ func (c *conn) recognize(request any) {
 	c.seat, c.earned = at, max(c.earned, earned)
 	if earned > 0 {
 		g.reserve.renew()
+	}
+	if earned > firstEarnedPatience { // Anybody may pause once.
 		c.probation.Store(probationMessages)
 	}
 }
@@ -142,7 +145,7 @@ func (c *conn) patienceLocked(usual time.Duration) time.Duration {
 
 func (g *Guard) noteEviction(c *conn) {
 	c.mu.Lock()
-	at, earned := c.seat, min(2*max(c.earned, maxPatience), maxEarnedPatience)
+	at, earned := c.seat, min(max(2*c.earned, firstEarnedPatience), maxEarnedPatience)
 	c.mu.Unlock()
 	// A Go consumer that pauses keeps what it has received. Only one that is closed in the midst of a write starts again.
 	if at != (seat{}) && (!at.legs || c.writing.Load()) {

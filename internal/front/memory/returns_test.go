@@ -121,7 +121,7 @@ func TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore(t *testing.T) {
 			}()
 		}
 		time.Sleep(time.Second)
-		c, returned := connect(ctx, guard, 2*maxPatience)
+		c, returned := connect(ctx, guard, 2*firstEarnedPatience)
 		if err := returned.deliver(guard, probationMessages, heapBytes, 0); err != nil || c.slow() {
 			t.Errorf("it got %v, and slow is %t", err, c.slow())
 		}
@@ -210,5 +210,25 @@ func TestReadersOnSlowLinksGetMoreThanHalfWhileNobodyElseNeedsIt(t *testing.T) {
 		}
 		wantOverHalf(false)
 		wantOverHalf(true)
+	})
+}
+
+func TestAReaderThatWasClosedOnceDoesNotWaitWithTheSlowOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		guard, _, _ := newQueueingStream(ctx, 0)
+		guard.heap.footprint = func() footprint { return footprint{} }
+		for range 20 {
+			_, slow := connect(ctx, guard, maxEarnedPatience)
+			go func() { _ = slow.deliver(guard, 100, 0, 10*time.Second) }()
+		}
+		time.Sleep(5 * time.Second)
+		soon, giveUp := context.WithTimeout(ctx, time.Second)
+		defer giveUp()
+		_, returned := connect(soon, guard, firstEarnedPatience)
+		if err := returned.deliver(guard, 10, messageBytes, time.Millisecond); err != nil {
+			t.Error(err)
+		}
 	})
 }
