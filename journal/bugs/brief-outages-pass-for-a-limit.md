@@ -6,8 +6,6 @@
 
 **Cause.** Each outage lowered and prolonged [the suspected limit](webhook-never-learns-a-proxys-limit.md), though far larger batches had just passed.
 
-**Fix.** No size is suspected that has been accepted in the last ten minutes.
-
-**Cost.** A proxy's limit that is lowered under a running sink is learned up to ten minutes late. Until then each failure only cuts the pace.
+**Fix.** No size is suspected that was accepted before the outage. At first that held for ten minutes, which [hid real limits](large-row-hides-webhook-limit.md).
 
 **Test.** `webhook.TestOutagesThatKeepComingBackDoNotPassForALimit`.

@@ -230,3 +230,31 @@ func TestARefusalIsHeardThoughTheReceiverHangsUpOnTheBody(t *testing.T) {
 		t.Errorf("%q were refused: %v", refused(), err)
 	}
 }
+
+func TestWhatOncePassedDoesNotHideALimit(t *testing.T) {
+	small, large := "k="+strings.Repeat("x", 100), "k="+strings.Repeat("x", 100_000)
+	tooManyRows := func(_ *proxy, body []byte) bool { return bytes.Count(body, []byte(`"op"`)) > 25 }
+	for name, c := range map[string]struct {
+		largeEvery int
+		fails      func(*proxy, []byte) bool
+	}{
+		"one large row":       {10_000, tooManyRows},
+		"frequent large rows": {40, tooManyRows},
+		"a lowered limit":     {10_000, func(p *proxy, body []byte) bool { return p.answered > 3 && len(body) > 8000 }},
+	} {
+		d, p := sinktest.Parse(t, Parse, "http://receiver.invalid/hook?concurrency=1&value-format=text"), &proxy{}
+		p.roundTrip, p.fails = 50*time.Millisecond, func(body []byte) bool { return c.fails(p, body) }
+		rows := slices.Repeat([]string{small}, 10_000)
+		for i := 0; i < len(rows); i += c.largeEvery {
+			rows[i] = large
+		}
+		synctest.Test(t, func(t *testing.T) {
+			w := sinktest.Open(t, d, destination.Environment{}, sinktest.Part(1)).(*writer)
+			w.endpoint.transport.RegisterProtocol("http", p)
+			must(t, w.Write(sinktest.Changes(rows...)), w.Flush(destination.Checkpoint{}))
+		})
+		if p.rows != len(rows) || p.failures > 100 {
+			t.Errorf("%s: %d rows came, %d requests failed, and %d did not", name, p.rows, p.failures, p.answered)
+		}
+	}
+}

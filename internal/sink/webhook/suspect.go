@@ -15,17 +15,19 @@ type suspectedLimit struct {
 	bytes    int
 	until    time.Time
 	lifetime time.Duration
-	// passed is the largest size that has lately been accepted. A limit cannot be below that.
-	passed   int
-	passedAt time.Time
+	// These are the most that were accepted in the latest run of successes. Nothing passes
+	// during an outage, so they outlast it. Under a limit smaller batches pass, and begin a new run.
+	passedBytes, passedRows int
+	runHasEnded             bool
 }
 
-func (l *suspectedLimit) accepted(size int) {
+func (l *suspectedLimit) accepted(size, rows int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if size >= l.passed || time.Since(l.passedAt) > longestSuspicion {
-		l.passed, l.passedAt = size, time.Now()
+	if l.runHasEnded {
+		l.passedBytes, l.passedRows, l.runHasEnded = 0, 0, false
 	}
+	l.passedBytes, l.passedRows = max(l.passedBytes, size), max(l.passedRows, rows)
 }
 
 func (l *suspectedLimit) size() int {
@@ -37,13 +39,13 @@ func (l *suspectedLimit) size() int {
 	return l.bytes
 }
 
-func (l *suspectedLimit) lowerBelow(failed int) {
+func (l *suspectedLimit) lowerBelow(failed, rows int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.passedAt) > longestSuspicion {
-		l.passed = 0
-	}
-	if failed <= l.passed {
+	l.runHasEnded = true
+	// The limit may be on rows, so a large row vouches for no batch of many small ones.
+	passed := min(l.passedBytes, failed*l.passedRows/rows)
+	if failed <= passed {
 		return
 	}
 	if lapsed := time.Since(l.until); lapsed > l.lifetime {
@@ -51,5 +53,5 @@ func (l *suspectedLimit) lowerBelow(failed int) {
 	} else if lapsed > 0 {
 		l.bytes, l.lifetime = math.MaxInt, min(2*l.lifetime, longestSuspicion)
 	}
-	l.bytes, l.until = min(l.bytes, max(failed*3/4, l.passed)), time.Now().Add(l.lifetime)
+	l.bytes, l.until = min(l.bytes, max(failed*3/4, passed)), time.Now().Add(l.lifetime)
 }

@@ -167,7 +167,7 @@ func (w *writer) send(b *batch) error {
 			continue
 		case errors.Is(err, errTimeout), mayBeTooLong && len(b.body) > w.limit.size():
 		case mayBeTooLong && failures > 0 && stuck && w.tryEmptyBatch(0) == nil:
-			w.limit.lowerBelow(len(b.body))
+			w.limit.lowerBelow(len(b.body), b.rows)
 		default:
 			continue
 		}
@@ -187,7 +187,7 @@ func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
 	if retryAfter, err = w.endpoint.post(w.ctx, b); err == nil && b.rows > 0 {
 		w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
 		w.bulk.succeeded(b.rows, time.Since(began))
-		w.limit.accepted(len(b.body))
+		w.limit.accepted(len(b.body), b.rows)
 		w.tookRowsAt.Store(new(time.Now()))
 	}
 	if until := time.Now().Add(retryAfter); err != nil && until.After(*w.quietUntil.Load()) {
