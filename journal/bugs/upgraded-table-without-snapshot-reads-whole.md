@@ -20,5 +20,6 @@ More sound tables lose their watermark for that: those last sought back, sought 
 
 **Open** where that release erased the last trace: a dead-letter place was removed from the URI, a pass was lost in its export, or a later change forgot an edit with `--changes-only`.
 The first leaves only a higher version of the sink, as every `resume` does. The second leaves an export like any other. No rule can tell these from sound tables, so only taking the watermark from nearly every upgraded table would catch them. That was not done. The changelog lists the steps after which a table must be rebuilt.
+By reading, it is open too where a puller of that release leaves a row out during a rolling upgrade, after a new one has recorded the table as whole.
 
 **Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`, `TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole` and `TestATableThatAnEarlierReleaseMayHaveLeftARowOutOfIsNotWhole`. `TestATableWhoseDeadLetterPlaceAnEarlierReleaseRemovedIsNotWhole` is expected to fail.

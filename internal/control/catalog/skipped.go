@@ -16,7 +16,8 @@ func (s *Subscription) SkippedRows() bool {
 	if s.head.SkippedRows == nil {
 		return s.shape.mayLackRows(s.head)
 	}
-	return *s.head.SkippedRows || !s.WantsRows()
+	// In a rolling upgrade, an earlier release may have added keys and left the record as it was.
+	return *s.head.SkippedRows || !s.WantsRows() || s.shape.lacksRowsAfterEdits(nil)
 }
 
 // leavesSkipped is SkippedRows after the seek.
@@ -36,10 +37,15 @@ func (s *shape) mayLackRows(head *catalogv1.Head) bool {
 	if !beganWithRows {
 		lacking = keys.Set{keys.Everything}
 	}
+	return s.lacksRowsAfterEdits(lacking) || mayHaveLeftOutRows(head)
+}
+
+// lacksRowsAfterEdits reports whether a key is followed and not scanned, of those that the generation began by lacking or has added.
+func (s *shape) lacksRowsAfterEdits(lacking keys.Set) bool {
 	for _, edit := range s.editions.edits {
 		lacking = lacking.Union(edit.unscannedAdds).Subtract(edit.scan)
 	}
-	return len(lacking.Intersect(s.ranges)) > 0 || mayHaveLeftOutRows(head)
+	return len(lacking.Intersect(s.ranges)) > 0
 }
 
 // mayHaveLeftOutRows reports whether an earlier release had leave to do so in this generation. It told a table nothing of them.

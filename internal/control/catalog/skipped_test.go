@@ -193,3 +193,19 @@ func (w *world) forgetSkippedRows(sub *Subscription) {
 	head.SkippedRows = nil
 	must(w.etcd.Put(w.ctx, headKey(sub.Name), string(marshal(head))))
 }
+
+// That release carries the record through its change, as a field that it does not know.
+func TestKeysThatAnEarlierReleaseAddsWithNoRowsOutweighTheRecord(t *testing.T) {
+	w := newWorld(t)
+	w.createTable(plainTable)
+	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("0", "1")}, ChangesOnly: true}).head)
+	head.SkippedRows = new(false)
+	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
+	sub := must(w.Refresh(w.ctx, "s"))
+	if !sub.SkippedRows() {
+		t.Error("it lacks the rows of the added keys, and is whole")
+	}
+	if must(w.SeekRolling(w.ctx, sub, 0, admission.Census{})).SkippedRows() {
+		t.Error("it is not whole after a snapshot")
+	}
+}
