@@ -60,6 +60,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
+- [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
+- [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
 ### Statuses and alerts
@@ -366,6 +368,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [At a webhook that limits its rate, a bad row was never refused](rate-limited-receiver-never-refuses.md)
 - [Behind a proxy that answered 502 to large bodies, a webhook sent about one row a second](webhook-never-learns-a-proxys-limit.md)
 - [Brief, repeated outages held a webhook at one row for each request](brief-outages-pass-for-a-limit.md)
+- [One large row hid a webhook's limit for ten minutes](large-row-hides-webhook-limit.md)
 - [After a timeout, a webhook sent the same body under a new id](same-body-new-webhook-id.md)
 - [A webhook never heard a 413 that came before its body was read](early-413-is-never-heard.md)
 
@@ -387,6 +390,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A restore that kept existing files left the sink's fillers in the place of its markers](restore-skips-fillers.md)
 - [A sink never committed while the watermark's steady lag held more than its disk](steady-lag-never-commits.md)
 - [In a rolling upgrade, a table that an old puller had rightly emptied was taken for truncated](emptied-by-earlier-release.md)
+- [In a rolling upgrade, a table that lacked rows kept its watermark](mixed-releases-table-reads-whole.md)
 - [With the manual's grants, a table's owner could not truncate it](owner-cannot-truncate.md)
 - [A table that was truncated with triggers off read as whole](truncate-with-triggers-off-reads-whole.md)
 - [Behind PgBouncer, a slow step of the PostgreSQL sink was ended and repeated for ever](pgbouncer-ends-slow-clear.md)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -465,4 +466,43 @@ func TestNoMarkerIsAddedUnderANumberThatCannotBeReserved(t *testing.T) {
 	if _, err := os.Stat(c.path(chain{}.name(1))); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a look for the marker gave %v", err)
 	}
+}
+
+func TestACrashsUnlistedFilesGoThoughAcknowledgementsWereLost(t *testing.T) {
+	c := &counter{fixture: newFixture(t, "")}
+	defer c.stop()
+	must(t, c.step(), c.step())
+	unlisted := c.path(fmt.Sprintf("%s-%d-00000.ndjson", c.w.chain.stem(c.acked+1), c.session))
+	c.stop()
+	must(t, os.WriteFile(unlisted, nil, 0o600))
+	c.ceiling, c.forgotten = 10, true
+	for range 3 {
+		must(t, c.step())
+		c.stop()
+	}
+	var wrong error
+	if _, err := os.Stat(unlisted); err == nil {
+		wrong = errors.New("three writers have left it")
+	}
+	testtool.KnownIssue(t, "unlisted-files-outlast-lost-etcd", wrong)
+}
+
+func TestALateMarkerAboveARestoredChainGoesThoughAcknowledgementsWereLost(t *testing.T) {
+	c := &counter{fixture: newFixture(t, "")}
+	defer c.stop()
+	must(t, c.step())
+	restore := c.backUp()
+	must(t, c.step(), c.step(), c.step())
+	late := c.path(c.w.chain.name(c.acked))
+	body, err := os.ReadFile(late)
+	c.stop()
+	restore()
+	must(t, err, os.WriteFile(late, body, 0o600))
+	c.acked, c.ceiling, c.forgotten = 1, 10, true
+	wrong := c.step()
+	if wrong != nil {
+		sinktest.Fails(t, wrong, "delete that marker")
+		must(t, os.Remove(late), c.step())
+	}
+	testtool.KnownIssue(t, "late-marker-waits-after-lost-etcd", wrong)
 }

@@ -1,0 +1,13 @@
+# After a loss of etcd, the files that a crash left unlisted stay for good
+
+**Found by** an independent model-run test of the sinks' fixes.
+
+**How it shows.** Kill a puller while its file sink has finished files that no marker lists. Lose etcd, leave the folder as it is, and import an export. Three writers later, the files are still there. Readers of the listed files are right, but one that deletes only what markers list never frees that space.
+
+**Cause.** [A fix of lost data](forgotten-acks-hide-restore.md). Without its acknowledgements, the sink cannot tell an intact folder from one whose restore has brought a marker's files and not yet the marker. So it deletes nothing of an earlier session.
+
+**What was tried.** No change. Undoing that fix would lose rows again, and nothing tells the sink when a restore is over.
+
+**To avoid it.** Once the sink delivers again and no restore is under way, delete the files that the marker of their number does not list.
+
+**Test.** `files.TestACrashsUnlistedFilesGoThoughAcknowledgementsWereLost` is expected to fail.
