@@ -311,6 +311,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a puller's death, each part's takeover prolonged the wait of the others](takeover-waits-a-minute-in-rolling-deploy.md)
 - [`consume --ack` displaced a healthy consumer whose puller was cut off](unless-connected-displaces-at-cut-off-puller.md)
 - [`ABORTED` said the same after a takeover as after a change of parts](aborted-names-no-cause.md)
+- [An export from before a seek hid a takeover from a consumer with no position](older-export-hides-takeover.md)
 - [`unless_connected` displaced a healthy consumer in a rolling restart](unless-connected-displaces-in-rolling-restart.md)
 - [After a change in place, `unless_connected` displaced a healthy consumer](change-disarms-unless-connected.md)
 

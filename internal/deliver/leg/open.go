@@ -3,6 +3,7 @@ package leg
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -43,8 +44,7 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 		}
 	}
 	resuming := reader.Session != 0 && sub.IsCurrent(reader.Part, reader.Session)
-	mayHaveMoved := sub.Generation > 1 || sub.Division != 0
-	if from == nil && reader.Session != 0 && !resuming && mayHaveMoved { // Only a position says which generation and parts it knew.
+	if from == nil && reader.Session != 0 && !resuming && mayHaveMoved(sub) { // Only a position says which generation and parts it knew.
 		return nil, status.Errorf(codes.Aborted, "that session of subscription %q is over; without a position, "+
 			"it cannot be told whether another consumer has taken over, or a seek, an import or a change of parts has ended it", sub.Name)
 	}
@@ -254,4 +254,11 @@ func (s *Service) identify(ctx context.Context, reader *pullerv1.Reader) (*catal
 		return nil, status.Error(codes.FailedPrecondition, sub.Failure)
 	}
 	return sub, err
+}
+
+// mayHaveMoved reports whether sub has had sessions of another generation or division. An import can take both back.
+func mayHaveMoved(sub *catalog.Subscription) bool {
+	return sub.Generation > 1 || sub.Division != 0 || slices.ContainsFunc(sub.Fence().Ended, func(ended *pullerv1.EndedSessions) bool {
+		return ended.GetGeneration() > 1 || ended.GetDivided() != 0
+	})
 }

@@ -336,6 +336,20 @@ func TestAnImportEndsAPeekButKeepsItsPosition(t *testing.T) {
 	catalogtest.Must(f.admit(t.Context(), f.open(&fairfeedv1.SubscribeRequest{Peek: true, Position: peek.Position}).Reader))
 }
 
+func TestAnExportFromBeforeASeekHidesNoTakeoverSince(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	export := catalogtest.Must(f.catalog.Export(ctx))
+	catalogtest.Must(f.catalog.Seek(ctx, f.catalog.Cached("orders"), 0, false, admission.Census{}))
+	displaced := f.open(&fairfeedv1.SubscribeRequest{}).Reader
+	f.open(&fairfeedv1.SubscribeRequest{})
+	if err := f.catalog.Delete(ctx, "orders"); err != nil {
+		t.Fatal(err)
+	}
+	catalogtest.Must(f.catalog.Import(ctx, export, func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }))
+	_, err := f.Open(ctx, &fairfeedv1.SubscribeRequest{Name: "orders", Session: displaced.Session})
+	catalogtest.WantError(t, err, codes.Aborted, "taken over")
+}
+
 func TestLateTakeoverDoesNotFenceItsRetry(t *testing.T) {
 	f := newFixture(t)
 	request := &fairfeedv1.SubscribeRequest{ReplacesSession: new(uint64)}
