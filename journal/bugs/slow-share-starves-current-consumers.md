@@ -2,11 +2,11 @@
 
 **Found by** an independent model-run test of [the fix for slow links](slow-links-starve-others.md), which brought it.
 
-**How it showed.** At a puller of 256 MiB, twelve current plain consumers followed one row of 5 MB each 4 s, on links of 4 MB/s each. They got 8 MB/s together in place of 15, and their lag grew by half a second a second. Nobody else was reading.
+**How it showed.** At a puller of 256 MiB, twelve current plain consumers followed one row of 5 MB each 4 s, on links of 4 MB/s each. They got 8 MB/s together in place of 15, and their lag grew by half a second a second. Nobody else was reading. Sixty on links of 1 MB/s fell behind at the default limit.
 
 **Cause.** Each row took them over half a second, so all counted as slow. They were kept to half of each budget while the other half lay idle, and their own waiting kept them slow.
 
-**Fix.** That half is kept free only for a minute after someone has taken a large message promptly, or has read with earned patience. Otherwise an eighth is. The twelve get 15 MB/s again, and lag by about 2 s at most.
+**Fix.** That half is kept free only for a minute after someone has taken a large message promptly, or has read with earned patience. Otherwise an eighth is. The twelve get 15 MB/s again, and lag by about 2 s at most. The sixty keep up, with lags of up to 15 s as before.
 
 We did not simply stop counting them as slow while they are alone. A healthy consumer that then arrived would wait behind every one of them.
 
