@@ -27,9 +27,22 @@ The host disturbed the first run of `9d9df55`, which gave its highest figures fo
 | Cut off | 4.9 to 5.4 s | 3.6 to 3.8 s |
 | When placement is killed | 10.4 to 11.9 s | 10.8 to 11.2 s |
 
-Both miss the goals of 2 and 3 s for a puller's faults. Later commits have not been measured.
+Both miss the goals of 2 and 3 s for a puller's faults.
+
+`36881ae` was measured on `larkspur.yaml`, and passed all 15 checks each time. The host disturbed the first run of `9d9df55`, which missed the goal for rows' latency. Against the other two, the fixes take about 3% more CPU.
+
+| | `9d9df55` | `36881ae` |
+|---|---|---|
+| Lag p99 | 0.496 to 0.535 s | 0.498 to 0.505 s |
+| Live after | 107.1 to 111.3 s | 107.2 to 107.4 s |
+| The pullers' CPU | 914 to 1,008 s | 950 to 968 s |
+| A puller's peak memory | 1.2 to 1.7 GiB | 1.4 to 1.5 GiB |
+
+Two scenarios were played on their own seeds and on 881 and 882, alternating between `e3ce2b2` and `6413b9f`. `store-upgrade.yaml` had a lag p99 of 2.80, 2.81 and 2.91 s on the later commit.
+On the earlier it had 2.85, 2.90 and 10.85 s. In that last run the machine's cores waited 2,700 s for their host. `catch-ups-of-wide-rows.yaml` kept the scan cap in all six runs.
 
 The sinks' throughput was not measured again. Each Kafka commit has one more round trip, each marker two and about five more requests, and each PostgreSQL commit two more statements. A sink with `schemas=true` that is new to a topic, and has no rows there, reads all of it once.
 What a fix costs in availability is on [its page](bugs/README.md). The largest: a crashed Go consumer's successor waits up to 5 s, and an import after a lost etcd sends more copies their rows again.
+A file sink's successor [fills the numbers that were reserved](bugs/unacknowledged-markers-reused.md), so with a bucket 50 ms away it recovers from a crash in 10 s, where it took 7.
 After a restore of etcd, the store [collects no garbage](bugs/restore-releases-history-of-later-export.md) until an import, or for `--hold-ttl`. The [witnesses](witnesses.md#what-it-costs) take a few small reads and writes, and each update takes one more round trip.
 A puller that is cut off from a storage node [is left sooner](bugs/pullers-fail-in-scan.md), so a partition of 1 to 2 s now makes its heirs register its slices.

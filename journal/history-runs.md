@@ -64,6 +64,11 @@ These ran with `--extras all` on a full machine, each seed once but for the last
 | Those seven again, beside the whole test suite | `874bb9f` | None broke `replica`. **91052 broke `delivered`**, at a load of about 140 |
 | 96001-96021, on four cores | `51877ea` | 19 pass. 96015 failed [by the check's fault](#a-peek-that-outlived-an-import). **96016 broke `resume`**, which `5e298ae` fixes |
 | 96101-96132, on four cores | `5e298ae` | All pass |
+| 96133-96145 and 4056, on four cores | `6413b9f` | 13 pass. **96136 broke `delivered`**: [a stream waited for memory](bugs/stream-waited-for-memory.md) |
+| 97001-97004, with `--upgrade-from` the release `9d9df55` | `6413b9f` | All pass |
+| The odd ones of 97101-97107, with `-race`, `--subscriptions 6 --writers 3` | `6413b9f` | All pass, with no race |
+| 96136 twice and 4056 once, to trace that, at a load of about 150 | `98f77c5`, logging its claims | 96136 passes. **4056 broke `delivered`**, for [a consumer that kept restarting](bugs/restarting-consumer-outgrows-the-disk.md) |
+| Each twice more, with under two cores a run, at a load of 230 | `6413b9f`, logging its claims | **All four broke `delivered`**, for dozens of streams. That was taken for the want of CPU |
 
 ### Before `9d9df55`
 

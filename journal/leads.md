@@ -58,6 +58,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
 - Seen once: `consume --ack -n` in a rolling snapshot left a count of rows that was 0.6% too high.
+- Seen four times: after a quick delete and create, the old consumer was told that it was taken over, and not `NOT_FOUND`.
+- Seen once: under overlapping faults, a puller took 34 s to end after `SIGTERM`, where the manual says 30.
+- Gateways, relays and peeks earn no patience, so on a slow link they may never get a large row.
+- Seen: 10 to 30 Go consumers on slow links catch up at about 70 MB/s, or at under 3.
 - Reconnecting with only a session writes to etcd, which may be full.
 
 ## Exports and imports
@@ -69,6 +73,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. Two were found and fixed, both with two clusters on one store.
 - A change that changes nothing moves no epoch, so it does not void an opposite one that is still on its way.
+- `carryReplayOn` counts the exporting cluster's own consumers, so it may adopt a trial cluster's stale position.
+- Restarting one lagging part may refill all of them, if other consumers have read an import elsewhere.
+- `mendUnasked` does not look for a pause, and a sink from before an upgrade reports no keys to the witnesses until its next epoch.
+- A stored position that was refused may become valid again through an import in mid-replay.
 - The witnesses keep a replay's position by subscription, not by destination.
 - Seen twice, and not traced: in a half-upgraded cluster, a table that lacked rows read as whole.
 - Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
@@ -86,14 +94,15 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
 - Seen twice: a clear wrote no tombstone for one key. It was traced to kfake in one run, and only inferred in the other.
 - Seen: a webhook with `batch-bytes=64KiB` fell behind at less than its receiver could take.
+- An upgraded sink with `schemas=true` that was once sought now counts as having skipped rows, and may read its whole topic.
 - A webhook that was quick, and slows to three quarters of its timeout without ever missing it, keeps the size of batch that it had.
 
 ## PostgreSQL and files
 
-- Markers' numbers may be used again after a restore if acknowledgements lag by over a second.
 - Seen once: a table of two parts read as whole while it still had keys that had been removed.
 - A copy that is restored to a position whose ranges were widened, and not yet cleared, may keep rows that a range delete took.
 - Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
+- File sinks reserve their numbers in etcd. That was not tried at its quota, or with hundreds of parts.
 - An imported PostgreSQL sink cannot be taken over while PD is down.
 - An incremental backup that is laid over a resumed folder was not tried.
 - Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
@@ -105,12 +114,11 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Never tested
 
-- etcd's `--force-new-cluster` from a member that lags, and rotating `--store-cert`.
+- Rotating `--store-cert`.
 - Real TiKV, real Kafka, and Kafka Connect.
 - Kafka with TLS or SCRAM.
 - A live backup that spans two folders of markers, and a bucket that is restored or replicated out of order.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
-- Restoring an etcd that is nearly full.
 - Replacing certificates under load.
 - The unit under systemd itself.
 - The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.

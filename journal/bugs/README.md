@@ -26,6 +26,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Streams that hold up others
 
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
+- [A stream waited over two minutes for a small puller's memory](stream-waited-for-memory.md)
 
 ### Memory
 
@@ -67,6 +68,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
+- [A consumer in a crash loop fired no alert](restarting-consumer-fires-no-alert.md) (partly fixed)
 
 ## Fixed
 
@@ -453,7 +455,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Among over 500 subscriptions, a paused one lost its history with no alert](paused-hold-expires-with-no-alert.md)
 - [While an alarm of etcd stood, the status blamed consumers](etcd-nospace-alarm-unnoticed.md)
 - [A hung consumer fired no alert once one puller had restarted](stuck-consumer-fires-no-alert.md)
-- [A consumer in a crash loop fired no alert](restarting-consumer-fires-no-alert.md)
 - [A stopped sink silenced HoldExpiring, and a scan silenced the alerts on lag](alerts-skip-scans-and-stopped-sinks.md)
 - [A status that overlapped a change gave the start as the position](describe-during-change.md)
 - [While etcd was down, every status blamed the consumer](etcd-outage-blames-consumer.md)

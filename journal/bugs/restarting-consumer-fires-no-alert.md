@@ -8,6 +8,6 @@
 
 **Fix.** `ConsumerLags` also goes by how far the position is behind what the pullers have received. That holds whenever all parts had a consumer at some scrape of the last five minutes, and otherwise `NoConsumer` fires. The limit is two minutes, since with 20,000 consumers a healthy acknowledgement waits 40 s for its turn.
 
-**Not covered.** During an exact snapshot the position's time stays at the start by design, so a crash loop there is still first named by `HoldExpiring`.
+**Open.** During an exact snapshot the position's time stays at the start by design, so a crash loop there is still first named by `HoldExpiring`. No fix was tried for that.
 
-**Test.** `monitor.TestAlertRules`, the case "consumers that keep restarting".
+**Test.** `monitor.TestAlertRules`, the case "consumers that keep restarting". `TestAConsumerThatKeepsRestartingInAnExactSnapshotFiresAnAlert` is expected to fail.

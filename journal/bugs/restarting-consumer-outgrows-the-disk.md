@@ -28,6 +28,8 @@ So a read gains at most K + L, and the debt grows by T meanwhile. It shrinks onl
 
 Two things remain the puller's doing, and neither was tried. It uses a read for a refill or for a stride, and so gains the larger of K and L where it could gain their sum: that is at most a factor of two. And other slices spend L, as above.
 
+Seed 4056 shows the second on a busy machine: in one run the busiest slice ran 80 s ahead and spent each life of 4,500 rows, so the watermark gained 0.6 s in 200 lives.
+
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
 
 **Cost.** A consumer that restarted several times and then stays up has its debt read up to six times, where it was read once.

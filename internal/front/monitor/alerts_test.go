@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -16,4 +17,12 @@ func TestAlertRules(t *testing.T) {
 			t.Errorf("promtool %v: %v\n%s", args, err, output)
 		}
 	}
+}
+
+func TestAConsumerThatKeepsRestartingInAnExactSnapshotFiresAnAlert(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), testtool.Find(t, "promtool"), "test", "rules", "testdata/exact_snapshot_test.yml").CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "got: nil") {
+		t.Fatalf("promtool: %v\n%s", err, output)
+	}
+	testtool.KnownIssue(t, "restarting-consumer-fires-no-alert", err)
 }
