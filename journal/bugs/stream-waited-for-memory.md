@@ -2,7 +2,7 @@
 
 **Found by** the history check, with `--seed 96136 --extras all`, once, on `6413b9f`. The pullers had 128 MiB.
 
-**How it showed.** A gateway's consumer restarted six times in 22 s, and then owed a row of 5 MiB. Its stream waited for "memory for its messages" at one puller for the 130 s that were left. Two of its reads of history stayed open as long.
+**How it showed.** A gateway's consumer restarted ten times in 28 s, and then owed a row of 5 MiB. Its stream waited for "memory for its messages" at one puller for the 130 s that were left. Two of its reads of history stayed open as long.
 One slice of another subscription stopped in the same second. The other 60 or so streams went on. That puller closed no connection meanwhile. No row was wrong.
 
 **Cause.** Not found. Two guesses fit part of the record:
