@@ -44,6 +44,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
 - [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
 - [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md) (partly fixed)
+- [`import --current` drops a mend's refill if etcd is lost just as its consumer comes](crash-at-clear-hides-mend.md)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
@@ -54,6 +55,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [Outages that let a few requests through pin a webhook to one row a request](brownout-pins-webhook-to-one-row.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
 
 ### PostgreSQL, files and their readers

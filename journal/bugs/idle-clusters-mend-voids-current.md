@@ -8,6 +8,6 @@
 
 **Fix.** They hear of a consumer's mend once one has taken over under it.
 
-**Cost.** Their word follows that takeover by about 200 ms, as it did already for a mend that the takeover itself begins. If etcd and every puller are lost within that time, `--current` is believed.
+**Cost.** Their word follows that takeover by about 200 ms, as it did already for a mend that the takeover itself begins. If etcd and every puller are lost within that time, [`--current` is believed](crash-at-clear-hides-mend.md).
 
 **Test.** `catalog.TestAMendThatNobodyReadLeavesAnExportCurrent`.

@@ -8,6 +8,6 @@
 
 **Fix.** A batch is spared only if as many bytes and as many rows passed in the latest run of successes. Nothing passes during an outage, so that run outlasts it. Under a real limit smaller batches pass, and begin a new one.
 
-**Cost.** By reading, a receiver that recovers for only a few requests in mid-outage gets small batches until the suspicion lapses.
+**Cost.** A receiver that recovers for only a few requests in mid-outage [gets small batches](brownout-pins-webhook-to-one-row.md) until the suspicion lapses.
 
 **Test.** `webhook.TestWhatOncePassedDoesNotHideALimit`.

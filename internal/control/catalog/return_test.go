@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -289,4 +291,32 @@ func TestAMendThatNobodyReadLeavesAnExportCurrent(t *testing.T) {
 	if sub := must(w.withNewEtcd().Import(w.ctx, export, noCensus))[0]; sub.Edition == sub.Epoch {
 		t.Error("it is refilled")
 	}
+}
+
+func TestAnExportIsNotCurrentOnceAConsumerHasComeForAMend(t *testing.T) {
+	old := newStillWorld(t)
+	running, crash := context.WithCancel(old.ctx)
+	defer crash()
+	var puller sync.WaitGroup
+	puller.Go(func() { _ = old.Run(running) })
+	old.create("orders", 1, span("a", "z"))
+	elsewhere := old.moveOrders()
+	elsewhere.setPaused(true)
+	export := must(old.Export(old.ctx))
+	old.setPaused(false)
+	mended := old.Cached("orders")
+	eventually(func() bool { return old.toldThrough.Load() >= mended.revision })
+	crash()
+	puller.Wait()
+
+	// This puller is lost with etcd before its next word to the witnesses.
+	last := old.deaf()
+	must(last.TakeOver(old.ctx, "orders", 0, nil))
+	wantMended(t, last, elsewhere)
+	export.Current = true
+	var wrong error
+	if sub := must(old.withNewEtcd().Import(old.ctx, export, noCensus))[0]; sub.Edition != sub.Epoch {
+		wrong = errors.New("the cleared copy is not refilled")
+	}
+	testtool.KnownIssue(t, "crash-at-clear-hides-mend", wrong)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -149,6 +151,25 @@ func TestOutagesThatKeepComingBackDoNotPassForALimit(t *testing.T) {
 	if p.takeThrough(t, p, 3000); p.answered > 450 {
 		t.Errorf("3,000 rows took %d requests", p.answered)
 	}
+}
+
+// The pauses between retries are random, so the worst of several runs counts.
+func TestOutagesThatLetAFewRequestsThroughDoNotPassForALimit(t *testing.T) {
+	var wrong error
+	for run := 0; run < 5 && wrong == nil; run++ {
+		p, inOutages := &proxy{slowReceiver: slowReceiver{roundTrip: 2 * time.Second}}, 0
+		p.fails = func(body []byte) bool {
+			if time.Now().Unix()%30 < 10 || !bytes.Contains(body, []byte(`"op"`)) {
+				return false
+			}
+			inOutages++
+			return inOutages%10 != 0
+		}
+		if p.takeThrough(t, p, 3000); p.answered > 600 {
+			wrong = fmt.Errorf("3,000 rows took %d requests", p.answered)
+		}
+	}
+	testtool.KnownIssue(t, "brownout-pins-webhook-to-one-row", wrong)
 }
 
 // lateGateway answers 504 to the first request, and notes the ids under which each body comes.

@@ -1,0 +1,17 @@
+# Outages that let a few requests through pin a webhook to one row a request
+
+**Found by** an independent model-run test of [the fix for a hidden limit](large-row-hides-webhook-limit.md), which brought it back. It is [an earlier bug](brief-outages-pass-for-a-limit.md) again, for an outage that is not total.
+
+**To reproduce it**
+
+1. Write 400 rows a second to the keys of a webhook sink.
+2. For 15 s in every 25, have the receiver answer 500 to 95% of the requests that have rows, whatever their size. Let empty batches pass.
+3. The sink falls to one row a request, and 11 to 40 rows a second, also while the receiver is well. Its lag passes 70 s. Nothing is lost.
+
+It does not show if every request with rows fails in those 15 s.
+
+**Cause.** `suspectedLimit` spares the sizes of the latest run of successes, and assumes that nothing passes during an outage. One small batch that passes by luck begins a new run. Each later failure then lowers the limit, and each lucky success lowers what is spared.
+
+**Open.** No fix was tried. To undo the fix that brought it would hide real limits again, for ten minutes and with no fault. Batches grow again once the suspicion lapses, at most ten minutes after the last outage.
+
+**Test.** `webhook.TestOutagesThatLetAFewRequestsThroughDoNotPassForALimit` is expected to fail. Its 3,000 rows take about 1,500 requests, and took about 350 before that fix.

@@ -1,0 +1,18 @@
+# `import --current` drops a mend's refill if etcd is lost just as its consumer comes
+
+**Found by** an independent model-run test of [the fix for a needless refill](idle-clusters-mend-voids-current.md), which widened it. It is [an earlier bug](current-ignores-refill-of-return.md) again, as a race.
+
+**To reproduce it**
+
+1. Move a consumer's subscription to a second cluster, let it read there, and pause it there.
+2. Take an export in the first cluster, and resume the subscription. Start its consumer a few seconds later.
+3. As soon as it gets its `Clear`, kill the puller and wipe its etcd.
+4. Start the puller, import the export with `--current`, and resume. The copy keeps 1 or 2 of 30 rows, under watermarks.
+
+It showed in four runs of five, and not with the loss 3 s later.
+
+**Cause.** The [witnesses](../witnesses.md) hear of a mend only once a consumer has taken over under it, and up to 200 ms after that. The `Clear` does not wait for them. Before that fix they were told at the mend, so by reading the race needed a consumer that was there at that moment.
+
+**Open.** No fix was tried. The `Clear` could wait until a witness has been told. After such a loss, leave out `--current`, or seek with a snapshot.
+
+**Test.** `catalog.TestAnExportIsNotCurrentOnceAConsumerHasComeForAMend` is expected to fail.
