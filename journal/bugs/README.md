@@ -44,7 +44,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
 - [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
 - [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md) (partly fixed)
-- [`import --current` drops a mend's refill if etcd is lost just as its consumer comes](crash-at-clear-hides-mend.md)
+- [`import --current` drops a mend's refill if etcd is lost just as its consumer comes](crash-at-clear-hides-mend.md) (partly fixed)
+- [A mend that nobody read made `import --current` refill](idle-clusters-mend-voids-current.md)
 - [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
@@ -226,7 +227,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A return went unnoticed if PD was slow at that moment](slow-pd-hides-return.md)
 - [After a restore of etcd and a later export, keys that were added for their changes lost some](later-export-skips-added-keys.md)
 - [`import --current` dropped the refill that a return had begun](current-ignores-refill-of-return.md)
-- [A mend that nobody read made `import --current` refill](idle-clusters-mend-voids-current.md)
 - [A later export did not undo the clear that an earlier one's import had sent](later-export-keeps-older-ones-clear.md)
 - [An import cut short the replay of a namesake that the restore had brought back](namesakes-replay-is-cut.md)
 - [A namesake hid the replay that an import had to finish](namesake-hides-replay.md)

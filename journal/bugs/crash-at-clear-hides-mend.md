@@ -11,8 +11,10 @@
 
 It showed in four runs of five, and not with the loss 3 s later.
 
-**Cause.** The [witnesses](../witnesses.md) hear of a mend only once a consumer has taken over under it, and up to 200 ms after that. The `Clear` does not wait for them. Before that fix they were told at the mend, so by reading the race needed a consumer that was there at that moment.
+**Cause.** The [witnesses](../witnesses.md) heard of a mend only once a consumer had taken over under it, and up to 200 ms after that. The `Clear` does not wait for them.
 
-**Open.** No fix was tried. The `Clear` could wait until a witness has been told. After such a loss, leave out `--current`, or seek with a snapshot.
+**Fix.** That fix is undone, so they are told at the mend. Its needless refill is back.
 
-**Test.** `catalog.TestAnExportIsNotCurrentOnceAConsumerHasComeForAMend` is expected to fail.
+**Open,** by reading, if the consumer is there at the mend itself and the loss comes within 200 ms of that. It is a matter of timing, and no fix was tried. The `Clear` could wait until a witness has been told. After such a loss, leave out `--current`, or seek with a snapshot.
+
+**Test.** `catalog.TestAnExportIsNotCurrentOnceAConsumerHasComeForAMend`.

@@ -6,8 +6,8 @@
 
 **Cause.** The former cluster mended the subscription as it started, and told the witnesses of a refill that no consumer ever began.
 
-**Fix.** They hear of a consumer's mend once one has taken over under it.
+**What failed.** They heard of a consumer's mend only once one had taken over under it. That [could lose the refill](crash-at-clear-hides-mend.md), which is worse, and was undone.
 
-**Cost.** Their word follows that takeover by about 200 ms, as it did already for a mend that the takeover itself begins. If etcd and every puller are lost within that time, [`--current` is believed](crash-at-clear-hides-mend.md).
+**Open.** Nothing is lost. Left to try: that fix, with a `Clear` that waits until a witness has been told.
 
-**Test.** `catalog.TestAMendThatNobodyReadLeavesAnExportCurrent`.
+**Test.** `catalog.TestAMendThatNobodyReadLeavesAnExportCurrent` is expected to fail.

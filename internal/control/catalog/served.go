@@ -233,9 +233,6 @@ func (b *servedBook) enterMend(sub *Subscription) {
 	if sub.head.RestoredEpoch == 0 || !sub.WantsRows() || !mayTakeTheWord(sub.head.Spec.Sink) {
 		return
 	}
-	if sub.awaitsFirstConsumer() { // Nothing has been cleared yet.
-		return
-	}
 	if id := mendOf(sub.Name, sub.ID); b.notes[id%servedNotes].add(id, sub.ImportTS()) {
 		b.untold[id%servedNotes] = true
 	}
