@@ -38,6 +38,14 @@ Both miss the goals of 2 and 3 s for a puller's faults.
 | The pullers' CPU | 914 to 1,008 s | 950 to 968 s |
 | A puller's peak memory | 1.2 to 1.7 GiB | 1.4 to 1.5 GiB |
 
+`2744e7b` was measured on `larkspur-faults.yaml`. No promise or derived check failed, and both commits miss the same goals.
+
+| | `9d9df55` | `2744e7b` |
+|---|---|---|
+| Lag p99 | 8.6 to 8.7 s | 8.9 to 9.7 s |
+| Live after | 120 to 127 s | 118 to 132 s |
+| The pullers' CPU | 1,238 to 1,299 s | 1,252 to 1,280 s |
+
 Two scenarios were played on their own seeds and on 881 and 882, alternating between `e3ce2b2` and `6413b9f`. `store-upgrade.yaml` had a lag p99 of 2.80, 2.81 and 2.91 s on the later commit.
 On the earlier it had 2.85, 2.90 and 10.85 s. In that last run the machine's cores waited 2,700 s for their host. `catch-ups-of-wide-rows.yaml` kept the scan cap in all six runs.
 

@@ -69,6 +69,7 @@ These ran with `--extras all` on a full machine, each seed once but for the last
 | The odd ones of 97101-97107, with `-race`, `--subscriptions 6 --writers 3` | `6413b9f` | All pass, with no race |
 | 96136 twice and 4056 once, to trace that, at a load of about 150 | `98f77c5`, logging its claims | 96136 passes. **4056 broke `delivered`**, for [a consumer that kept restarting](bugs/restarting-consumer-outgrows-the-disk.md) |
 | Each twice more, with under two cores a run, at a load of 230 | `6413b9f`, logging its claims | **All four broke `delivered`**, for dozens of streams. That was taken for the want of CPU |
+| 98001-98100, five at a time, the even ones on four cores each | `2744e7b` | 99 pass. **98008 broke `errors`**: a table "could never be read". Its sink was moved there and away again within 1.4 s, and had run for 0.15 s of that, so the table was never made. The check asks too much there, and has not been changed |
 
 ### Before `9d9df55`
 

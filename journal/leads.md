@@ -26,6 +26,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - By reading: `FirstConsumerWait` takes a store's time from a puller's, so a snapshot's `seconds_waiting_for_consumer` is off by as much as their clocks differ.
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.
+- Seen once, on a crowded machine: since `7909ac8`, healthy consumers of 450 KB rows beside 16 slow ones lagged up to 48 s, where they had 39.
 - A repair whose read hangs on an absent node keeps its other keys from rejoining.
 - While memory stays short, a rolling snapshot whose every send blocks for over a second gets no rows.
 - With over eight held ranges in a slice, stamps are coarser, so a watermark may wait for another subscription's transaction.
@@ -121,5 +122,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
 - Replacing certificates under load.
 - The unit under systemd itself.
+- The history check fails if a sink leaves a table before it has made it, as in seed 98008.
 - The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.
 - In the history check, a former owner of a sink that wakes after its destination was restored.
