@@ -81,6 +81,59 @@ func (SubscriptionSpec_Start) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// Whose rows the consumers' copy holds, which says how a rebuild removes the keys that are not followed.
+type SubscriptionSpec_Copy int32
+
+const (
+	// One part is taken to have a copy of its own, and gets reassigned. With several, such a rebuild is refused.
+	SubscriptionSpec_COPY_UNSPECIFIED SubscriptionSpec_Copy = 0
+	// Only this subscription's. It gets a clear of those keys.
+	SubscriptionSpec_OWN SubscriptionSpec_Copy = 1
+	// Others' too. It gets a clear_own of them.
+	SubscriptionSpec_SHARED SubscriptionSpec_Copy = 2
+)
+
+// Enum value maps for SubscriptionSpec_Copy.
+var (
+	SubscriptionSpec_Copy_name = map[int32]string{
+		0: "COPY_UNSPECIFIED",
+		1: "OWN",
+		2: "SHARED",
+	}
+	SubscriptionSpec_Copy_value = map[string]int32{
+		"COPY_UNSPECIFIED": 0,
+		"OWN":              1,
+		"SHARED":           2,
+	}
+)
+
+func (x SubscriptionSpec_Copy) Enum() *SubscriptionSpec_Copy {
+	p := new(SubscriptionSpec_Copy)
+	*p = x
+	return p
+}
+
+func (x SubscriptionSpec_Copy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SubscriptionSpec_Copy) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[1].Descriptor()
+}
+
+func (SubscriptionSpec_Copy) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[1]
+}
+
+func (x SubscriptionSpec_Copy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SubscriptionSpec_Copy.Descriptor instead.
+func (SubscriptionSpec_Copy) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 1}
+}
+
 type Subscription_State int32
 
 const (
@@ -124,11 +177,11 @@ func (x Subscription_State) String() string {
 }
 
 func (Subscription_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[1].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[2].Descriptor()
 }
 
 func (Subscription_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[1]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[2]
 }
 
 func (x Subscription_State) Number() protoreflect.EnumNumber {
@@ -186,11 +239,11 @@ func (x SinkStatus_State) String() string {
 }
 
 func (SinkStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[2].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[3].Descriptor()
 }
 
 func (SinkStatus_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[2]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[3]
 }
 
 func (x SinkStatus_State) Number() protoreflect.EnumNumber {
@@ -239,11 +292,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[3].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[3]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -252,7 +305,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type LossForecast_Verdict int32
@@ -289,11 +342,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -302,7 +355,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -506,7 +559,8 @@ type SubscriptionSpec struct {
 	ScanRowsPerSecond uint64 `protobuf:"varint,8,opt,name=scan_rows_per_second,json=scanRowsPerSecond,proto3" json:"scan_rows_per_second,omitempty"`
 	// The URI of a destination to which the cluster delivers, as docs/sinks.md describes.
 	// Other consumers may then only peek. ROLLING is the start that suits a sink.
-	Sink          string `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
+	Sink          string                `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
+	Copy          SubscriptionSpec_Copy `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +656,13 @@ func (x *SubscriptionSpec) GetSink() string {
 		return x.Sink
 	}
 	return ""
+}
+
+func (x *SubscriptionSpec) GetCopy() SubscriptionSpec_Copy {
+	if x != nil {
+		return x.Copy
+	}
+	return SubscriptionSpec_COPY_UNSPECIFIED
 }
 
 type Subscription struct {
@@ -1648,6 +1709,8 @@ type UpdateSubscriptionRequest struct {
 	ChangesOnly bool `protobuf:"varint,5,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// Lets the sink go on without the rows of this key that its destination has refused.
 	PassKey []byte `protobuf:"bytes,6,opt,name=pass_key,json=passKey,proto3" json:"pass_key,omitempty"`
+	// Unless unspecified, replaces the spec's.
+	Copy SubscriptionSpec_Copy `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
 	// As in a seek.
 	IfEpoch *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	// Like if_epoch, for the revision of the settings, which every update that changes one moves.
@@ -1728,6 +1791,13 @@ func (x *UpdateSubscriptionRequest) GetPassKey() []byte {
 	return nil
 }
 
+func (x *UpdateSubscriptionRequest) GetCopy() SubscriptionSpec_Copy {
+	if x != nil {
+		return x.Copy
+	}
+	return SubscriptionSpec_COPY_UNSPECIFIED
+}
+
 func (x *UpdateSubscriptionRequest) GetIfEpoch() uint64 {
 	if x != nil && x.IfEpoch != nil {
 		return *x.IfEpoch
@@ -1757,6 +1827,8 @@ type ChangeSubscriptionRequest struct {
 	// succeeded, every later change to the added keys is delivered. Repeat it after UNAVAILABLE.
 	// It also lets a sink clear keys that one with no snapshot delivers to the same place.
 	ChangesOnly bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// Scans the keys that are added or change parts, although the subscription began with no snapshot.
+	Snapshot bool `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// As in a seek.
 	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1831,6 +1903,13 @@ func (x *ChangeSubscriptionRequest) GetParts() uint32 {
 func (x *ChangeSubscriptionRequest) GetChangesOnly() bool {
 	if x != nil {
 		return x.ChangesOnly
+	}
+	return false
+}
+
+func (x *ChangeSubscriptionRequest) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
 	}
 	return false
 }
@@ -2215,6 +2294,8 @@ type ExportedSubscription struct {
 	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
 	// Covers the keys that have left a part, where edits no longer tell of that.
 	FormerKeys []*KeyRange `protobuf:"bytes,20,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// If it began with no snapshot and has scanned some keys since, the keys whose rows nobody has asked for.
+	ChangesOnlyKeys []*KeyRange `protobuf:"bytes,71,rep,name=changes_only_keys,json=changesOnlyKeys,proto3" json:"changes_only_keys,omitempty"`
 	// Set if the spec's rate is no longer the one that it was created with.
 	CreatedScanRowsPerSecond *uint64 `protobuf:"varint,21,opt,name=created_scan_rows_per_second,json=createdScanRowsPerSecond,proto3,oneof" json:"created_scan_rows_per_second,omitempty"`
 	// When its pause, scan rate, sink or passed keys were last set, or 0. It orders the states of one epoch.
@@ -2414,6 +2495,13 @@ func (x *ExportedSubscription) GetSkippedRows() bool {
 func (x *ExportedSubscription) GetFormerKeys() []*KeyRange {
 	if x != nil {
 		return x.FormerKeys
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetChangesOnlyKeys() []*KeyRange {
+	if x != nil {
+		return x.ChangesOnlyKeys
 	}
 	return nil
 }
@@ -2707,9 +2795,11 @@ type Edit struct {
 	// Whether parts are told which keys they have, although the division stays.
 	Reassigns bool `protobuf:"varint,9,opt,name=reassigns,proto3" json:"reassigns,omitempty"`
 	// Whether every key that changed parts is in scan, so that a part may resume from a position of the earlier division.
-	ScansMoved    bool `protobuf:"varint,10,opt,name=scans_moved,json=scansMoved,proto3" json:"scans_moved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScansMoved bool `protobuf:"varint,10,opt,name=scans_moved,json=scansMoved,proto3" json:"scans_moved,omitempty"`
+	// Set if the keys were divided anew, and consumers had read them.
+	FormerDivision *FormerDivision `protobuf:"bytes,11,opt,name=former_division,json=formerDivision,proto3" json:"former_division,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -2812,6 +2902,77 @@ func (x *Edit) GetScansMoved() bool {
 	return false
 }
 
+func (x *Edit) GetFormerDivision() *FormerDivision {
+	if x != nil {
+		return x.FormerDivision
+	}
+	return nil
+}
+
+// Which part had which keys before a change of parts.
+type FormerDivision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The edition that had divided them so, or 0.
+	Division uint64 `protobuf:"varint,1,opt,name=division,proto3" json:"division,omitempty"`
+	// The ranges that each part had whole. Other keys went by hash. Empty if that is forgotten.
+	Parts []*Keys `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Whether some keys left their part with no scan.
+	Unscanned     bool `protobuf:"varint,3,opt,name=unscanned,proto3" json:"unscanned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerDivision) Reset() {
+	*x = FormerDivision{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerDivision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerDivision) ProtoMessage() {}
+
+func (x *FormerDivision) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
+func (*FormerDivision) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *FormerDivision) GetDivision() uint64 {
+	if x != nil {
+		return x.Division
+	}
+	return 0
+}
+
+func (x *FormerDivision) GetParts() []*Keys {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *FormerDivision) GetUnscanned() bool {
+	if x != nil {
+		return x.Unscanned
+	}
+	return false
+}
+
 // Its ranges stand for the subscription's keys within them.
 type ExportedPart struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2832,7 +2993,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3005,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3018,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -2939,7 +3100,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3112,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3125,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3042,6 +3203,7 @@ type SubscribeResponse struct {
 	//	*SubscribeResponse_Heartbeat
 	//	*SubscribeResponse_Clear
 	//	*SubscribeResponse_Reassigned
+	//	*SubscribeResponse_ClearOwn
 	Event         isSubscribeResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3049,7 +3211,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3223,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3236,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -3156,6 +3318,15 @@ func (x *SubscribeResponse) GetReassigned() *PartKeys {
 	return nil
 }
 
+func (x *SubscribeResponse) GetClearOwn() *PartKeys {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_ClearOwn); ok {
+			return x.ClearOwn
+		}
+	}
+	return nil
+}
+
 type isSubscribeResponse_Event interface {
 	isSubscribeResponse_Event()
 }
@@ -3197,6 +3368,11 @@ type SubscribeResponse_Reassigned struct {
 	Reassigned *PartKeys `protobuf:"bytes,8,opt,name=reassigned,proto3,oneof"`
 }
 
+type SubscribeResponse_ClearOwn struct {
+	// Like clear, but only for the rows that this subscription wrote. It comes if the spec's copy is SHARED.
+	ClearOwn *PartKeys `protobuf:"bytes,15,opt,name=clear_own,json=clearOwn,proto3,oneof"`
+}
+
 func (*SubscribeResponse_Opened) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Changes) isSubscribeResponse_Event() {}
@@ -3212,6 +3388,8 @@ func (*SubscribeResponse_Heartbeat) isSubscribeResponse_Event() {}
 func (*SubscribeResponse_Clear) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Reassigned) isSubscribeResponse_Event() {}
+
+func (*SubscribeResponse_ClearOwn) isSubscribeResponse_Event() {}
 
 // The first event of every stream. It comes again after a change in place.
 type Opened struct {
@@ -3234,7 +3412,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3424,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3437,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -3313,7 +3491,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3503,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3516,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -3362,7 +3540,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3552,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3565,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Change) GetKey() []byte {
@@ -3441,7 +3619,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3631,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3644,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -3499,7 +3677,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3689,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3702,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -3545,7 +3723,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3735,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3748,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -3597,7 +3775,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3787,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3800,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -3642,7 +3820,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3832,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3845,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AckRequest) GetName() string {
@@ -3692,7 +3870,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3882,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3895,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 type GetClusterStatusRequest struct {
@@ -3731,7 +3909,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3921,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3934,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -3776,7 +3954,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3966,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3979,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -3829,7 +4007,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +4019,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4032,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -3933,7 +4111,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4123,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4136,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -4005,7 +4183,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4195,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4208,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -4131,7 +4309,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4321,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4334,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -4191,7 +4369,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4381,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4394,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -4248,7 +4426,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4438,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4451,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4330,7 +4508,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4520,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4533,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -4410,7 +4588,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4600,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4613,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -4510,7 +4688,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\rhashed_ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
-	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\"\x87\x03\n" +
+	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\"\xf2\x03\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -4520,12 +4698,18 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0fprevious_values\x18\x06 \x01(\bR\x0epreviousValues\x12\x14\n" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12/\n" +
 	"\x14scan_rows_per_second\x18\b \x01(\x04R\x11scanRowsPerSecond\x12\x12\n" +
-	"\x04sink\x18\t \x01(\tR\x04sink\":\n" +
+	"\x04sink\x18\t \x01(\tR\x04sink\x126\n" +
+	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\":\n" +
 	"\x05Start\x12\f\n" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
 	"\tTIMESTAMP\x10\x02\x12\v\n" +
-	"\aROLLING\x10\x03\"\xfe\a\n" +
+	"\aROLLING\x10\x03\"1\n" +
+	"\x04Copy\x12\x14\n" +
+	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
+	"\x03OWN\x10\x01\x12\n" +
+	"\n" +
+	"\x06SHARED\x10\x02\"\xfe\a\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -4641,14 +4825,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xe9\x02\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xa1\x03\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
 	"\x14scan_rows_per_second\x18\x03 \x01(\x04H\x01R\x11scanRowsPerSecond\x88\x01\x01\x12\x17\n" +
 	"\x04sink\x18\x04 \x01(\tH\x02R\x04sink\x88\x01\x01\x12!\n" +
 	"\fchanges_only\x18\x05 \x01(\bR\vchangesOnly\x12\x19\n" +
-	"\bpass_key\x18\x06 \x01(\fR\apassKey\x12\x1e\n" +
+	"\bpass_key\x18\x06 \x01(\fR\apassKey\x126\n" +
+	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01\x12$\n" +
 	"\vif_revision\x18\b \x01(\x04H\x04R\n" +
 	"ifRevision\x88\x01\x01B\t\n" +
@@ -4656,14 +4841,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x15_scan_rows_per_secondB\a\n" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
-	"\f_if_revision\"\x90\x02\n" +
+	"\f_if_revision\"\xac\x02\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
 	"\x06remove\x18\x03 \x01(\v2\x11.fairfeed.v1.KeysR\x06remove\x12)\n" +
 	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
-	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1e\n" +
+	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
 	"\t_if_epoch\"\xa0\x01\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
@@ -4696,7 +4882,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"catalog_id\x18\t \x01(\x04R\tcatalogIdB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xf9\b\n" +
+	"\x11_old_cluster_gone\"\xbc\t\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4727,7 +4913,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x12!\n" +
 	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x126\n" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
-	"formerKeys\x12C\n" +
+	"formerKeys\x12A\n" +
+	"\x11changes_only_keys\x18G \x03(\v2\x15.fairfeed.v1.KeyRangeR\x0fchangesOnlyKeys\x12C\n" +
 	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12%\n" +
 	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12>\n" +
@@ -4756,7 +4943,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\x04mark\x12&\n" +
 	"\x0fkey_schema_name\x18\v \x01(\tR\rkeySchemaName\x12\x1f\n" +
 	"\vspaced_keys\x18\f \x01(\bR\n" +
-	"spacedKeys\"\x85\x03\n" +
+	"spacedKeys\"\xcb\x03\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
@@ -4769,7 +4956,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\treassigns\x18\t \x01(\bR\treassigns\x12\x1f\n" +
 	"\vscans_moved\x18\n" +
 	" \x01(\bR\n" +
-	"scansMoved\"\x97\x02\n" +
+	"scansMoved\x12D\n" +
+	"\x0fformer_division\x18\v \x01(\v2\x1b.fairfeed.v1.FormerDivisionR\x0eformerDivision\"s\n" +
+	"\x0eFormerDivision\x12\x1a\n" +
+	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12'\n" +
+	"\x05parts\x18\x02 \x03(\v2\x11.fairfeed.v1.KeysR\x05parts\x12\x1c\n" +
+	"\tunscanned\x18\x03 \x01(\bR\tunscanned\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
@@ -4788,7 +4980,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01\x12)\n" +
 	"\x10unless_connected\x18\b \x01(\bR\x0funlessConnected\x12\x1a\n" +
 	"\bprotocol\x18\t \x01(\rR\bprotocolB\x13\n" +
-	"\x11_replaces_session\"\xd5\x03\n" +
+	"\x11_replaces_session\"\x8b\x04\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +
 	"\achanges\x18\x02 \x01(\v2\x14.fairfeed.v1.ChangesH\x00R\achanges\x129\n" +
@@ -4801,7 +4993,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05clear\x18\a \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\x05clear\x127\n" +
 	"\n" +
 	"reassigned\x18\b \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\n" +
-	"reassignedB\a\n" +
+	"reassigned\x124\n" +
+	"\tclear_own\x18\x0f \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\bclearOwnB\a\n" +
 	"\x05event\"\xab\x01\n" +
 	"\x06Opened\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1e\n" +
@@ -4944,164 +5137,172 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
-	(Subscription_State)(0),             // 1: fairfeed.v1.Subscription.State
-	(SinkStatus_State)(0),               // 2: fairfeed.v1.SinkStatus.State
-	(Change_Op)(0),                      // 3: fairfeed.v1.Change.Op
-	(LossForecast_Verdict)(0),           // 4: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 5: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 6: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 7: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 8: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 9: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 10: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 11: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 12: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 13: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 14: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 15: fairfeed.v1.ShardCounts
-	(*ShardStatus)(nil),                 // 16: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 17: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 18: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 19: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 20: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 21: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 22: fairfeed.v1.ChangeSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 23: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 24: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 25: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 26: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 27: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 28: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 29: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 30: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 31: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 32: fairfeed.v1.Edit
-	(*ExportedPart)(nil),                // 33: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 34: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 35: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 36: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 37: fairfeed.v1.Changes
-	(*Change)(nil),                      // 38: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 39: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 40: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 41: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 42: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 43: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 44: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 45: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 46: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 47: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 48: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 49: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 50: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 51: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 52: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 53: fairfeed.v1.QueueStatus
-	(*Headroom_Resource)(nil),           // 54: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 55: google.protobuf.Timestamp
+	(SubscriptionSpec_Copy)(0),          // 1: fairfeed.v1.SubscriptionSpec.Copy
+	(Subscription_State)(0),             // 2: fairfeed.v1.Subscription.State
+	(SinkStatus_State)(0),               // 3: fairfeed.v1.SinkStatus.State
+	(Change_Op)(0),                      // 4: fairfeed.v1.Change.Op
+	(LossForecast_Verdict)(0),           // 5: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 6: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 7: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 8: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 9: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 10: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 11: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 12: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 13: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 14: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 15: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 16: fairfeed.v1.ShardCounts
+	(*ShardStatus)(nil),                 // 17: fairfeed.v1.ShardStatus
+	(*CreateSubscriptionRequest)(nil),   // 18: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 19: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 20: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 21: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 22: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 23: fairfeed.v1.ChangeSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 24: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 25: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 26: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 27: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 28: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 29: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 30: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 31: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 32: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 33: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 34: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 35: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 36: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 37: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 38: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 39: fairfeed.v1.Changes
+	(*Change)(nil),                      // 40: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 41: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 42: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 43: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 44: fairfeed.v1.Heartbeat
+	(*AckRequest)(nil),                  // 45: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 46: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 47: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 48: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 49: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 50: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 51: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 52: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 53: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 54: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 55: fairfeed.v1.QueueStatus
+	(*Headroom_Resource)(nil),           // 56: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 57: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	5,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,  // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
-	8,  // 5: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	55, // 6: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
-	1,  // 7: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	10, // 8: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	13, // 9: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	15, // 10: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	16, // 11: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	55, // 12: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	12, // 13: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	5,  // 14: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 15: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	11, // 16: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	2,  // 17: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	55, // 18: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	14, // 19: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	5,  // 20: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	5,  // 21: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	8,  // 22: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	9,  // 23: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	6,  // 24: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	6,  // 25: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	6,  // 26: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	28, // 27: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	8,  // 28: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	55, // 29: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	33, // 30: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	32, // 31: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	31, // 32: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	12, // 33: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	31, // 34: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	5,  // 35: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	29, // 36: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	30, // 37: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	5,  // 38: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	5,  // 39: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	5,  // 40: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	5,  // 41: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	5,  // 42: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	5,  // 43: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	5,  // 44: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	36, // 45: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	37, // 46: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	39, // 47: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	40, // 48: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	41, // 49: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	42, // 50: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	7,  // 51: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	7,  // 52: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	38, // 53: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	3,  // 54: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	5,  // 55: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	49, // 56: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	51, // 57: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	52, // 58: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	53, // 59: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	48, // 60: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	4,  // 61: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	15, // 62: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	50, // 63: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	54, // 64: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	5,  // 65: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	17, // 66: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	18, // 67: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	20, // 68: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	21, // 69: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	22, // 70: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	23, // 71: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	24, // 72: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	26, // 73: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	27, // 74: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	34, // 75: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	43, // 76: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	45, // 77: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	46, // 78: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	9,  // 79: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	19, // 80: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	9,  // 81: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 82: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 83: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	9,  // 84: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	25, // 85: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	27, // 86: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	19, // 87: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	35, // 88: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	44, // 89: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	47, // 90: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	47, // 91: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	79, // [79:92] is the sub-list for method output_type
-	66, // [66:79] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	1,  // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	9,  // 6: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	57, // 7: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	2,  // 8: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
+	11, // 9: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	14, // 10: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	16, // 11: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	17, // 12: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	57, // 13: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	13, // 14: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	6,  // 15: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 16: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	12, // 17: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	3,  // 18: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	57, // 19: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	15, // 20: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	6,  // 21: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	6,  // 22: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	9,  // 23: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	10, // 24: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	1,  // 25: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	7,  // 26: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	7,  // 27: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	7,  // 28: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	29, // 29: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	9,  // 30: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	57, // 31: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	35, // 32: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	33, // 33: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	32, // 34: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	13, // 35: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	32, // 36: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	6,  // 37: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	6,  // 38: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	30, // 39: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	31, // 40: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	6,  // 41: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	6,  // 42: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	6,  // 43: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	6,  // 44: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	6,  // 45: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	34, // 46: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	7,  // 47: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	6,  // 48: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	6,  // 49: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	38, // 50: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	39, // 51: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	41, // 52: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	42, // 53: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	43, // 54: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	44, // 55: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	8,  // 56: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	8,  // 57: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	8,  // 58: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	40, // 59: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	4,  // 60: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	6,  // 61: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	51, // 62: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	53, // 63: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	54, // 64: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	55, // 65: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	50, // 66: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	5,  // 67: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	16, // 68: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	52, // 69: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	56, // 70: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	6,  // 71: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	18, // 72: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	19, // 73: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	21, // 74: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	22, // 75: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	23, // 76: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	24, // 77: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	25, // 78: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	27, // 79: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	28, // 80: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	36, // 81: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	45, // 82: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	47, // 83: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	48, // 84: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	10, // 85: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	20, // 86: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	10, // 87: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	10, // 88: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	10, // 89: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	10, // 90: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	26, // 91: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	28, // 92: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	20, // 93: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	37, // 94: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	46, // 95: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	49, // 96: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	49, // 97: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	85, // [85:98] is the sub-list for method output_type
+	72, // [72:85] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -5116,8 +5317,8 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -5126,15 +5327,16 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_Heartbeat)(nil),
 		(*SubscribeResponse_Clear)(nil),
 		(*SubscribeResponse_Reassigned)(nil),
+		(*SubscribeResponse_ClearOwn)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[41].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   50,
+			NumEnums:      6,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

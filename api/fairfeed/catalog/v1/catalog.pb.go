@@ -1073,9 +1073,11 @@ type Shape struct {
 	// The edition that last divided the keys anew, if that is no longer among edits.
 	ForgottenDivision uint64 `protobuf:"varint,7,opt,name=forgotten_division,json=forgottenDivision,proto3" json:"forgotten_division,omitempty"`
 	// Covers the keys that have left a part, where edits no longer tell of that.
-	FormerKeys    []*v1.KeyRange `protobuf:"bytes,8,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerKeys []*v1.KeyRange `protobuf:"bytes,8,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// As in an export.
+	ChangesOnlyKeys []*v1.KeyRange `protobuf:"bytes,15,rep,name=changes_only_keys,json=changesOnlyKeys,proto3" json:"changes_only_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Shape) Reset() {
@@ -1160,6 +1162,13 @@ func (x *Shape) GetForgottenDivision() uint64 {
 func (x *Shape) GetFormerKeys() []*v1.KeyRange {
 	if x != nil {
 		return x.FormerKeys
+	}
+	return nil
+}
+
+func (x *Shape) GetChangesOnlyKeys() []*v1.KeyRange {
+	if x != nil {
+		return x.ChangesOnlyKeys
 	}
 	return nil
 }
@@ -1918,7 +1927,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
 	"\r_skipped_rowsB\x10\n" +
 	"\x0e_heard_editionB\x12\n" +
-	"\x10_unasked_read_ts\"\xb4\x03\n" +
+	"\x10_unasked_read_ts\"\xf7\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -1928,7 +1937,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05edits\x18\x06 \x03(\v2\x11.fairfeed.v1.EditR\x05edits\x12-\n" +
 	"\x12forgotten_division\x18\a \x01(\x04R\x11forgottenDivision\x126\n" +
 	"\vformer_keys\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
-	"formerKeys\x1a8\n" +
+	"formerKeys\x12A\n" +
+	"\x11changes_only_keys\x18\x0f \x03(\v2\x15.fairfeed.v1.KeyRangeR\x0fchangesOnlyKeys\x1a8\n" +
 	"\tTerritory\x12+\n" +
 	"\x05spans\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\"\xbb\x03\n" +
 	"\x06Census\x12\x16\n" +
@@ -2058,24 +2068,25 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	18, // 18: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
 	28, // 19: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
 	22, // 20: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	20, // 21: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	19, // 22: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	21, // 23: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	22, // 24: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	29, // 25: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	22, // 26: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	22, // 27: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	22, // 28: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	30, // 29: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
-	24, // 30: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	6,  // 31: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	5,  // 32: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
-	22, // 33: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 21: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	20, // 22: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	19, // 23: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	21, // 24: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	22, // 25: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	29, // 26: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	22, // 27: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	22, // 28: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	22, // 29: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	30, // 30: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
+	24, // 31: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	6,  // 32: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	5,  // 33: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
+	22, // 34: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

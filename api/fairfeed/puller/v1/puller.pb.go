@@ -158,7 +158,9 @@ type Plan struct {
 	// If not 0, the stream reads no page, and needs a new plan once it has reached this.
 	ReplanTs uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
 	// Keys whose changes the given position covers beyond resume_ts. They come again, and Batches drops them.
-	Ahead         *Timeline `protobuf:"bytes,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead *Timeline `protobuf:"bytes,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Set if keys have changed parts with no scan, and this stream repeats changes that these may have stored.
+	FormerParts   []*FormerPart `protobuf:"bytes,40,rep,name=former_parts,json=formerParts,proto3" json:"former_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,67 @@ func (x *Plan) GetAhead() *Timeline {
 	return nil
 }
 
+func (x *Plan) GetFormerParts() []*FormerPart {
+	if x != nil {
+		return x.FormerParts
+	}
+	return nil
+}
+
+// A part of an earlier division.
+type FormerPart struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Division uint64                 `protobuf:"varint,1,opt,name=division,proto3" json:"division,omitempty"`
+	// Those of the stream's keys whose changes its last position covers. Unset if that is forgotten.
+	Keys          *v1.PartKeys `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerPart) Reset() {
+	*x = FormerPart{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerPart) ProtoMessage() {}
+
+func (x *FormerPart) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerPart.ProtoReflect.Descriptor instead.
+func (*FormerPart) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerPart) GetDivision() uint64 {
+	if x != nil {
+		return x.Division
+	}
+	return 0
+}
+
+func (x *FormerPart) GetKeys() *v1.PartKeys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type GetLayoutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -327,7 +390,7 @@ type GetLayoutRequest struct {
 
 func (x *GetLayoutRequest) Reset() {
 	*x = GetLayoutRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +402,7 @@ func (x *GetLayoutRequest) String() string {
 func (*GetLayoutRequest) ProtoMessage() {}
 
 func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +415,7 @@ func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayoutRequest.ProtoReflect.Descriptor instead.
 func (*GetLayoutRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
 }
 
 // Slices ascend and cover the whole key space.
@@ -366,7 +429,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +441,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +454,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Layout) GetVersion() uint64 {
@@ -419,7 +482,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +494,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +507,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timeline) GetStarts() [][]byte {
@@ -476,7 +539,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +551,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +564,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leg) GetReader() *Reader {
@@ -550,7 +613,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +625,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +638,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetRange() *v1.KeyRange {
@@ -608,7 +671,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +683,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +696,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetLeg() *Leg {
@@ -704,7 +767,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +779,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +792,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResponse) GetChanges() []byte {
@@ -845,7 +908,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +920,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +933,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
@@ -944,7 +1007,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xfb\x05\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xbe\x06\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -964,8 +1027,13 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
 	"\bposition\x18\x11 \x01(\fR\bposition\x12\x1b\n" +
 	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
-	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05aheadB\x12\n" +
-	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"\x12\n" +
+	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12A\n" +
+	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
+	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"S\n" +
+	"\n" +
+	"FormerPart\x12\x1a\n" +
+	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12)\n" +
+	"\x04keys\x18\x02 \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
@@ -1036,53 +1104,57 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
 	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
-	(*GetLayoutRequest)(nil),     // 2: fairfeed.puller.v1.GetLayoutRequest
-	(*Layout)(nil),               // 3: fairfeed.puller.v1.Layout
-	(*Timeline)(nil),             // 4: fairfeed.puller.v1.Timeline
-	(*Leg)(nil),                  // 5: fairfeed.puller.v1.Leg
-	(*Progress)(nil),             // 6: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),          // 7: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),         // 8: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),        // 9: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),          // 10: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 11: fairfeed.v1.SubscribeResponse
-	(*v1.Slice)(nil),             // 12: fairfeed.v1.Slice
-	(*v1.SubscribeRequest)(nil),  // 13: fairfeed.v1.SubscribeRequest
+	(*FormerPart)(nil),           // 2: fairfeed.puller.v1.FormerPart
+	(*GetLayoutRequest)(nil),     // 3: fairfeed.puller.v1.GetLayoutRequest
+	(*Layout)(nil),               // 4: fairfeed.puller.v1.Layout
+	(*Timeline)(nil),             // 5: fairfeed.puller.v1.Timeline
+	(*Leg)(nil),                  // 6: fairfeed.puller.v1.Leg
+	(*Progress)(nil),             // 7: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),          // 8: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),         // 9: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),        // 10: fairfeed.puller.v1.ProbeResponse
+	(*v1.KeyRange)(nil),          // 11: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 12: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),          // 13: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),             // 14: fairfeed.v1.Slice
+	(*v1.SubscribeRequest)(nil),  // 15: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	10, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	10, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
-	3,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	11, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
-	4,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	12, // 6: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 7: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	10, // 8: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	4,  // 9: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	10, // 10: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	5,  // 11: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	10, // 12: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	6,  // 13: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	4,  // 14: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	10, // 15: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	13, // 16: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	2,  // 17: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	7,  // 18: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	5,  // 19: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 20: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	3,  // 21: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	8,  // 22: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	9,  // 23: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	11, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
+	12, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
+	2,  // 6: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
+	13, // 7: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	14, // 8: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	0,  // 9: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	11, // 10: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	5,  // 11: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
+	11, // 12: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 13: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	11, // 14: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	7,  // 15: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 16: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	11, // 17: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	15, // 18: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 19: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	8,  // 20: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 21: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 22: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 23: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	9,  // 24: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	10, // 25: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1097,7 +1169,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
