@@ -15,6 +15,8 @@ func TestCommandsShowTablesAndJSON(t *testing.T) {
 	sh.prints(`fairfeed subscription describe shown`, `shown/\x1b[2J..shown0`, "generation 1", "at most 500 rows/s")
 	sh.prints(`fairfeed subscription shards shown --slowest 1`, "WAITING FOR")
 	sh.prints(`fairfeed subscription update shown --scan-rate 0`, "no limit")
+	sh.prints(`fairfeed subscription update shown --priority high`, "Priority:", "high")
+	sh.prints(`fairfeed subscription describe shown --json`, `"priority": "HIGH"`)
 	sh.prints(`fairfeed __complete consume show`, "shown\n")
 	sh.prints(`fairfeed cluster status --nodes`, demo.server, "recovery", "REGISTRATIONS")
 	sh.prints(`FAIRFEED_SCAN_CAP=5 fairfeed cluster set --json; fairfeed cluster set --scan-cap 0`, `"scan_cap": 5`)

@@ -86,8 +86,13 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 	}
 	p.keys(spec.GetRanges())
 	p.row("Previous values:", map[bool]string{true: "yes", false: "no"}[spec.GetPreviousValues()])
+	p.priority(spec)
 	p.row("Created:", sub.GetCreateTime().AsTime().Format(notation.TimeLayout))
 	p.row("Start:", fmt.Sprintf("%s, generation %d", notation.Timestamp(sub.GetStartTs()), sub.GetGeneration()))
+}
+
+func (p page) priority(spec *fairfeedv1.SubscriptionSpec) {
+	p.row("Priority:", strings.ToLower(spec.GetPriority().String()))
 }
 
 // keys shows as prefixes the ranges that are, since the cluster keeps only ranges.

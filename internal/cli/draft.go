@@ -24,6 +24,10 @@ func newDraft(flags *pflag.FlagSet) *draft {
 	})
 	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
 	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)
+	flags.Func("priority", priorityHelp+" (default normal)", func(text string) (err error) {
+		d.spec.Priority, err = parsePriority(text)
+		return err
+	})
 	flags.StringVar(&d.spec.Sink, "sink", "", sinkHelp)
 	acceptFamiliarNames(flags)
 	return d

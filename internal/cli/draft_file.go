@@ -27,6 +27,7 @@ var fileFields = map[string]struct {
 	"snapshot":        {flag: "snapshot"},
 	"previous_values": {flag: "previous-values"},
 	"parts":           {flag: "parts"},
+	"priority":        {flag: "priority"},
 	"sink":            {flag: "sink"},
 	"scan_rate":       {flag: "scan-rate"},
 }

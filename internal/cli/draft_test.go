@@ -49,6 +49,8 @@ func TestSettingsBecomeASpec(t *testing.T) {
 		{file: `{name: s, prefixes: ['t\xff', "é"]}`, want: `prefixes: ["t\xff", "é"]`},
 		{file: "name: s\nranges: a..b\nstart: 2026-03-01T10:30:00Z\nscan_rate: 5", want: `ranges {start: "a" end: "b"} start: TIMESTAMP scan_rows_per_second: 5 start_ts: ` + ts},
 		{file: "name: s\nprefixes: ['a b/', '-c', \\x20d]\nscan_rate: 0100", want: `prefixes: ["a b/", "-c", " d"] scan_rows_per_second: 100`},
+		{file: "name: s\nprefixes: a\npriority: High", want: `prefixes: "a" priority: HIGH`},
+		{flags: "--priority normal", file: "name: s\nprefixes: a\npriority: low", want: `prefixes: "a"`},
 		{flags: "s --prefix flag", file: "name: other\nprefixes: [file]\nsnapshot: no", want: `prefixes: "flag" start: NOW`},
 	} {
 		want := &fairfeedv1.SubscriptionSpec{}
@@ -79,6 +81,7 @@ func TestMistakesInAFileNameTheirLine(t *testing.T) {
 		"name: s\nprefixes: [“a/”]":            `write \xe2\x80\x9c`,
 		"name: s\nprefixes: [a/\u00a0]":        `"\u00a0" is more likely a slip`,
 		"name: s\nprefixes: [a\u200b/]":        `"\u200b" is more likely a slip`,
+		"name: s\npriority: 1":                 "choose high, normal or low",
 		"name: s\nparts: -1":                   "line 2: parts",
 		"name: s\nstart: 1772361000":           "line 2: start",
 		"name: s\nprefixes: a\n---\nname: t":   "line 4: a second document",

@@ -17,6 +17,7 @@ import (
 const (
 	timeHelp     = "now, a duration ago (10m, 1d), a time with its zone or a raw timestamp"
 	snapshotHelp = "yes (or exact) for those as of the start, first; rolling for recent ones, beside the changes; or no"
+	priorityHelp = "`LEVEL` by which shards get a second copy, and recover: high, normal or low"
 )
 
 // keyFlags adds the flags STEMprefix and STEMrange, and returns the keys that they gather.
@@ -75,6 +76,14 @@ func (k *snapshotKind) parse(text string) error {
 		return errors.New("choose yes, no, exact or rolling")
 	}
 	return nil
+}
+
+func parsePriority(text string) (fairfeedv1.SubscriptionSpec_Priority, error) {
+	number, known := fairfeedv1.SubscriptionSpec_Priority_value[strings.ToUpper(text)]
+	if !known {
+		return 0, errors.New("choose high, normal or low")
+	}
+	return fairfeedv1.SubscriptionSpec_Priority(number), nil
 }
 
 func parseYesNo(text string) (bool, error) {

@@ -30,22 +30,28 @@ func newPauseCommand(paused bool, verb, summary string) *cobra.Command {
 func newUpdateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "update NAME",
-		Short:   "Change the sink, or the rate limit of the initial scan",
+		Short:   "Change the sink, the priority, or the rate limit of the initial scan",
 		Example: "  fairfeed subscription update orders --scan-rate 50000\n  fairfeed subscription update orders --sink kafka://kafka2:9092/orders",
 	}
 	rate := cmd.Flags().Uint64("scan-rate", 0, scanRateHelp)
+	var priority *fairfeedv1.SubscriptionSpec_Priority
+	cmd.Flags().Func("priority", priorityHelp, func(text string) error {
+		level, err := parsePriority(text)
+		priority = &level
+		return err
+	})
 	sink := cmd.Flags().String("sink", "", sinkHelp+"; '' removes the sink. Another destination than before gets the existing rows too")
 	changesOnly := cmd.Flags().Bool("changes-only", false, "with --sink, send another destination only the changes from the position on")
 	return remote(cmd, func(in *invocation, args []string) error {
-		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ChangesOnly: *changesOnly}
+		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ChangesOnly: *changesOnly, Priority: priority}
 		if cmd.Flags().Changed("scan-rate") {
 			request.ScanRowsPerSecond = rate
 		}
 		if cmd.Flags().Changed("sink") {
 			request.Sink = sink
 		}
-		if request.ScanRowsPerSecond == nil && request.Sink == nil {
-			return usagef("nothing to change: give --scan-rate or --sink")
+		if request.ScanRowsPerSecond == nil && request.Sink == nil && priority == nil {
+			return usagef("nothing to change: give --priority, --scan-rate or --sink")
 		}
 		return in.update(request)
 	})
@@ -60,6 +66,9 @@ func (in *invocation) update(request *fairfeedv1.UpdateSubscriptionRequest) erro
 		p.linef("Subscription %s is %s.", request.GetName(), state(sub))
 		if request.ScanRowsPerSecond != nil {
 			p.row("Scan rate:", scanRate(sub.GetSpec()))
+		}
+		if request.Priority != nil {
+			p.priority(sub.GetSpec())
 		}
 		if request.Sink != nil {
 			p.row("Sink:", cmp.Or(request.GetSink(), "none"))

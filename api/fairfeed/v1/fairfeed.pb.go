@@ -81,6 +81,56 @@ func (SubscriptionSpec_Start) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// Whose shards get a second copy first, and recover first.
+type SubscriptionSpec_Priority int32
+
+const (
+	SubscriptionSpec_NORMAL SubscriptionSpec_Priority = 0
+	SubscriptionSpec_HIGH   SubscriptionSpec_Priority = 1
+	SubscriptionSpec_LOW    SubscriptionSpec_Priority = 2
+)
+
+// Enum value maps for SubscriptionSpec_Priority.
+var (
+	SubscriptionSpec_Priority_name = map[int32]string{
+		0: "NORMAL",
+		1: "HIGH",
+		2: "LOW",
+	}
+	SubscriptionSpec_Priority_value = map[string]int32{
+		"NORMAL": 0,
+		"HIGH":   1,
+		"LOW":    2,
+	}
+)
+
+func (x SubscriptionSpec_Priority) Enum() *SubscriptionSpec_Priority {
+	p := new(SubscriptionSpec_Priority)
+	*p = x
+	return p
+}
+
+func (x SubscriptionSpec_Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SubscriptionSpec_Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[1].Descriptor()
+}
+
+func (SubscriptionSpec_Priority) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[1]
+}
+
+func (x SubscriptionSpec_Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SubscriptionSpec_Priority.Descriptor instead.
+func (SubscriptionSpec_Priority) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 1}
+}
+
 // Whose rows the consumers' copy holds, which says how a rebuild removes the keys that are not followed.
 type SubscriptionSpec_Copy int32
 
@@ -118,11 +168,11 @@ func (x SubscriptionSpec_Copy) String() string {
 }
 
 func (SubscriptionSpec_Copy) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[1].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[2].Descriptor()
 }
 
 func (SubscriptionSpec_Copy) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[1]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[2]
 }
 
 func (x SubscriptionSpec_Copy) Number() protoreflect.EnumNumber {
@@ -131,7 +181,7 @@ func (x SubscriptionSpec_Copy) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscriptionSpec_Copy.Descriptor instead.
 func (SubscriptionSpec_Copy) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 1}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 2}
 }
 
 type Subscription_State int32
@@ -177,11 +227,11 @@ func (x Subscription_State) String() string {
 }
 
 func (Subscription_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[2].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[3].Descriptor()
 }
 
 func (Subscription_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[2]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[3]
 }
 
 func (x Subscription_State) Number() protoreflect.EnumNumber {
@@ -239,11 +289,11 @@ func (x SinkStatus_State) String() string {
 }
 
 func (SinkStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[3].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
 }
 
 func (SinkStatus_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[3]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
 }
 
 func (x SinkStatus_State) Number() protoreflect.EnumNumber {
@@ -292,11 +342,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -342,11 +392,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -559,8 +609,9 @@ type SubscriptionSpec struct {
 	ScanRowsPerSecond uint64 `protobuf:"varint,8,opt,name=scan_rows_per_second,json=scanRowsPerSecond,proto3" json:"scan_rows_per_second,omitempty"`
 	// The URI of a destination to which the cluster delivers, as docs/sinks.md describes.
 	// Other consumers may then only peek. ROLLING is the start that suits a sink.
-	Sink          string                `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
-	Copy          SubscriptionSpec_Copy `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
+	Sink          string                    `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
+	Copy          SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
+	Priority      SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +714,13 @@ func (x *SubscriptionSpec) GetCopy() SubscriptionSpec_Copy {
 		return x.Copy
 	}
 	return SubscriptionSpec_COPY_UNSPECIFIED
+}
+
+func (x *SubscriptionSpec) GetPriority() SubscriptionSpec_Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return SubscriptionSpec_NORMAL
 }
 
 type Subscription struct {
@@ -1714,7 +1772,8 @@ type UpdateSubscriptionRequest struct {
 	// As in a seek.
 	IfEpoch *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	// Like if_epoch, for the revision of the settings, which every update that changes one moves.
-	IfRevision    *uint64 `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	IfRevision    *uint64                    `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	Priority      *SubscriptionSpec_Priority `protobuf:"varint,9,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1869,13 @@ func (x *UpdateSubscriptionRequest) GetIfRevision() uint64 {
 		return *x.IfRevision
 	}
 	return 0
+}
+
+func (x *UpdateSubscriptionRequest) GetPriority() SubscriptionSpec_Priority {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return SubscriptionSpec_NORMAL
 }
 
 type ChangeSubscriptionRequest struct {
@@ -2298,7 +2364,9 @@ type ExportedSubscription struct {
 	ChangesOnlyKeys []*KeyRange `protobuf:"bytes,71,rep,name=changes_only_keys,json=changesOnlyKeys,proto3" json:"changes_only_keys,omitempty"`
 	// Set if the spec's rate is no longer the one that it was created with.
 	CreatedScanRowsPerSecond *uint64 `protobuf:"varint,21,opt,name=created_scan_rows_per_second,json=createdScanRowsPerSecond,proto3,oneof" json:"created_scan_rows_per_second,omitempty"`
-	// When its pause, scan rate, sink or passed keys were last set, or 0. It orders the states of one epoch.
+	// Likewise for its priority.
+	CreatedPriority *SubscriptionSpec_Priority `protobuf:"varint,24,opt,name=created_priority,json=createdPriority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"created_priority,omitempty"`
+	// When its pause, scan rate, priority, sink or passed keys were last set, or 0. It orders the states of one epoch.
 	UpdateUnixMs int64 `protobuf:"varint,22,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Set if epoch only mended a restore of etcd, or a return from another: the epoch at which it was given this state.
 	RestoredEpoch uint64 `protobuf:"varint,23,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
@@ -2511,6 +2579,13 @@ func (x *ExportedSubscription) GetCreatedScanRowsPerSecond() uint64 {
 		return *x.CreatedScanRowsPerSecond
 	}
 	return 0
+}
+
+func (x *ExportedSubscription) GetCreatedPriority() SubscriptionSpec_Priority {
+	if x != nil && x.CreatedPriority != nil {
+		return *x.CreatedPriority
+	}
+	return SubscriptionSpec_NORMAL
 }
 
 func (x *ExportedSubscription) GetUpdateUnixMs() int64 {
@@ -4688,7 +4763,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\rhashed_ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
-	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\"\xf2\x03\n" +
+	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\"\xe1\x04\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -4699,12 +4774,19 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12/\n" +
 	"\x14scan_rows_per_second\x18\b \x01(\x04R\x11scanRowsPerSecond\x12\x12\n" +
 	"\x04sink\x18\t \x01(\tR\x04sink\x126\n" +
-	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\":\n" +
+	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12B\n" +
+	"\bpriority\x18\n" +
+	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\":\n" +
 	"\x05Start\x12\f\n" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
 	"\tTIMESTAMP\x10\x02\x12\v\n" +
-	"\aROLLING\x10\x03\"1\n" +
+	"\aROLLING\x10\x03\")\n" +
+	"\bPriority\x12\n" +
+	"\n" +
+	"\x06NORMAL\x10\x00\x12\b\n" +
+	"\x04HIGH\x10\x01\x12\a\n" +
+	"\x03LOW\x10\x02\"1\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
@@ -4825,7 +4907,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xa1\x03\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xf7\x03\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
@@ -4836,12 +4918,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01\x12$\n" +
 	"\vif_revision\x18\b \x01(\x04H\x04R\n" +
-	"ifRevision\x88\x01\x01B\t\n" +
+	"ifRevision\x88\x01\x01\x12G\n" +
+	"\bpriority\x18\t \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityH\x05R\bpriority\x88\x01\x01B\t\n" +
 	"\a_pausedB\x17\n" +
 	"\x15_scan_rows_per_secondB\a\n" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
-	"\f_if_revision\"\xac\x02\n" +
+	"\f_if_revisionB\v\n" +
+	"\t_priority\"\xac\x02\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
@@ -4882,7 +4966,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"catalog_id\x18\t \x01(\x04R\tcatalogIdB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xbc\t\n" +
+	"\x11_old_cluster_gone\"\xa9\n" +
+	"\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -4915,11 +5000,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
 	"formerKeys\x12A\n" +
 	"\x11changes_only_keys\x18G \x03(\v2\x15.fairfeed.v1.KeyRangeR\x0fchangesOnlyKeys\x12C\n" +
-	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12$\n" +
+	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12V\n" +
+	"\x10created_priority\x18\x18 \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityH\x01R\x0fcreatedPriority\x88\x01\x01\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12%\n" +
 	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
-	"\x1d_created_scan_rows_per_second\"o\n" +
+	"\x1d_created_scan_rows_per_secondB\x13\n" +
+	"\x11_created_priority\"o\n" +
 	"\fSinkReceipts\x12.\n" +
 	"\x05parts\x18\x01 \x03(\v2\x18.fairfeed.v1.SinkReceiptR\x05parts\x12\x19\n" +
 	"\bmoved_at\x18\x02 \x01(\x04R\amovedAt\x12\x14\n" +
@@ -5137,172 +5224,176 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
-	(SubscriptionSpec_Copy)(0),          // 1: fairfeed.v1.SubscriptionSpec.Copy
-	(Subscription_State)(0),             // 2: fairfeed.v1.Subscription.State
-	(SinkStatus_State)(0),               // 3: fairfeed.v1.SinkStatus.State
-	(Change_Op)(0),                      // 4: fairfeed.v1.Change.Op
-	(LossForecast_Verdict)(0),           // 5: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 6: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 7: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 8: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 9: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 10: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 11: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 12: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 13: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 14: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 15: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 16: fairfeed.v1.ShardCounts
-	(*ShardStatus)(nil),                 // 17: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 18: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 19: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 20: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 21: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 22: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 23: fairfeed.v1.ChangeSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 24: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 25: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 26: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 27: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 28: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 29: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 30: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 31: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 32: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 33: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 34: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 35: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 36: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 37: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 38: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 39: fairfeed.v1.Changes
-	(*Change)(nil),                      // 40: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 41: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 42: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 43: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 44: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 45: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 46: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 47: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 48: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 49: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 50: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 51: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 52: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 53: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 54: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 55: fairfeed.v1.QueueStatus
-	(*Headroom_Resource)(nil),           // 56: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 57: google.protobuf.Timestamp
+	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
+	(SubscriptionSpec_Copy)(0),          // 2: fairfeed.v1.SubscriptionSpec.Copy
+	(Subscription_State)(0),             // 3: fairfeed.v1.Subscription.State
+	(SinkStatus_State)(0),               // 4: fairfeed.v1.SinkStatus.State
+	(Change_Op)(0),                      // 5: fairfeed.v1.Change.Op
+	(LossForecast_Verdict)(0),           // 6: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 7: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 8: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 9: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 10: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 11: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 12: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 13: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 14: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 15: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 16: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 17: fairfeed.v1.ShardCounts
+	(*ShardStatus)(nil),                 // 18: fairfeed.v1.ShardStatus
+	(*CreateSubscriptionRequest)(nil),   // 19: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 20: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 21: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 22: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 23: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 24: fairfeed.v1.ChangeSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 25: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 26: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 27: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 28: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 29: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 30: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 31: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 32: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 33: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 34: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 35: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 36: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 37: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 38: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 39: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 40: fairfeed.v1.Changes
+	(*Change)(nil),                      // 41: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 42: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 43: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 44: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 45: fairfeed.v1.Heartbeat
+	(*AckRequest)(nil),                  // 46: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 47: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 48: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 49: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 50: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 51: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 52: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 53: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 54: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 55: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 56: fairfeed.v1.QueueStatus
+	(*Headroom_Resource)(nil),           // 57: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 58: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	6,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,  // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
-	1,  // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	9,  // 6: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	57, // 7: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
-	2,  // 8: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	11, // 9: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	14, // 10: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	16, // 11: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	17, // 12: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	57, // 13: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	13, // 14: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	6,  // 15: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 16: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	12, // 17: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	3,  // 18: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	57, // 19: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	15, // 20: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	6,  // 21: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	6,  // 22: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	9,  // 23: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	10, // 24: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	1,  // 25: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	7,  // 26: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	7,  // 27: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	7,  // 28: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	29, // 29: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	9,  // 30: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	57, // 31: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	35, // 32: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	33, // 33: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	32, // 34: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	13, // 35: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	32, // 36: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	6,  // 37: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	6,  // 38: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	30, // 39: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	31, // 40: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	6,  // 41: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	6,  // 42: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	6,  // 43: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	6,  // 44: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	6,  // 45: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	34, // 46: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	7,  // 47: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	6,  // 48: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	6,  // 49: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	38, // 50: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	39, // 51: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	41, // 52: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	42, // 53: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	43, // 54: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	44, // 55: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	8,  // 56: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	8,  // 57: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	8,  // 58: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	40, // 59: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	4,  // 60: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	6,  // 61: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	51, // 62: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	53, // 63: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	54, // 64: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	55, // 65: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	50, // 66: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	5,  // 67: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	16, // 68: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	52, // 69: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	56, // 70: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	6,  // 71: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	18, // 72: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	19, // 73: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	21, // 74: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	22, // 75: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	23, // 76: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	24, // 77: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	25, // 78: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	27, // 79: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	28, // 80: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	36, // 81: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	45, // 82: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	47, // 83: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	48, // 84: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	10, // 85: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	20, // 86: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	10, // 87: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	10, // 88: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	10, // 89: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	10, // 90: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	26, // 91: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	28, // 92: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	20, // 93: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	37, // 94: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	46, // 95: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	49, // 96: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	49, // 97: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	85, // [85:98] is the sub-list for method output_type
-	72, // [72:85] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	2,  // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,  // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	10, // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	58, // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	3,  // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
+	12, // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	15, // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	17, // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	18, // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	58, // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	14, // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	7,  // 16: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 17: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	13, // 18: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	4,  // 19: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	58, // 20: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	16, // 21: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	7,  // 22: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	7,  // 23: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	10, // 24: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	11, // 25: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,  // 26: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,  // 27: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	8,  // 28: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	8,  // 29: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	8,  // 30: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	30, // 31: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	10, // 32: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	58, // 33: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	36, // 34: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	34, // 35: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	33, // 36: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	14, // 37: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	33, // 38: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	7,  // 39: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	7,  // 40: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,  // 41: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	31, // 42: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	32, // 43: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	7,  // 44: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	7,  // 45: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	7,  // 46: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	7,  // 47: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	7,  // 48: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	35, // 49: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	8,  // 50: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	7,  // 51: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 52: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	39, // 53: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	40, // 54: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	42, // 55: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	43, // 56: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	44, // 57: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	45, // 58: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	9,  // 59: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	9,  // 60: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	9,  // 61: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	41, // 62: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	5,  // 63: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	7,  // 64: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	52, // 65: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	54, // 66: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	55, // 67: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	56, // 68: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	51, // 69: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	6,  // 70: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	17, // 71: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	53, // 72: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	57, // 73: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	7,  // 74: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	19, // 75: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	20, // 76: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	22, // 77: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	23, // 78: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	24, // 79: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	25, // 80: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	26, // 81: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	28, // 82: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	29, // 83: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	37, // 84: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	46, // 85: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	48, // 86: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	49, // 87: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	11, // 88: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	21, // 89: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	11, // 90: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	11, // 91: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	11, // 92: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	11, // 93: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	27, // 94: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	29, // 95: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	21, // 96: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	38, // 97: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	47, // 98: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	50, // 99: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	50, // 100: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	88, // [88:101] is the sub-list for method output_type
+	75, // [75:88] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -5335,7 +5426,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -47,7 +47,7 @@ type FairfeedClient interface {
 	CreateSubscription(ctx context.Context, in *CreateSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	ListSubscriptions(ctx context.Context, in *ListSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
 	DescribeSubscription(ctx context.Context, in *DescribeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
-	// Pauses, resumes, or changes the scan's rate limit.
+	// Pauses, resumes, or changes the sink, the priority or the scan's rate limit.
 	UpdateSubscription(ctx context.Context, in *UpdateSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
 	// positions stay. Open streams begin again with Opened, but a change of parts ends them with ABORTED.
@@ -227,7 +227,7 @@ type FairfeedServer interface {
 	CreateSubscription(context.Context, *CreateSubscriptionRequest) (*Subscription, error)
 	ListSubscriptions(context.Context, *ListSubscriptionsRequest) (*ListSubscriptionsResponse, error)
 	DescribeSubscription(context.Context, *DescribeSubscriptionRequest) (*Subscription, error)
-	// Pauses, resumes, or changes the scan's rate limit.
+	// Pauses, resumes, or changes the sink, the priority or the scan's rate limit.
 	UpdateSubscription(context.Context, *UpdateSubscriptionRequest) (*Subscription, error)
 	// Adds, removes or scans again some keys, or changes the number of parts. The name, generation and
 	// positions stay. Open streams begin again with Opened, but a change of parts ends them with ABORTED.

@@ -54,6 +54,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		Rolling:           spec.Rolling(),
 		SkippedRows:       new(!startsWithRows(spec.Options)),
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
+		Priority:          spec.Options.Priority,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
 	if err := cmp.Or(c.checkRoom(1, a.shape.keyBytes), c.checkWeight(shapes{a.shape}, nil)); err != nil {

@@ -57,6 +57,9 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	case spec.Parts > MaxParts:
 		return Spec{}, overLimit("parts", int(spec.Parts), MaxParts)
 	}
+	if err := CheckPriority(spec.Priority); err != nil {
+		return Spec{}, err
+	}
 	ranges, err := parseKeys(spec.Ranges, spec.Prefixes)
 	if err != nil {
 		return Spec{}, err
@@ -71,6 +74,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		Parts:             max(spec.Parts, 1),
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
 		Sink:              spec.Sink,
+		Priority:          spec.Priority,
 	}}, nil
 }
 
@@ -159,6 +163,8 @@ func (s Spec) conflict(sub *Subscription) error {
 		setting = "sink"
 	case ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond:
 		setting = "scan_rows_per_second"
+	case ours.Priority != theirs.Priority && ours.Priority != sub.Priority:
+		setting = "priority"
 	default:
 		return nil
 	}

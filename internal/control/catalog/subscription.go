@@ -31,6 +31,7 @@ type Subscription struct {
 	// Rolling says that the snapshot's pages are read at recent timestamps, beside the changes.
 	Rolling           bool
 	ScanRowsPerSecond uint64
+	Priority          Priority
 	// Failure says why the acknowledged position is unusable, if it is.
 	Failure string
 	// Lost says that the store lost some of its data, so that no position is usable.
@@ -72,7 +73,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Division: shape.editions.division,
 		Epoch: head.AcceptTs, Name: name, Ranges: shape.ranges, Parts: parts,
 		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
-		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Failure: head.Failure, Lost: head.Lost,
+		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
 		Learned: time.Now(), head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
 	}
@@ -85,7 +86,7 @@ func (s *Subscription) Outdated() <-chan struct{} { return s.outdated }
 // Options returns the subscription's name and settings, without its keys.
 func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 	spec := proto.CloneOf(s.head.Spec)
-	spec.Name, spec.ScanRowsPerSecond = s.Name, s.ScanRowsPerSecond
+	spec.Name, spec.ScanRowsPerSecond, spec.Priority = s.Name, s.ScanRowsPerSecond, s.Priority
 	return spec
 }
 

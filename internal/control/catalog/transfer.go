@@ -48,6 +48,9 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
+	if created := sub.head.Spec.Priority; created != sub.Priority {
+		out.CreatedPriority = &created
+	}
 	if sub.Lost {
 		out.Loss = sub.Failure
 	}
@@ -334,7 +337,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	in := &imported{acceptance: acceptance{name: spec.Name, head: &catalogv1.Head{
 		Id: exported.Id, Generation: exported.Generation, CreateUnixMs: created.UnixMilli(), Spec: spec.Options,
 		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Rolling: exported.Rolling, Paused: exported.Paused,
-		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Lost: exported.Loss != "", Failure: exported.Loss,
+		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Priority: spec.Options.Priority, Lost: exported.Loss != "", Failure: exported.Loss,
 	}}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
@@ -342,6 +345,9 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {
 		in.head.Spec.ScanRowsPerSecond = *exported.CreatedScanRowsPerSecond
+	}
+	if exported.CreatedPriority != nil {
+		in.head.Spec.Priority = *exported.CreatedPriority
 	}
 	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
 		return nil, err

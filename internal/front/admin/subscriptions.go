@@ -92,16 +92,25 @@ func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, ts u
 	return s.takeCensus(ctx, owed)
 }
 
-// UpdateSubscription pauses, resumes, or changes the sink or the scan's rate limit.
+// UpdateSubscription pauses, resumes, or changes the sink, the priority or the scan's rate limit.
 func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if err := catalog.CheckPriority(req.GetPriority()); err != nil {
+		return nil, err
+	}
 	if err := s.updateSink(ctx, req); err != nil {
 		return nil, err
+	}
+	if req.Priority != nil {
+		if _, err := s.cfg.Catalog.SetPriority(ctx, req.GetName(), *req.Priority); err != nil {
+			return nil, err
+		}
 	}
 	sub, err := s.cfg.Catalog.Update(ctx, req.GetName(), req.Paused, req.ScanRowsPerSecond)
 	if err != nil {
 		return nil, err
 	}
-	s.cfg.Logger.Info("updated a subscription", "subscription", sub.Name, "paused", sub.Paused, "scan_rows_per_second", sub.ScanRowsPerSecond)
+	s.cfg.Logger.Info("updated a subscription", "subscription", sub.Name, "paused", sub.Paused,
+		"priority", sub.Priority, "scan_rows_per_second", sub.ScanRowsPerSecond)
 	return s.describe(ctx, sub, defaultSlowest), nil
 }
 

@@ -629,12 +629,13 @@ type Head struct {
 	AcceptTs     uint64 `protobuf:"varint,3,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
 	CreateUnixMs int64  `protobuf:"varint,4,opt,name=create_unix_ms,json=createUnixMs,proto3" json:"create_unix_ms,omitempty"`
 	// As created, without name and keys.
-	Spec              *v1.SubscriptionSpec `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
-	StartTs           uint64               `protobuf:"varint,6,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Snapshot          bool                 `protobuf:"varint,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Paused            bool                 `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
-	ScanRowsPerSecond uint64               `protobuf:"varint,9,opt,name=scan_rows_per_second,json=scanRowsPerSecond,proto3" json:"scan_rows_per_second,omitempty"`
-	Failure           string               `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
+	Spec              *v1.SubscriptionSpec         `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
+	StartTs           uint64                       `protobuf:"varint,6,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Snapshot          bool                         `protobuf:"varint,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Paused            bool                         `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	ScanRowsPerSecond uint64                       `protobuf:"varint,9,opt,name=scan_rows_per_second,json=scanRowsPerSecond,proto3" json:"scan_rows_per_second,omitempty"`
+	Priority          v1.SubscriptionSpec_Priority `protobuf:"varint,38,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
+	Failure           string                       `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// One for each part.
 	Sessions []uint64 `protobuf:"varint,11,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// A zstd-compressed Shape: here if it is small, otherwise in this many chunks.
@@ -688,7 +689,7 @@ type Head struct {
 	Ended []*v11.EndedSessions `protobuf:"bytes,83,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The sessions as the last seek, import or change of parts left them. No consumer has had these.
 	UnusedSessions *v11.EndedSessions `protobuf:"bytes,84,opt,name=unused_sessions,json=unusedSessions,proto3" json:"unused_sessions,omitempty"`
-	// When its pause, scan rate, sink or passed keys were last set, by that puller's clock. It only rises.
+	// When its pause, scan rate, priority, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// When it was last resumed, by the store's clock.
 	ResumedTs uint64 `protobuf:"varint,90,opt,name=resumed_ts,json=resumedTs,proto3" json:"resumed_ts,omitempty"`
@@ -798,6 +799,13 @@ func (x *Head) GetScanRowsPerSecond() uint64 {
 		return x.ScanRowsPerSecond
 	}
 	return 0
+}
+
+func (x *Head) GetPriority() v1.SubscriptionSpec_Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return v1.SubscriptionSpec_Priority(0)
 }
 
 func (x *Head) GetFailure() string {
@@ -1866,7 +1874,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf0\x0e\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xb4\x0f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1878,7 +1886,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\bstart_ts\x18\x06 \x01(\x04R\astartTs\x12\x1a\n" +
 	"\bsnapshot\x18\a \x01(\bR\bsnapshot\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12/\n" +
-	"\x14scan_rows_per_second\x18\t \x01(\x04R\x11scanRowsPerSecond\x12\x18\n" +
+	"\x14scan_rows_per_second\x18\t \x01(\x04R\x11scanRowsPerSecond\x12B\n" +
+	"\bpriority\x18& \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\x12\x18\n" +
 	"\afailure\x18\n" +
 	" \x01(\tR\afailure\x12\x1a\n" +
 	"\bsessions\x18\v \x03(\x04R\bsessions\x12\x14\n" +
@@ -2014,37 +2023,38 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 
 var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
-	(*Meta)(nil),                // 0: fairfeed.catalog.v1.Meta
-	(*Testimony)(nil),           // 1: fairfeed.catalog.v1.Testimony
-	(*Ceilings)(nil),            // 2: fairfeed.catalog.v1.Ceilings
-	(*Ceiling)(nil),             // 3: fairfeed.catalog.v1.Ceiling
-	(*Served)(nil),              // 4: fairfeed.catalog.v1.Served
-	(*Delivered)(nil),           // 5: fairfeed.catalog.v1.Delivered
-	(*Reach)(nil),               // 6: fairfeed.catalog.v1.Reach
-	(*Settings)(nil),            // 7: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                // 8: fairfeed.catalog.v1.Head
-	(*Shape)(nil),               // 9: fairfeed.catalog.v1.Shape
-	(*Census)(nil),              // 10: fairfeed.catalog.v1.Census
-	(*Progress)(nil),            // 11: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),           // 12: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                // 13: fairfeed.catalog.v1.Hold
-	nil,                         // 14: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                         // 15: fairfeed.catalog.v1.Served.ReachedEntry
-	nil,                         // 16: fairfeed.catalog.v1.Served.DeliveredEntry
-	nil,                         // 17: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),     // 18: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),         // 19: fairfeed.catalog.v1.Census.Mark
-	nil,                         // 20: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),      // 21: fairfeed.catalog.v1.Census.Section
-	(*v1.KeyRange)(nil),         // 22: fairfeed.v1.KeyRange
-	(*v1.SubscriptionSpec)(nil), // 23: fairfeed.v1.SubscriptionSpec
-	(*v11.EndedSessions)(nil),   // 24: fairfeed.puller.v1.EndedSessions
-	(*v1.SinkIdentity)(nil),     // 25: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),        // 26: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),     // 27: fairfeed.v1.SinkReceipts
-	(*v1.Edit)(nil),             // 28: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),      // 29: fairfeed.v1.SinkReceipt
-	(*v1.Keys)(nil),             // 30: fairfeed.v1.Keys
+	(*Meta)(nil),                      // 0: fairfeed.catalog.v1.Meta
+	(*Testimony)(nil),                 // 1: fairfeed.catalog.v1.Testimony
+	(*Ceilings)(nil),                  // 2: fairfeed.catalog.v1.Ceilings
+	(*Ceiling)(nil),                   // 3: fairfeed.catalog.v1.Ceiling
+	(*Served)(nil),                    // 4: fairfeed.catalog.v1.Served
+	(*Delivered)(nil),                 // 5: fairfeed.catalog.v1.Delivered
+	(*Reach)(nil),                     // 6: fairfeed.catalog.v1.Reach
+	(*Settings)(nil),                  // 7: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                      // 8: fairfeed.catalog.v1.Head
+	(*Shape)(nil),                     // 9: fairfeed.catalog.v1.Shape
+	(*Census)(nil),                    // 10: fairfeed.catalog.v1.Census
+	(*Progress)(nil),                  // 11: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),                 // 12: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                      // 13: fairfeed.catalog.v1.Hold
+	nil,                               // 14: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                               // 15: fairfeed.catalog.v1.Served.ReachedEntry
+	nil,                               // 16: fairfeed.catalog.v1.Served.DeliveredEntry
+	nil,                               // 17: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),           // 18: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),               // 19: fairfeed.catalog.v1.Census.Mark
+	nil,                               // 20: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),            // 21: fairfeed.catalog.v1.Census.Section
+	(*v1.KeyRange)(nil),               // 22: fairfeed.v1.KeyRange
+	(*v1.SubscriptionSpec)(nil),       // 23: fairfeed.v1.SubscriptionSpec
+	(v1.SubscriptionSpec_Priority)(0), // 24: fairfeed.v1.SubscriptionSpec.Priority
+	(*v11.EndedSessions)(nil),         // 25: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),           // 26: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),              // 27: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),           // 28: fairfeed.v1.SinkReceipts
+	(*v1.Edit)(nil),                   // 29: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 30: fairfeed.v1.SinkReceipt
+	(*v1.Keys)(nil),                   // 31: fairfeed.v1.Keys
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
@@ -2056,37 +2066,38 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	16, // 6: fairfeed.catalog.v1.Served.delivered:type_name -> fairfeed.catalog.v1.Served.DeliveredEntry
 	22, // 7: fairfeed.catalog.v1.Delivered.keys:type_name -> fairfeed.v1.KeyRange
 	23, // 8: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	17, // 9: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	24, // 10: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	24, // 11: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	25, // 12: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	26, // 13: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	27, // 14: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	25, // 15: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	22, // 16: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	10, // 17: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	18, // 18: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	28, // 19: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	22, // 20: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 21: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	20, // 22: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	19, // 23: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	21, // 24: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	22, // 25: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	29, // 26: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	22, // 27: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	22, // 28: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	22, // 29: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	30, // 30: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
-	24, // 31: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	6,  // 32: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	5,  // 33: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
-	22, // 34: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 9: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	17, // 10: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	25, // 11: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	25, // 12: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	26, // 13: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	27, // 14: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	28, // 15: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	26, // 16: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	22, // 17: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	10, // 18: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	18, // 19: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	29, // 20: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	22, // 21: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	22, // 22: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	20, // 23: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	19, // 24: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	21, // 25: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	22, // 26: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	30, // 27: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	22, // 28: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	22, // 29: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
+	22, // 30: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	31, // 31: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
+	25, // 32: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	6,  // 33: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
+	5,  // 34: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
+	22, // 35: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
