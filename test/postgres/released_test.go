@@ -11,9 +11,17 @@ import (
 )
 
 func TestASinkGoesOnWithAReleasedTable(t *testing.T) {
-	const id, session, resumeTS = 471686849367020252, 1799342534511001, 471686870650411689
+	t.Run("9d9df55", func(t *testing.T) {
+		goOnWithTable(t, "9d9df55", 471686849367020252, 1799342534511001, 471686870650411689)
+	})
+	t.Run("9638e84", func(t *testing.T) {
+		goOnWithTable(t, "9638e84", 471706182579372593, 1799416284863001, 471706190348488596)
+	})
+}
+
+func goOnWithTable(t *testing.T, release string, id, session, resumeTS uint64) {
 	db := newDatabase(t)
-	dump, err := os.ReadFile("testdata/9d9df55/orders.sql")
+	dump, err := os.ReadFile("testdata/" + release + "/orders.sql")
 	sinktest.Must(t, err, db.server.Restore(t.Context(), db.name, string(dump)))
 	part := sinktest.Part(session + 1)
 	part.ID = id
@@ -21,7 +29,7 @@ func TestASinkGoesOnWithAReleasedTable(t *testing.T) {
 	if reader, at, err := position.Decode(w.Last().Position); err != nil || reader.SubscriptionId != id || at.TS != resumeTS {
 		t.Errorf("it resumes at %v, %v: %v", reader, at, err)
 	}
-	db.expectWatermarks("471686870650411689")
+	db.expectWatermarks(fmt.Sprint(resumeTS))
 	sinktest.Must(t, commit(w, resumeTS+1, "shop/a3=found"))
 	db.expectRows("shop/a2=shipped", "shop/a3=found")
 }

@@ -19,11 +19,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
-// releasedFiles returns a copy of what the file sinks "ndjson" and "parquet" of release c298870 wrote. Each had five keys,
-// and then the removal of one, a seek past the delete of another, and a change to two parts, with some writes in between.
-func releasedFiles(t *testing.T) directory {
+// releasedFiles returns a copy of what the file sinks "ndjson" and "parquet" of a release wrote. Each had five keys, and then
+// the removal of one, the delete of another, past which c298870 was sought, and a change to two parts, with some writes in between.
+func releasedFiles(t *testing.T, release string) directory {
 	dir := t.TempDir()
-	check(os.CopyFS(dir, os.DirFS("testdata/c298870")))
+	check(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", release))))
 	return directory{dir}
 }
 
@@ -35,7 +35,13 @@ func (d directory) open(t *testing.T, name, params string, part sinkdestination.
 func TestASinkGoesOnWithAReleasedChain(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "duckdb")
-	d, want := releasedFiles(t), table{"shop/a2": "shipped", "shop/a3": "lost"}
+	for _, release := range []string{"c298870", "9638e84"} {
+		t.Run(release, func(t *testing.T) { goOnWithChain(t, releasedFiles(t, release)) })
+	}
+}
+
+func goOnWithChain(t *testing.T, d directory) {
+	want := table{"shop/a2": "shipped", "shop/a3": "lost"}
 	if got := d.query("parquet"); !maps.Equal(got, want) {
 		t.Errorf("the released files give %v, want %v", got, want)
 	}
@@ -70,7 +76,7 @@ func TestSparkFindsEveryRow(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "duckdb")
 	spark := testtool.Find(t, "spark-submit")
-	d, folders := releasedFiles(t), []string{"text", "bytes", "parquet", "mended"}
+	d, folders := releasedFiles(t, "c298870"), []string{"text", "bytes", "parquet", "mended"}
 	var rows []string
 	for i := range 9000 {
 		rows = append(rows, fmt.Sprintf("order/%d=%s", i, []string{"new", "paid", "shipped"}[i%3]))

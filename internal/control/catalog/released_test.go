@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,12 @@ import (
 //   - "rolling" has two parts, one of them in mid-scan, and "sought" is in mid-scan after a seek.
 //   - "changed" has had keys added, removed and rescanned since its position.
 //   - "divided" went from two parts to three, of which only part 0 has been read since.
-//   - "delivered" has a sink. In 9d9df55 it has passed a key, and "deleted" has left a tombstone.
+//   - "delivered" has a sink. From 9d9df55 on it has passed a key, and "deleted" has left a tombstone.
+//
+// In 9638e84 the etcd is PD's, and seen.json has the files of a data directory. "hook-a" and "hook-b" share a receiver, to which the
+// second has moved. "table" has a PostgreSQL sink, and "moved" is paused. backup.json is the same etcd before "changed" was changed.
+// second/ is a later cluster with an etcd of its own, and PD's notes by then. It has imported and run "moved", and its two sinks
+// deliver the same keys to one receiver.
 type released struct {
 	name               string
 	records, positions map[string][]byte
@@ -40,7 +46,7 @@ type released struct {
 
 // forEachRelease runs test on what each release stored.
 func forEachRelease(t *testing.T, test func(*testing.T, released)) {
-	for _, name := range []string{"1092ed5", "c298870", "9d9df55"} {
+	for _, name := range []string{"1092ed5", "c298870", "9d9df55", "9638e84"} {
 		t.Run(name, func(t *testing.T) { test(t, readReleased(t, name)) })
 	}
 }
@@ -56,9 +62,12 @@ func readReleased(t *testing.T, name string) released {
 
 // wantSameExport compares an export of today with the release's own.
 func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported bool) {
-	got.FormatVersion, got.ScanCap, got.Holds, got.CatalogId = r.export.FormatVersion, nil, nil, 0
-	for _, sub := range got.Subscriptions { // Format 3 adds these.
-		sub.Epoch, sub.CreatedScanRowsPerSecond, sub.PassedKeys = 0, nil, nil
+	got.FormatVersion, got.Holds, got.CatalogId = r.export.FormatVersion, r.export.Holds, r.export.CatalogId
+	if r.export.FormatVersion < 3 { // which adds these
+		got.ScanCap = nil
+		for _, sub := range got.Subscriptions {
+			sub.Epoch, sub.CreatedScanRowsPerSecond, sub.PassedKeys = 0, nil, nil
+		}
 	}
 	if imported {
 		wantSameButForSessions(t, got, r.export)
@@ -173,7 +182,14 @@ func TestReleasedExportImportsWhole(t *testing.T) {
 		current := proto.CloneOf(r.export)
 		current.Current = true // or else its sink would be filled again
 		must(w.Import(w.ctx, current, noCensus))
-		r.wantSameExport(t, must(w.deaf().Export(w.ctx)), true)
+		got := must(w.deaf().Export(w.ctx))
+		isRefilled := func(exported *fairfeedv1.ExportedSubscription) bool { // A receiver cannot show that an export is current.
+			sub := w.Cached(exported.Spec.Name)
+			return strings.HasPrefix(exported.Spec.Sink, "http") && sub.OwesRefill(w.Progress(sub)[0])
+		}
+		got.Subscriptions = slices.DeleteFunc(got.Subscriptions, isRefilled)
+		r.export.Subscriptions = slices.DeleteFunc(r.export.Subscriptions, isRefilled)
+		r.wantSameExport(t, got, true)
 		r.wantPositionsResume(w)
 	})
 }
@@ -184,7 +200,7 @@ func TestReleasedClusterRecordsOpenWhole(t *testing.T) {
 		view := must(cluster.Join(t.Context(), cluster.Config{Etcd: r.etcd(t), Self: self, Logger: slog.New(slog.DiscardHandler)})).View()
 		var covered keys.Set
 		for _, member := range view.Members {
-			if member.Address != self && member.Protocol != map[string]int{"1092ed5": 0, "c298870": 2, "9d9df55": 3}[r.name] {
+			if member.Address != self && member.Protocol != map[string]int{"1092ed5": 0, "c298870": 2, "9d9df55": 3, "9638e84": 3}[r.name] {
 				t.Errorf("a member is read as %+v", member)
 			}
 			covered = covered.Union(view.Owned(member.Address))
