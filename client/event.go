@@ -63,7 +63,7 @@ type Event struct {
 type Keys = keys.Share
 
 // Change is a committed write, or a row of the snapshot. It has the fields Key,
-// Value, PreviousValue, CommitTS and Op.
+// Value, PreviousValue, StartTS, CommitTS and Op. The two timestamps name its transaction.
 type Change = change.Change
 
 // The values of Change.Op.
@@ -92,7 +92,7 @@ func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	case *fairfeedv1.SubscribeResponse_Changes:
 		event := Event{Kind: Rows}
 		for _, c := range e.Changes.Changes {
-			event.encoded = change.Append(event.encoded, &Change{Key: c.Key, Value: c.Value, PreviousValue: c.PreviousValue, CommitTS: c.CommitTs, Op: c.Op})
+			event.encoded = change.Append(event.encoded, &Change{Key: c.Key, Value: c.Value, PreviousValue: c.PreviousValue, StartTS: c.StartTs, CommitTS: c.CommitTs, Op: c.Op})
 		}
 		return event
 	case *fairfeedv1.SubscribeResponse_Checkpoint:

@@ -19,6 +19,14 @@ func TestSnapshotThenChangesWithPreviousValues(t *testing.T) {
 		`"type":"snapshot_finished"`, `"type":"watermark"`, `"key":"cHJldi9h","value":"Mhs=","previous_value":"MQ=="}`)
 }
 
+func TestChangesHaveTheirStartTimestamps(t *testing.T) {
+	testtool.Find(t, "jq")
+	sh := newShell(t)
+	sh.ok(`put began/a 1; fairfeed subscription create began --prefix began/; put began/a 2; delete began/a`)
+	sh.equals(`fairfeed consume began -n 3 --json | jq -r '"\(.type) \(.start_ts != null and .start_ts < .ts)"'`,
+		"snapshot false", "put true", "delete true")
+}
+
 func TestOnlyWrittenRowsAreAcknowledged(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`put acks/1 a; put acks/2 b; fairfeed subscription create acks --prefix acks/`)

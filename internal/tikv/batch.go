@@ -45,7 +45,7 @@ func (r *Row) CloneInto(buffer []byte) (clone Row, longer []byte) {
 
 // Change returns the change that a committed row with its values makes.
 func (r *Row) Change(previousValue bool) change.Change {
-	c := change.Change{Key: r.Key, CommitTS: r.CommitTS, Op: fairfeedv1.Change_DELETE}
+	c := change.Change{Key: r.Key, StartTS: r.StartTS, CommitTS: r.CommitTS, Op: fairfeedv1.Change_DELETE}
 	if !r.Delete {
 		c.Op, c.Value = fairfeedv1.Change_PUT, r.Value
 	}

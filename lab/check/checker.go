@@ -189,6 +189,10 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	if version.Delete != (change.Op == client.Delete) || !version.HasValue(change.Value) {
 		return wrongValue
 	}
+	// Release 9638e84, with which runs are compared, sends no start timestamps.
+	if change.StartTS != 0 && (snapshot || change.StartTS != history.StartTS(version)) {
+		return "not its transaction's start timestamp"
+	}
 	return ""
 }
 

@@ -193,6 +193,13 @@ func TestBrokenStreamsAreCaught(t *testing.T) {
 			s.Rewind(s.ranges[:1], start+2*step)
 			s.send(s.between(2, 6))
 		},
+		"start timestamp": func(s *session) {
+			rows := s.between(2, 4)
+			for i := range rows {
+				rows[i].StartTS = rows[i].CommitTS
+			}
+			s.send(rows)
+		},
 		"outside the subscription's": func(s *session) {
 			s.send([]client.Change{{Key: s.workload.KeyAt(5), CommitTS: start + 1, Op: client.Put}})
 		},

@@ -143,15 +143,15 @@ func (m *relayed) set(e event) *relayed {
 	if e.Kind == client.Rows {
 		for c := range e.changes {
 			m.Data = append(append(m.Data, c.Key...), c.Value...)
-			m.Numbers = append(m.Numbers, uint64(len(c.Key)), uint64(len(c.Value)), c.CommitTS, uint64(c.Op))
+			m.Numbers = append(m.Numbers, uint64(len(c.Key)), uint64(len(c.Value)), c.CommitTS, uint64(c.Op), c.StartTS)
 		}
 	}
 	return m
 }
 
 func (m *relayed) changes(yield func(client.Change) bool) {
-	for data, n := m.Data, m.Numbers; len(n) > 0; data, n = data[n[0]+n[1]:], n[4:] {
-		if !yield(client.Change{Key: data[:n[0]], Value: data[n[0] : n[0]+n[1]], CommitTS: n[2], Op: fairfeedv1.Change_Op(n[3])}) {
+	for data, n := m.Data, m.Numbers; len(n) > 0; data, n = data[n[0]+n[1]:], n[5:] {
+		if !yield(client.Change{Key: data[:n[0]], Value: data[n[0] : n[0]+n[1]], CommitTS: n[2], Op: fairfeedv1.Change_Op(n[3]), StartTS: n[4]}) {
 			return
 		}
 	}

@@ -97,7 +97,7 @@ func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
 		e.Kind = client.Rows
 		e.changes = func(yield func(client.Change) bool) {
 			for _, c := range r.Changes.GetChanges() {
-				if !yield(client.Change{Key: c.Key, Value: c.Value, CommitTS: c.CommitTs, Op: c.Op}) {
+				if !yield(client.Change{Key: c.Key, Value: c.Value, StartTS: c.StartTs, CommitTS: c.CommitTs, Op: c.Op}) {
 					return
 				}
 			}

@@ -137,13 +137,19 @@ func (h *History) Value(n int64) Version {
 func (h *History) Version(n int64) Version {
 	v := h.Value(n)
 	v.CommitTS = h.CommitTS(n)
-	v.StartTS = v.CommitTS - 1
-	if n > 0 && h.stream != nil {
-		v.StartTS = v.CommitTS - h.held(h.CommitTS(n-1), v.CommitTS)
-	} else if run, _ := h.writer(n); run != nil {
-		v.StartTS = run.StartTS
-	}
+	v.StartTS = h.StartTS(v)
 	return v
+}
+
+// StartTS returns when the transaction began that commits v, which has its CommitTS.
+func (h *History) StartTS(v Version) uint64 {
+	if v.N > 0 && h.stream != nil {
+		return v.CommitTS - h.held(h.CommitTS(v.N-1), v.CommitTS)
+	}
+	if run, _ := h.writer(v.N); run != nil {
+		return run.StartTS
+	}
+	return v.CommitTS - 1
 }
 
 // Change returns the change committed at exactly commitTS, if there is one. It has no StartTS.

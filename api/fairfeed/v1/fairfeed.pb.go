@@ -3609,6 +3609,8 @@ type Change struct {
 	Value    []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	// Only if the subscription asks for it. Empty if the row did not exist.
 	PreviousValue []byte `protobuf:"bytes,5,opt,name=previous_value,json=previousValue,proto3" json:"previous_value,omitempty"`
+	// When its transaction began; 0 in a snapshot row. Two transactions can share a commit_ts, so group by both.
+	StartTs       uint64 `protobuf:"fixed64,6,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3676,6 +3678,13 @@ func (x *Change) GetPreviousValue() []byte {
 		return x.PreviousValue
 	}
 	return nil
+}
+
+func (x *Change) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
 }
 
 // Covers every event before it on the stream, up to resume_ts. A page of a rolling snapshot
@@ -5093,13 +5102,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\x04R\aedition\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"8\n" +
 	"\aChanges\x12-\n" +
-	"\achanges\x18\x01 \x03(\v2\x13.fairfeed.v1.ChangeR\achanges\"\xd9\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x13.fairfeed.v1.ChangeR\achanges\"\xf4\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12&\n" +
 	"\x02op\x18\x03 \x01(\x0e2\x16.fairfeed.v1.Change.OpR\x02op\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12%\n" +
-	"\x0eprevious_value\x18\x05 \x01(\fR\rpreviousValue\";\n" +
+	"\x0eprevious_value\x18\x05 \x01(\fR\rpreviousValue\x12\x19\n" +
+	"\bstart_ts\x18\x06 \x01(\x06R\astartTs\";\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -63,6 +64,9 @@ func (p *Printer) Change(c *client.Change) {
 		kind = "snapshot"
 	}
 	p.begin(kind, c.CommitTS)
+	if p.format.JSON && c.StartTS != 0 {
+		p.buffer = append(strconv.AppendUint(append(p.buffer, `,"start_ts":"`...), c.StartTS, 10), '"')
+	}
 	p.field(`,"key":"`, c.Key)
 	if c.Op != client.Delete || !p.format.JSON {
 		p.field(`,"value":"`, c.Value)

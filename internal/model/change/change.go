@@ -15,8 +15,9 @@ import (
 // Change is a committed write, or a row of a snapshot.
 type Change struct {
 	Key, Value, PreviousValue []byte
-	CommitTS                  uint64
-	Op                        fairfeedv1.Change_Op
+	// StartTS is 0 in a snapshot row.
+	StartTS, CommitTS uint64
+	Op                fairfeedv1.Change_Op
 }
 
 // The one-byte protobuf tags of fairfeed.v1.Changes and Change.
@@ -27,8 +28,10 @@ const (
 	tagOp       = 3<<3 | byte(protowire.VarintType)
 	tagValue    = 4<<3 | byte(protowire.BytesType)
 	tagPrevious = 5<<3 | byte(protowire.BytesType)
+	tagStartTS  = 6<<3 | byte(protowire.Fixed64Type)
 
 	stampBytes = 1 + 8 + 1 + 1 // commit_ts and op, with their tags
+	startBytes = 1 + 8
 )
 
 // Append encodes c at the end of dst. Fields have a fixed order, which Next relies on.
@@ -43,6 +46,9 @@ func Append(dst []byte, c *Change) []byte {
 	if len(c.PreviousValue) > 0 {
 		dst = appendField(dst, tagPrevious, c.PreviousValue)
 	}
+	if c.StartTS != 0 {
+		dst = binary.LittleEndian.AppendUint64(append(dst, tagStartTS), c.StartTS)
+	}
 	return dst
 }
 
@@ -50,7 +56,11 @@ func Append(dst []byte, c *Change) []byte {
 func Size(c *Change) int { return 1 + protowire.SizeBytes(c.bodySize()) }
 
 func (c *Change) bodySize() int {
-	return 1 + protowire.SizeBytes(len(c.Key)) + stampBytes + optionalSize(c.Value) + optionalSize(c.PreviousValue)
+	size := 1 + protowire.SizeBytes(len(c.Key)) + stampBytes + optionalSize(c.Value) + optionalSize(c.PreviousValue)
+	if c.StartTS != 0 {
+		size += startBytes
+	}
+	return size
 }
 
 // Next decodes the first change of encoded into c, which then points into
@@ -64,7 +74,11 @@ func Next(encoded []byte, c *Change) int {
 	c.CommitTS = binary.LittleEndian.Uint64(body[1:])
 	c.Op = fairfeedv1.Change_Op(body[10])
 	c.Value, body = cutField(body[stampBytes:], tagValue)
-	c.PreviousValue, _ = cutField(body, tagPrevious)
+	c.PreviousValue, body = cutField(body, tagPrevious)
+	c.StartTS = 0
+	if len(body) >= startBytes && body[0] == tagStartTS {
+		c.StartTS = binary.LittleEndian.Uint64(body[1:])
+	}
 	return len(encoded) - len(after)
 }
 

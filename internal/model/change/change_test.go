@@ -19,6 +19,9 @@ func randomChanges(random *rand.Rand, n int) (changes []Change, encoded []byte) 
 	}
 	for range n {
 		c := Change{Key: field(1), Value: field(0), PreviousValue: field(0), CommitTS: random.Uint64(), Op: 1 + fairfeedv1.Change_Op(random.IntN(3))}
+		if c.Op != fairfeedv1.Change_SNAPSHOT {
+			c.StartTS = random.Uint64()
+		}
 		changes, encoded = append(changes, c), Append(encoded, &c)
 	}
 	return changes, encoded
@@ -26,14 +29,14 @@ func randomChanges(random *rand.Rand, n int) (changes []Change, encoded []byte) 
 
 func equal(a, b Change) bool {
 	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && bytes.Equal(a.PreviousValue, b.PreviousValue) &&
-		a.CommitTS == b.CommitTS && a.Op == b.Op
+		a.StartTS == b.StartTS && a.CommitTS == b.CommitTS && a.Op == b.Op
 }
 
 func TestEncodingIsTheGeneratedCodes(t *testing.T) {
 	changes, encoded := randomChanges(rand.New(rand.NewPCG(1, 1)), 300)
 	var message fairfeedv1.Changes
 	for _, c := range changes {
-		message.Changes = append(message.Changes, &fairfeedv1.Change{Key: c.Key, CommitTs: c.CommitTS, Op: c.Op, Value: c.Value, PreviousValue: c.PreviousValue})
+		message.Changes = append(message.Changes, &fairfeedv1.Change{Key: c.Key, StartTs: c.StartTS, CommitTs: c.CommitTS, Op: c.Op, Value: c.Value, PreviousValue: c.PreviousValue})
 	}
 	if generated, err := proto.Marshal(&message); err != nil || !bytes.Equal(generated, encoded) {
 		t.Errorf("the generated code writes other bytes (error: %v)", err)
