@@ -10,37 +10,43 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 // readDirect merges the pullers' legs itself.
 func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
-	open := func(ctx context.Context, request *fairfeedv1.SubscribeRequest) (_ *pullerv1.Plan, err error) {
+	source := c.source(budget.New(memoryBytes))
+	source.Open = func(ctx context.Context, request *fairfeedv1.SubscribeRequest) (_ *pullerv1.Plan, err error) {
 		plan, err = c.open(ctx, request)
 		return plan, err
 	}
-	push := func(response *fairfeedv1.SubscribeResponse) error {
-		event := newEvent(response)
-		if event.Kind == Opened {
-			event.replanTS = plan.ReplanTs
-		}
-		return s.push(ctx, event)
+	out := pipeline.Output{
+		Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
+		Event: func(response *fairfeedv1.SubscribeResponse) error {
+			event := newEvent(response)
+			if event.Kind == Opened {
+				event.replanTS = plan.ReplanTs
+			}
+			return s.push(ctx, event)
+		},
 	}
 	for {
 		plan.Layout = c.conn.learn(plan.Layout)
-		err := merge.Follow(ctx, merge.Config{
-			Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: budget.New(memoryBytes),
-			Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
-			Event:   push,
-		}, s.request, open)
+		err := source.Run(ctx, s.request, plan, out)
 		if status.Code(err) != codes.Unavailable || !retries.Sleep(ctx, 1) {
 			return err
 		}
 		address, _ := c.conn.pick()
 		c.conn.failed(address)
-		if _, err := open(ctx, s.request); err != nil {
+		if _, err := source.Open(ctx, s.request); err != nil {
 			return err
 		}
 	}
+}
+
+// source lacks only Open.
+func (c *Client) source(memory *budget.Bytes) pipeline.Source {
+	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory}}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.

@@ -10,6 +10,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 // gatewaySilence is several missed heartbeats.
@@ -44,7 +45,7 @@ func (c *Client) readThrough(ctx context.Context, address string, s *Stream, pat
 	for err == nil {
 		var response *fairfeedv1.SubscribeResponse
 		if watchdog.Await(func() { response, err = stream.Recv() }); err == nil {
-			merge.ResumeAfter(s.request, response)
+			pipeline.ResumeAfter(s.request, response)
 			err = s.push(ctx, newEvent(response))
 		}
 	}

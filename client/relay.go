@@ -14,7 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/version"
-	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 const (
@@ -56,12 +56,10 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	s.relayed = true
 	defer context.AfterFunc(ctx, func() { s.cancel(status.FromContextError(ctx.Err()).Err()) })()
 
-	sendInTurn := func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }
+	source := c.source(memory)
+	source.Open, source.Merge.Plain = c.openRelayed, true
 	plan.Layout = c.conn.learn(plan.Layout)
-	err = merge.Follow(s.life, merge.Config{
-		Plan: plan, Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory, Event: sendInTurn, Plain: true,
-		Changes: func(encoded []byte) error { return sendInTurn(merge.ChangesEvent(encoded)) },
-	}, request, c.openRelayed)
+	err = source.Run(s.life, request, plan, pipeline.ToMessages(func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }))
 	if s.life.Err() != nil {
 		err = context.Cause(s.life)
 	}
@@ -88,7 +86,7 @@ func (c *Client) openRelayed(ctx context.Context, request *fairfeedv1.SubscribeR
 	case status.Code(err) == codes.DeadlineExceeded:
 		return nil, status.Error(codes.Unavailable, "no puller answered in time")
 	case err == nil && plan.CurrentSession != nil:
-		return nil, merge.WrongSession(request, plan)
+		return nil, pipeline.WrongSession(request, plan)
 	}
 	return plan, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 const (
@@ -134,7 +135,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 
 // newStream takes the lease for plan's stream, unless that is a peek. The caller reads the stream.
 func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan) *Stream {
-	merge.ResumeAtStart(request, plan)
+	pipeline.ResumeAtStart(request, plan)
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	s := &Stream{events: make(chan Event, bufferedEvents), request: request, life: life, cancel: cancel}
 	s.acks = &acker{queue: c.acks, name: request.Name, life: life, refuse: cancel, sending: make(chan struct{}, 1)}

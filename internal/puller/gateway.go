@@ -14,6 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/front/admin"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
@@ -39,7 +40,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 		return err
 	}
 	if plan.CurrentSession != nil {
-		return merge.WrongSession(request, plan)
+		return pipeline.WrongSession(request, plan)
 	}
 	relay, leave := g.cluster.local.Relay(ctx, plan.Reader)
 	defer leave()
@@ -48,12 +49,11 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	forward := func(event *fairfeedv1.SubscribeResponse) error {
 		return relay.Send(func() error { return stream.Send(event) })
 	}
-	run := func(send lease.Send) error {
-		return merge.Follow(ctx, merge.Config{
-			Plan: plan, Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Event: send, Plain: request.Protocol == 0,
-			Changes: func(encoded []byte) error { return send(merge.ChangesEvent(encoded)) },
-		}, request, g.consumers.Open)
+	source := pipeline.Source{
+		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
+		Open:  g.consumers.Open,
 	}
+	run := func(send lease.Send) error { return source.Run(ctx, request, plan, pipeline.ToMessages(send)) }
 	if request.Peek || request.Protocol != 0 {
 		err = run(forward) // A peek needs no lease, and the Go client holds its own.
 	} else {

@@ -366,7 +366,7 @@ func TestPositionsKeepTheirSubscriptionsDivision(t *testing.T) {
 	f := newFixture(t)
 	noCensus := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
 	request := &fairfeedv1.SubscribeRequest{}
-	// follow does what merge.Follow does after a change: it opens again at its last checkpoint, and acknowledges the next.
+	// follow does what the pipeline does after a change: it opens again at its last checkpoint, and acknowledges the next.
 	follow := func(change catalog.Change) (*catalog.Subscription, *pullerv1.Reader) {
 		change.Name = "orders"
 		sub := catalogtest.Must(f.catalog.Change(t.Context(), change, noCensus))

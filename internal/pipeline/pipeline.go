@@ -1,4 +1,6 @@
-package merge
+// Package pipeline is the one path from a subscription's legs to its consumer.
+// Pullers, gateways and the Go client all run it, so what follows the merge is written once.
+package pipeline
 
 import (
 	"context"
@@ -8,27 +10,35 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-// Follow is Run for a subscription that may be changed in place. After a change it takes a new plan
-// from open, and begins again at its last checkpoint. It keeps request such that it would resume there.
-func Follow(ctx context.Context, config Config, request *fairfeedv1.SubscribeRequest,
-	open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error),
-) error {
-	send := config.Event
+// Source is a process's way to the pullers.
+type Source struct {
+	// Merge has all but the plan and the callbacks, which Run sets.
+	Merge merge.Config
+	// Open returns a new plan for a request.
+	Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
+}
+
+// Run streams plan to out. After a change in place it takes a new plan, and begins
+// again at its last checkpoint. It keeps request such that it would resume there.
+func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan, out Output) error {
+	config := s.Merge
+	config.Plan, config.Changes = plan, out.Changes
 	config.Event = func(event *fairfeedv1.SubscribeResponse) error {
 		ResumeAfter(request, event)
-		return send(event)
+		return out.Event(event)
 	}
 	for {
 		plan := config.Plan
 		ResumeAtStart(request, plan)
-		err := Run(ctx, config)
+		err := merge.Run(ctx, config)
 		if !position.IsChanged(err) {
 			return err
 		}
-		config.Plan, err = open(ctx, request)
+		config.Plan, err = s.Open(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -49,4 +59,10 @@ func ResumeAfter(request *fairfeedv1.SubscribeRequest, event *fairfeedv1.Subscri
 	if checkpoint := event.GetCheckpoint(); checkpoint != nil {
 		request.Position, request.LastWatermark = checkpoint.Position, max(request.LastWatermark, checkpoint.Watermark)
 	}
+}
+
+// WrongSession is the error for a plain consumer whose replaces_session is not the current one.
+// Programs read the current session from its text.
+func WrongSession(request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan) error {
+	return status.Errorf(codes.Aborted, "replaces_session is %d, but the current session is %d", request.GetReplacesSession(), plan.GetCurrentSession())
 }
