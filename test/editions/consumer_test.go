@@ -1,14 +1,11 @@
 package editions
 
 import (
-	"bytes"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -38,21 +35,6 @@ type savepoint struct {
 	position  []byte
 	watermark uint64
 }
-
-// stream does with a plan what the pullers and the merge do.
-type stream struct {
-	plan *pullerv1.Plan
-	sub  *catalog.Subscription
-	at   position.Position
-	// checkpoint is the position that opens it again, and watermark the highest that it has given.
-	checkpoint []byte
-	watermark  uint64
-	// cutOff says that every puller knows of a later edition.
-	cutOff bool
-}
-
-// hasNoCheckpoint reports whether the checkpoint is still the position that the stream was opened with, which may be long forgotten.
-func (s *stream) hasNoCheckpoint() bool { return bytes.Equal(s.checkpoint, s.plan.Position) }
 
 // start takes the part over, as a process that has just started.
 func (w *world) start(c *consumer) {
@@ -103,12 +85,8 @@ func (w *world) begin(c *consumer, plan *pullerv1.Plan, watermark uint64) {
 			w.crash(other)
 		}
 	}
-	unscanned := keys.SetFromProto(plan.Unscanned)
-	c.stream = &stream{
-		plan: plan, sub: w.subscription(),
-		at: position.Position{TS: plan.ResumeTs, Unscanned: unscanned}, checkpoint: plan.Position, watermark: watermark,
-	}
-	w.logf("part %d opens at %s and owes %v", c.part, w.time(plan.ResumeTs), unscanned)
+	c.stream = newStream(plan, w.subscription(), watermark)
+	w.logf("part %d opens at %s and owes %v", c.part, w.time(plan.ResumeTs), c.stream.at.Unscanned)
 	w.clear(c, c.strays, version{epoch: plan.Reader.Epoch})
 	c.strays = keys.Share{}
 	for _, event := range plan.Preface {
@@ -140,42 +118,20 @@ func (w *world) crash(c *consumer) {
 	}
 }
 
-func (w *world) deliver(c *consumer, k key, value int, ts uint64) {
-	part := c.stream.sub.Parts[c.part]
-	if part.Ranges.Contains(k.String()) && part.Territory.Contains([]byte(k.String())) {
-		c.own[k], w.shared[k] = value, value
-		w.destination.send(delivery{version: rowVersion(c.stream.plan, ts), key: k, value: value})
-	}
-}
-
 // read delivers the changes up to ts and the rows of page, as far as the plan allows, and then a checkpoint.
 func (w *world) read(c *consumer, ts uint64, page keys.Set) {
-	s, ranges := c.stream, keys.SetFromProto(c.stream.plan.Ranges)
-	if s.plan.Rolling || len(s.at.Unscanned) == 0 { // An exact snapshot comes before any change.
-		distrusted, until := s.sub.FromStore(s.at.TS)
-		for _, one := range w.store {
-			fromStore := distrusted.Contains(one.key.String()) && one.ts <= until
-			if one.ts > s.at.TS && one.ts <= ts && !one.bulk && (!one.erased || !fromStore) {
-				w.deliver(c, one.key, one.value, one.ts)
-			}
-		}
-		s.at.TS = max(s.at.TS, ts)
-	}
-	if !s.plan.Rolling || s.at.TS >= s.plan.MinPageTs {
-		for k := range keysIn(page.Intersect(s.at.Unscanned)) {
-			if row := w.store.latest(k, s.at.TS); row.value != 0 {
-				w.deliver(c, k, row.value, s.at.TS)
-			}
-		}
-		s.at.Unscanned = ranges.Outline(s.at.Unscanned.Subtract(page))
+	s := c.stream
+	for _, one := range s.advance(w.store, ts, page) {
+		c.own[one.key], w.shared[one.key] = one.value, one.value
+		w.destination.send(one)
 	}
 	w.logf("part %d reads up to %s and owes %v", c.part, w.time(s.at.TS), s.at.Unscanned)
 	s.checkpoint = must(position.Encode(s.plan.Reader, w.sent(s)))
-	if len(s.at.Unscanned) == 0 && s.at.TS >= s.plan.WatermarkFloor {
+	if s.atWatermark() {
 		s.watermark = s.at.TS
 		w.checkWatermark(c)
 	}
-	if s.plan.ReplanTs != 0 && s.at.TS >= s.plan.ReplanTs {
+	if s.mustReopen() {
 		w.reopen(c)
 	}
 }
@@ -231,7 +187,7 @@ func (w *world) restore(c *consumer) {
 		return
 	}
 	w.begin(c, plan, 0)
-	if w.read(c, w.reach(c), nil); c.stream != nil {
+	if w.read(c, w.stride(c.stream, c.slow), nil); c.stream != nil {
 		w.save(c, true)
 	}
 }
@@ -249,7 +205,7 @@ func (w *world) consumerStep(c *consumer) {
 	case choice < 3 || c.stream.cutOff && choice < 13 || choice < 8 && !w.isCurrent(c.stream): // Otherwise its puller has yet to hear of the change.
 		w.reopen(c)
 	case choice < 13:
-		w.read(c, w.reach(c), w.someKeys())
+		w.read(c, w.stride(c.stream, c.slow), w.someKeys())
 	case choice < 18:
 		w.save(c, choice < 17)
 	case choice < 19:

@@ -30,6 +30,19 @@ type delivery struct {
 	key     key
 	value   int
 	cleared *keys.Share
+	from    source
+	// onlyOwn limits a clear to the rows that came with its label.
+	onlyOwn bool
+}
+
+// source is a subscription, and the label by which a destination knows its rows.
+type source struct {
+	id    uint64
+	label string
+}
+
+func (d delivery) clears(k key, writer source) bool {
+	return d.cleared.Contains([]byte(k.String())) && (!d.onlyOwn || d.from.label == writer.label)
 }
 
 // destination is a copy that gets its deliveries in any order, and some of them twice. It goes by versions alone.
@@ -37,22 +50,33 @@ type destination struct{ sent []delivery }
 
 func (d *destination) send(one delivery) { d.sent = append(d.sent, one) }
 
-func (d *destination) read(random *rand.Rand) (result rows) {
+func (d *destination) read(random *rand.Rand) rows {
 	arrivals := append(d.sent[len(d.sent)/2:len(d.sent):len(d.sent)], d.sent...)
 	random.Shuffle(len(arrivals), func(i, j int) { arrivals[i], arrivals[j] = arrivals[j], arrivals[i] })
-	var versions [keyCount]version
+	var result versioned
 	for _, one := range arrivals {
-		if one.cleared == nil {
-			if one.version.compare(versions[one.key]) >= 0 {
-				result[one.key], versions[one.key] = one.value, one.version
-			}
-			continue
+		result.apply(one)
+	}
+	return result.rows
+}
+
+// versioned is a copy that follows the readers' rule.
+type versioned struct {
+	rows     rows
+	versions [keyCount]version
+	sources  [keyCount]source
+}
+
+func (v *versioned) apply(one delivery) {
+	if one.cleared == nil {
+		if one.version.compare(v.versions[one.key]) >= 0 {
+			v.rows[one.key], v.versions[one.key], v.sources[one.key] = one.value, one.version, one.from
 		}
-		for k := range key(keyCount) {
-			if one.version.compare(versions[k]) > 0 && one.cleared.Contains([]byte(k.String())) {
-				result[k], versions[k] = 0, one.version
-			}
+		return
+	}
+	for k := range key(keyCount) {
+		if one.version.compare(v.versions[k]) > 0 && one.clears(k, v.sources[k]) {
+			v.rows[k], v.versions[k] = 0, one.version
 		}
 	}
-	return result
 }

@@ -179,7 +179,7 @@ func (w *world) awaitPullers() {
 	for _, c := range w.consumers {
 		if w.write(key(w.random.IntN(keyCount)), false); c.stream != nil {
 			w.clock.Advance(time.Duration(w.random.IntN(5)) * time.Second)
-			w.read(c, w.reach(c), nil)
+			w.read(c, w.stride(c.stream, c.slow), nil)
 		}
 	}
 	for _, c := range w.consumers {

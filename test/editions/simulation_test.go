@@ -5,12 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -23,7 +20,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 var seeds = flag.Int("seeds", 192, "how many histories to try")
@@ -38,7 +34,8 @@ func TestCopiesStayExact(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			newWorld(t, seed).run()
+			w := newWorld(t, seed)
+			w.report(t, play(w.run))
 		})
 	}
 }
@@ -50,7 +47,7 @@ func TestCopiesStayExactWhenEtcdIsRestored(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
 			w.restoresEtcd = true
-			w.run()
+			w.report(t, play(w.run))
 		})
 	}
 }
@@ -62,20 +59,15 @@ func TestCopiesStayExactWhenPositionsAreWidened(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
 			w.widens, w.isSink = true, false
-			w.run()
+			w.report(t, play(w.run))
 		})
 	}
 }
 
 // world is one history: a store, a subscription, its operator and its consumers.
 type world struct {
-	t      *testing.T
-	ctx    context.Context
-	random *rand.Rand
-	log    []string
+	*history
 
-	clock   *catalogtest.Store
-	began   uint64
 	etcd    *clientv3.Client
 	catalog *catalog.Catalog
 	opener  *leg.Service
@@ -83,7 +75,6 @@ type world struct {
 	stopPuller func()
 
 	// The model.
-	store    store
 	followed keys.Set
 	promised struct{ own, shared promises }
 	epoch    uint64
@@ -117,15 +108,11 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{t: t, ctx: t.Context(), random: rand.New(rand.NewPCG(seed, 0)), clock: catalogtest.NewStore()}
-	w.began, w.etcd, w.isSink = w.tick(), catalogtest.Etcd(t), seed%3 == 2
+	w := &world{history: newHistory(t.Context(), seed), etcd: catalogtest.Etcd(t), isSink: seed%3 == 2}
 	w.startPuller()
 	t.Cleanup(func() { w.stopPuller() })
 	for part := range uint32(maxParts) {
 		w.consumers = append(w.consumers, &consumer{part: part, resumesItself: w.oneIn(2), transactional: w.oneIn(2), slow: w.oneIn(3)})
-	}
-	for k := range key(keyCount) {
-		w.write(k, false)
 	}
 	return w
 }
@@ -204,74 +191,9 @@ func (w *world) checkWatermark(c *consumer) {
 	w.compare("the shared copy", w.shared, &w.promised.shared, c.stream.watermark, mine)
 }
 
-func everyKey(key) bool { return true }
-
-func (w *world) compare(what string, got rows, promised *promises, watermark uint64, among func(key) bool) {
-	for k := range key(keyCount) {
-		want, isPromised := promised.expect(w.store, k, watermark)
-		switch {
-		case !isPromised || !among(k) || got[k] == want:
-		case promised[k] == absent:
-			w.fail("%s keeps %s, which it no longer follows", what, k)
-		case got[k] == 0:
-			w.fail("%s lacks %s", what, k)
-		case w.store.latest(k, watermark).bulk:
-			w.fail("%s has %s from before its rescan", what, k)
-		default:
-			w.fail("%s has a stale %s: %d and not %d", what, k, got[k], want)
-		}
-	}
-}
-
 func (w *world) subscription() *catalog.Subscription { return w.catalog.Cached(name) }
 
 func (w *world) isCurrent(s *stream) bool {
 	sub, reader := w.subscription(), s.plan.Reader
 	return reader.SubscriptionId == sub.ID && reader.Generation == sub.Generation && reader.Edition == sub.Edition
 }
-
-func (w *world) tick() uint64 { return w.clock.Advance(time.Millisecond) }
-
-func (w *world) write(k key, bulk bool) {
-	one := write{ts: w.tick(), key: k, value: len(w.store) + 1, bulk: bulk}
-	if w.oneIn(3) {
-		one.value = 0
-	}
-	w.store = append(w.store, one)
-	w.logf("%s = %d at %s; bulk: %t", k, one.value, w.time(one.ts), bulk)
-}
-
-func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
-
-func (w *world) someKeys() keys.Set {
-	start := key(w.random.IntN(keyCount))
-	return keys.Set{{Start: start.String(), End: (start + 1 + key(w.random.IntN(keyCount/2))).String()}}
-}
-
-// reach returns how far a consumer gets in one step: to one of the next few writes, or unless it is slow, to the present.
-func (w *world) reach(c *consumer) uint64 {
-	next := slices.IndexFunc(w.store, func(one write) bool { return one.ts > c.stream.at.TS })
-	if later := next + w.random.IntN(3); next >= 0 && later < len(w.store) && (c.slow || w.oneIn(2)) {
-		return w.store[later].ts
-	}
-	return w.tick()
-}
-
-func (w *world) time(ts uint64) time.Duration { return tso.Sub(ts, w.began) }
-
-func (w *world) logf(format string, args ...any) { w.log = append(w.log, fmt.Sprintf(format, args...)) }
-
-func (w *world) fail(format string, args ...any) {
-	if testing.Verbose() {
-		w.t.Log(strings.Join(w.log, "\n"))
-	}
-	w.t.Fatalf(format, args...)
-}
-
-func (w *world) check(err error) {
-	if err != nil {
-		w.fail("%v", err)
-	}
-}
-
-func must[T any](value T, err error) T { return catalogtest.Must(value, err) }

@@ -5,8 +5,6 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-func rowVersion(plan *pullerv1.Plan, ts uint64) version { return version{plan.Reader.Epoch, ts} }
-
 func clearVersion(plan *pullerv1.Plan, cleared *fairfeedv1.PartKeys) version {
 	return version{plan.Reader.Epoch, cleared.BeforeTs}
 }

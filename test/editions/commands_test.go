@@ -1,0 +1,177 @@
+package editions
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/front/admin"
+)
+
+// commands is what the operator of a deployment may ask for. None gives up a row or a change.
+var commands = []func(*deployment){
+	(*deployment).create, (*deployment).delete, (*deployment).change, (*deployment).change, (*deployment).seek, (*deployment).pause,
+	(*deployment).resume, (*deployment).resume, (*deployment).moveSink,
+	(*deployment).export, (*deployment).export, (*deployment).export, (*deployment).importOne, (*deployment).importOne, (*deployment).importOne,
+}
+
+// send calls a method of the public API.
+func send[Request, Reply any](d *deployment, m *machine, what string, method func(*admin.Service, context.Context, Request) (Reply, error), request Request) error {
+	return d.call(m, what, func(ctx context.Context, p *puller) error {
+		_, err := method(p.admin, ctx, request)
+		return err
+	})
+}
+
+// anySubscription returns one and a puller that has it, or nils.
+func (d *deployment) anySubscription() (*machine, *catalog.Subscription) {
+	names := d.random.Perm(len(d.names))
+	for _, i := range d.random.Perm(len(d.machines)) {
+		for _, j := range names {
+			if m := d.machines[i]; m.answers() {
+				if sub, err := m.catalog.Refresh(d.ctx, d.names[j]); err == nil {
+					return m, sub
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (d *deployment) create() {
+	ranges := d.someKeys()
+	spec := &fairfeedv1.SubscriptionSpec{Name: pick(d.history, d.names), Ranges: ranges.Proto(), Parts: 1 + d.random.Uint32N(clusterParts), Start: pick(d.history, d.starts)}
+	if len(d.places) > 0 {
+		spec.Sink = pick(d.history, d.places)
+	}
+	if m := d.anyPuller(nil); m != nil {
+		what := fmt.Sprintf("create %s %v, %d parts, %s %s", spec.Name, ranges, spec.Parts, spec.Start, spec.Sink)
+		_ = send(d, m, what, (*admin.Service).CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+	}
+}
+
+func (d *deployment) delete() {
+	if m, sub := d.anySubscription(); m != nil {
+		_ = send(d, m, "delete "+sub.Name, (*admin.Service).DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: sub.Name})
+	}
+}
+
+func (d *deployment) change() {
+	set, request := d.someKeys(), new(fairfeedv1.ChangeSubscriptionRequest)
+	kind := d.random.IntN(4)
+	m, sub := d.anySubscription()
+	if m == nil {
+		return
+	}
+	switch request.Name = sub.Name; kind {
+	case 0:
+		request.Add = &fairfeedv1.Keys{Ranges: set.Proto()}
+	case 1:
+		request.Remove = &fairfeedv1.Keys{Ranges: set.Proto()}
+	case 2:
+		request.Rescan = &fairfeedv1.Keys{Ranges: set.Intersect(sub.Ranges).Proto()}
+	default:
+		request.Parts = uint32(len(sub.Parts))%clusterParts + 1
+	}
+	_ = send(d, m, fmt.Sprint("change ", request), (*admin.Service).ChangeSubscription, request)
+}
+
+// seek asks for a snapshot, or replays some changes.
+func (d *deployment) seek() {
+	ts, snapshot := d.store[len(d.store)-1-d.random.IntN(keyCount/2)].ts, d.oneIn(2)
+	if m, sub := d.anySubscription(); m != nil {
+		if !snapshot {
+			ts = min(ts, m.catalog.Progress(sub).Slowest().TS)
+		}
+		_ = d.seekTo(m, sub.Name, ts, snapshot)
+	}
+}
+
+func (d *deployment) seekTo(m *machine, name string, ts uint64, snapshot bool) error {
+	return send(d, m, fmt.Sprintf("seek %s to %s; snapshot: %t", name, d.time(ts), snapshot),
+		(*admin.Service).SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{Name: name, Ts: ts, Snapshot: snapshot})
+}
+
+func (d *deployment) update(m *machine, request *fairfeedv1.UpdateSubscriptionRequest) error {
+	return send(d, m, fmt.Sprint("update ", request), (*admin.Service).UpdateSubscription, request)
+}
+
+func (d *deployment) pause() {
+	if m, sub := d.anySubscription(); m != nil {
+		_ = d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: sub.Name, Paused: new(true)})
+	}
+}
+
+func (d *deployment) resume() {
+	if m, sub := d.anySubscription(); m != nil {
+		_ = d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: sub.Name, Paused: new(false)})
+	}
+}
+
+func (d *deployment) moveSink() {
+	if m, sub := d.anySubscription(); m != nil && len(d.places) > 0 && !takesOnlyChanges(sub) {
+		_ = d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: sub.Name, Sink: new(pick(d.history, d.places))})
+	}
+}
+
+func (d *deployment) export() {
+	m, _ := d.anySubscription()
+	if m == nil {
+		return
+	}
+	if export, err := m.admin.ExportSubscriptions(d.ctx, &fairfeedv1.ExportSubscriptionsRequest{After: new("")}); err == nil {
+		d.logf("%s: export %d", m.name, len(d.exports))
+		d.exports = append(d.exports, export)
+	}
+}
+
+func (d *deployment) importOne() {
+	m := d.anyPuller(nil)
+	if m == nil || len(d.exports) == 0 {
+		return
+	}
+	number := len(d.exports) - 1
+	if d.oneIn(3) {
+		number = d.random.IntN(len(d.exports))
+	}
+	export := proto.CloneOf(d.exports[number])
+	_ = send(d, m, fmt.Sprintf("import export %d", number), (*admin.Service).ImportSubscriptions, export)
+}
+
+// recover is an operator who wants a subscription to run, and does what its cluster says until it does.
+func (d *deployment) recover() {
+	defer d.withoutInterrupts()()
+	d.startAll()
+	d.keepUp()
+	m, sub := d.anySubscription()
+	if m == nil {
+		return
+	}
+	d.logf("%s is to run at %s", sub.Name, m.name)
+	for tries := 0; ; tries++ {
+		obstacle := d.catchUp(m, sub.Name)
+		if obstacle == nil {
+			return
+		}
+		if tries == 5 {
+			d.fail("no remedy works: %v", obstacle)
+		}
+		d.remedy(m, sub.Name, obstacle.Error())
+	}
+}
+
+func (d *deployment) remedy(m *machine, name, obstacle string) {
+	switch {
+	case obstacle == errPaused.Error():
+		_ = d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: name, Paused: new(false)})
+	case strings.Contains(obstacle, "with a snapshot"):
+		_ = d.seekTo(m, name, d.tick(), true)
+	default:
+		d.pass(2 * time.Minute)
+	}
+}

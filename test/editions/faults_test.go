@@ -1,0 +1,226 @@
+package editions
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// faults is what may befall a deployment. One that is listed twice is twice as likely.
+var faults = []func(*deployment){
+	(*deployment).backUp, (*deployment).backUp, (*deployment).backUp, (*deployment).restoreEtcds, (*deployment).restoreEtcds, (*deployment).loseEtcds,
+	(*deployment).restartPuller, (*deployment).stopCluster, (*deployment).wait, (*deployment).wait, (*deployment).restoreCopy,
+}
+
+// backup has the volume of every etcd.
+type backup map[*etcdServer]string
+
+func (d *deployment) backUp() {
+	d.logf("backup %d of every etcd", len(d.backups))
+	volumes := backup{}
+	for _, etcd := range d.etcds {
+		volumes[etcd] = etcd.backUp()
+	}
+	d.backups = append(d.backups, volumes)
+}
+
+func (d *deployment) restoreEtcds() {
+	if len(d.backups) > 0 {
+		number := max(d.random.IntN(len(d.backups)), d.random.IntN(len(d.backups)))
+		d.logf("restore from backup %d:", number)
+		d.replaceEtcds(d.backups[number])
+	}
+}
+
+func (d *deployment) loseEtcds() {
+	d.logf("lose:")
+	d.replaceEtcds(nil)
+}
+
+// replaceEtcds gives one or more of them another volume. The pullers run on, or start again with any data directory.
+//
+// If PD's etcd goes back, only a puller that has seen more can tell. So then one that was running keeps its data directory, or its
+// cluster's own etcd. And if some other cannot know, no stream opens before that one has had its say.
+func (d *deployment) replaceEtcds(volumes backup) {
+	replaced := []*etcdServer{pick(d.history, d.etcds)}
+	if d.oneIn(3) {
+		replaced = d.etcds
+	}
+	rollsPDBack := volumes != nil && slices.Contains(replaced, d.pd)
+	if rollsPDBack && slices.ContainsFunc(d.machines, func(m *machine) bool { return m.frozen }) {
+		return
+	}
+	restarts := d.oneIn(2)
+	losesDisks := restarts && d.oneIn(2)
+	someCannotKnow := rollsPDBack && (losesDisks || slices.ContainsFunc(d.machines, func(m *machine) bool { return m.puller == nil }))
+	var witness *machine
+	if rollsPDBack && losesDisks {
+		d.startAll()
+		d.keepUp()
+		witness = pick(d.history, d.machines)
+	}
+	for _, m := range d.machines {
+		if restarts && !m.frozen {
+			d.kill(m)
+			if losesDisks && (m != witness || !slices.Contains(replaced, m.cluster)) {
+				d.replaceDisk(m)
+			}
+		}
+	}
+	for _, etcd := range replaced {
+		d.logf("  %s", etcd.name)
+		etcd.restore(volumes[etcd])
+	}
+	d.tick()
+	for _, m := range d.machines {
+		if m.puller != nil {
+			m.reconnect()
+		}
+	}
+	if d.startAll(); someCannotKnow {
+		d.keepUp()
+	}
+}
+
+func (d *deployment) replaceDisk(m *machine) {
+	from := pick(d.history, []string{"", m.oldDataDir})
+	d.logf("%s gets another data directory; empty: %t", m.name, from == "")
+	m.dataDir = copyOf(from, d.scratch)
+}
+
+func (d *deployment) restartPuller() {
+	m := pick(d.history, d.machines)
+	if m.frozen {
+		return
+	}
+	if d.kill(m); d.oneIn(2) {
+		m.oldDataDir = copyOf(m.dataDir, d.scratch)
+	} else {
+		d.replaceDisk(m)
+	}
+	d.start(m)
+}
+
+func (d *deployment) stopCluster() {
+	cluster := pick(d.history, d.machines).cluster
+	for _, m := range d.machines {
+		if m.cluster != cluster {
+			d.start(m)
+		} else if !m.frozen {
+			d.kill(m)
+		}
+	}
+}
+
+func (d *deployment) kill(m *machine) {
+	if m.puller == nil {
+		return
+	}
+	d.logf("%s stops", m.name)
+	if m.kill(); !m.frozen {
+		m.running.Wait()
+	}
+	for _, r := range d.readers {
+		if r.via == m {
+			r.stream = nil
+		}
+	}
+	m.puller = nil
+}
+
+func (d *deployment) start(m *machine) {
+	if m.puller != nil {
+		return
+	}
+	d.logf("%s starts", m.name)
+	var err error
+	m.puller, err = startPuller(d.history, m.cluster, d.pd, m.dataDir, d.shards)
+	d.check(err)
+}
+
+func (d *deployment) startAll() {
+	for _, i := range d.random.Perm(len(d.machines)) {
+		d.start(d.machines[i])
+	}
+}
+
+// restartExited does what systemd would.
+func (d *deployment) restartExited() {
+	for _, m := range d.machines {
+		if m.answers() && m.life.Err() != nil {
+			d.logf("%s exits: %v", m.name, context.Cause(m.life))
+			d.kill(m)
+			d.start(m)
+		}
+	}
+}
+
+// keepUp lets every puller hear what any other has to say.
+func (d *deployment) keepUp() {
+	for range 2 {
+		for _, m := range d.machines {
+			if d.tick(); m.answers() {
+				m.keepUp()
+			}
+		}
+		d.restartExited()
+	}
+}
+
+func (d *deployment) wait() {
+	d.pass(pick(d.history, []time.Duration{5 * time.Second, 2 * time.Minute}))
+}
+
+func (d *deployment) pass(duration time.Duration) {
+	d.logf("%s pass", duration)
+	d.clock.Advance(duration)
+	d.keepUp()
+}
+
+// call sends a request to m's puller, which may crash between its writes, or freeze there while much else happens.
+func (d *deployment) call(m *machine, what string, request func(context.Context, *puller) error) (err error) {
+	d.logf("%s at %s: %s", m.name, d.time(d.tick()), what)
+	defer func() {
+		if err != nil {
+			d.logf("  %s answers: %v", m.name, err)
+		}
+	}()
+	p := m.puller
+	if !d.interrupts || !d.oneIn(3) {
+		return request(p.life, p)
+	}
+	t, done := &trap{reached: make(chan struct{}), release: make(chan struct{})}, make(chan error, 1)
+	t.left.Store(1 + d.random.Int32N(10))
+	go func() { done <- request(context.WithValue(p.life, trapKey{}, t), p) }()
+	select {
+	case err := <-done:
+		return err
+	case <-t.reached:
+	}
+	d.interrupt(m, t)
+	return <-done
+}
+
+func (d *deployment) withoutInterrupts() (undo func()) {
+	interrupts := d.interrupts
+	d.interrupts = false
+	return func() { d.interrupts = interrupts }
+}
+
+func (d *deployment) interrupt(m *machine, t *trap) {
+	d.logf("%s freezes at a write", m.name)
+	m.frozen = true
+	defer d.withoutInterrupts()()
+	defer func() {
+		m.frozen = false
+		close(t.release)
+	}()
+	if d.oneIn(2) {
+		d.kill(m)
+		return
+	}
+	for range d.random.IntN(30) {
+		d.step()
+	}
+	d.logf("%s wakes", m.name)
+}

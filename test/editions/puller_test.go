@@ -1,0 +1,170 @@
+package editions
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/census/censustest"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/deliver/start"
+	"github.com/fairfeed/fairfeed/internal/front/admin"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+// puller is one process: the real catalog, administration and opening of streams.
+type puller struct {
+	catalog *catalog.Catalog
+	admin   *admin.Service
+	opener  *leg.Service
+
+	etcd, pd *clientv3.Client
+	// life ends when it is killed, or exits.
+	life    context.Context
+	end     context.CancelCauseFunc
+	running sync.WaitGroup
+}
+
+func startPuller(h *history, etcd, pd *etcdServer, dataDir string, shards int) (*puller, error) {
+	p, quiet := new(puller), slog.New(slog.DiscardHandler)
+	p.life, p.end = context.WithCancelCause(h.ctx)
+	p.etcd, p.pd = etcd.connect(p.intercept), pd.connect(p.intercept)
+	store := &placement{h.clock, shardMap{Shards: shards, Nodes: 1, RowsPerShard: 1, Start: func(i int) string { return key(i).String() }}, p.pd}
+	var err error
+	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Store: store, Witnesses: []catalog.Witness{scratch.NewNotebook(dataDir), store}, Logger: quiet})
+	if err != nil {
+		p.kill()
+		return nil, err
+	}
+	p.running.Go(func() { p.end(p.catalog.Run(p.life)) })
+	p.running.Go(func() { _ = p.catalog.RunUpkeep(p.life, func() bool { return true }) })
+	idle, layout := feed.New(feed.Config{}), func() *pullerv1.Layout { return nil }
+	p.opener = leg.NewService(leg.Config{Catalog: p.catalog, Feed: idle, Starts: start.New(idle, p.catalog, layout), Layout: layout})
+	p.admin = admin.New(admin.Config{Catalog: p.catalog, Store: store, Member: noPeers{}, Sinks: anySink{}, ScanCap: 1, Logger: quiet})
+	return p, nil
+}
+
+// kill lets no further call through.
+func (p *puller) kill() {
+	p.end(nil)
+	p.etcd.Close()
+	p.pd.Close()
+}
+
+// keepUp lets the puller do what it does every few seconds.
+func (p *puller) keepUp() { time.Sleep(60 * time.Millisecond) }
+
+// reconnect returns once a server that was replaced answers.
+func (p *puller) reconnect() {
+	for _, client := range []*clientv3.Client{p.etcd, p.pd} {
+		_, _ = client.Get(p.life, "/") // A read is retried.
+	}
+}
+
+// leases reports whether a stream may get rows now.
+func (p *puller) leases(s *stream) (*catalog.Subscription, error) {
+	if _, err := p.catalog.Refresh(p.life, s.sub.Name); err != nil {
+		return nil, err
+	}
+	return p.catalog.Identify(p.life, s.plan.Reader)
+}
+
+// trap halts a request just before or after one of its writes to an etcd. It travels in the request's context.
+type trap struct {
+	left             atomic.Int32
+	reached, release chan struct{}
+}
+
+type trapKey struct{}
+
+func (t *trap) pass() {
+	if t.left.Add(-1) == 0 {
+		close(t.reached)
+		<-t.release
+	}
+}
+
+func (p *puller) intercept(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if t, isSet := ctx.Value(trapKey{}).(*trap); isSet && writes(request) {
+		t.pass()
+		defer t.pass()
+	}
+	if err := p.life.Err(); err != nil {
+		return err
+	}
+	return invoke(ctx, method, request, reply, conn, options...)
+}
+
+func writes(request any) bool {
+	switch request := request.(type) {
+	case *etcdserverpb.PutRequest, *etcdserverpb.DeleteRangeRequest:
+		return true
+	case *etcdserverpb.TxnRequest:
+		return slices.ContainsFunc(request.Success, func(op *etcdserverpb.RequestOp) bool { return op.GetRequestRange() == nil })
+	}
+	return false
+}
+
+type shardMap = censustest.Store
+
+// placement is PD as one puller reaches it.
+type placement struct {
+	*catalogtest.Store
+	shardMap
+	etcd *clientv3.Client
+}
+
+func (*placement) CheckKeys(context.Context, keys.Set) error  { return nil }
+func (*placement) Nodes(context.Context) ([]tikv.Node, error) { return nil, nil }
+
+func (p *placement) Notes(ctx context.Context) (notes [][]byte, _ error) {
+	found, err := p.etcd.Get(ctx, "/seen-by-fairfeed/", clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range found.Kvs {
+		notes = append(notes, note.Value)
+	}
+	return notes, nil
+}
+
+func (p *placement) PutNote(ctx context.Context, name string, note []byte) error {
+	_, err := p.etcd.Put(ctx, "/seen-by-fairfeed/"+name, string(note))
+	return err
+}
+
+type noPeers struct{}
+
+func (noPeers) View() *cluster.View { return &cluster.View{Layout: new(pullerv1.Layout)} }
+
+// anySink finds every destination in order, and calls it by its URI.
+type anySink struct{}
+
+func (anySink) Validate(string) error                                  { return nil }
+func (anySink) CheckRoom(context.Context, *catalog.Subscription) error { return nil }
+func (anySink) WhyWaiting(*catalog.Subscription, int) string           { return "" }
+func (anySink) FlushInterval(string) time.Duration                     { return 0 }
+
+func (anySink) Check(_ context.Context, spec *fairfeedv1.SubscriptionSpec, _ uint64) (*peerv1.CheckSinkResponse, error) {
+	return &peerv1.CheckSinkResponse{Place: spec.Sink}, nil
+}
+
+func (anySink) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {
+	return slices.Repeat([]*fairfeedv1.SinkStatus{{}}, len(sub.Parts))
+}
