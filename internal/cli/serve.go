@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -54,6 +55,7 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	flags.StringSliceVar(&o.puller.Etcd, "etcd", nil, "`addresses` of the etcd that keeps subscriptions (default: the one inside --pd)")
 	o.port.addFlags(flags, "puller", "127.0.0.1:7480")
 	flags.StringVar(&o.port.server.Advertise, "advertise-addr", "", "`address` at which pullers and consumers reach this one (default: from --listen)")
+	flags.StringVar(&o.puller.Zone, "zone", "", "`name` shared by the pullers that may fail together; their slices get heirs elsewhere")
 	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache (default: in the user's cache directory)")
 	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
 	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the store's resource group whose priority snapshot reads get")
@@ -71,6 +73,8 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	return cmd
 }
 
+const maxZoneBytes = 128
+
 func (o *serveOptions) validate() error {
 	store := o.puller.StoreTLS
 	switch {
@@ -78,6 +82,8 @@ func (o *serveOptions) validate() error {
 		return usagef("missing --pd, the placement server's address")
 	case o.puller.ScanCap < 1:
 		return usagef("--scan-cap must be at least 1")
+	case len(o.puller.Zone) > maxZoneBytes || !utf8.ValidString(o.puller.Zone):
+		return usagef("--zone must be text of at most %d bytes", maxZoneBytes)
 	case o.puller.HoldTTL < time.Second:
 		return usagef("--hold-ttl must be at least 1s")
 	case (store.CA == "") != (store.Cert == "") || (store.CA == "") != (store.Key == ""):

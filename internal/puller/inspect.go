@@ -89,7 +89,7 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 	for _, slice := range listed {
 		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
-			reach.Ts, reach.CaughtUpTs = p.feed.Resolved(within), p.feed.CaughtUp(within)
+			reach.Ts, reach.CaughtUpTs, reach.Shards = p.feed.Resolved(within), p.feed.CaughtUp(within), p.feed.Count(within)
 		}
 		resolved = append(resolved, reach)
 	}

@@ -79,6 +79,7 @@ type Config struct {
 	StoreTLS                    tikv.TLSFiles
 	ResourceGroup               string
 	Advertise, DataDir, Version string
+	Zone                        string
 	// ScanCap applies until the cluster's is set.
 	ScanCap                int
 	MemoryLimit, DiskLimit int64
@@ -204,6 +205,7 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 	}
 	p.member, err = cluster.Join(ctx, cluster.Config{
 		Etcd: p.etcd, Self: config.Advertise, Version: config.Version, MemoryLimit: config.MemoryLimit, Store: p.store, Peers: p.peers, Logger: config.Logger,
+		Zone: config.Zone,
 	})
 	return now, err
 }

@@ -79,6 +79,7 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	if p.next.plan == nil {
 		return nil
 	}
+	p.next.plan = p.roster.Zones.Separate(p.next.plan, layout.Except(p.next.seats, slices.Collect(maps.Keys(c.absentSince))))
 	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(successor, owner, key string) bool {
 		return p.next.plan.Equal(p.state.plan) && p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion())
 	})
@@ -111,8 +112,9 @@ func (c *coordinator) observe(snap *snapshot) {
 func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 	p := &pass{snapshot: snap, next: snap.state}
 	var members []string
+	zones := layout.Zones{}
 	for _, member := range snap.view.Members {
-		members = append(members, member.Address)
+		members, zones[member.Address] = append(members, member.Address), member.Zone
 	}
 	unleased := layout.Except(snap.state.live.Pullers(), members)
 	p.survey = sync.OnceValue(func() survey { return takeSurvey(ctx, c.cfg, slices.Concat(members, unleased)) })
@@ -123,7 +125,7 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 		}
 	}
 	serving := snap.view.Serving()
-	p.roster = layout.Roster{Serving: slices.Concat(serving, p.excused), Draining: layout.Except(members, serving)}
+	p.roster = layout.Roster{Serving: slices.Concat(serving, p.excused), Draining: layout.Except(members, serving), Zones: zones}
 	for _, addr := range layout.Except(snap.state.seats, p.roster.Serving) {
 		if time.Since(c.absentSince[addr]) < c.cfg.timing.regroup {
 			p.roster.Expected = append(p.roster.Expected, addr)

@@ -125,9 +125,12 @@ type puller struct {
 	pullerv1.UnimplementedPullerServer
 	f    *fixture
 	addr string
+	zone string
 	stop func()
 
 	filling, lagging, scanning atomic.Bool
+	// unregistered is how many shards of each slice it has yet to register. Each Inspect registers one.
+	unregistered atomic.Int64
 	// capacity, unless 0, is how many shards it can own. Past that it is over capacity, and never fills.
 	capacity            atomic.Int64
 	inspections, gauged atomic.Int64 // calls of Inspect and Load
@@ -152,7 +155,7 @@ func (f *fixture) startOn(listener net.Listener, prepare ...func(*puller)) *pull
 		do(p)
 	}
 	cfg := f.config(p.addr)
-	cfg.Etcd = f.dial(grpc.WithContextDialer(p.dialEtcd))
+	cfg.Etcd, cfg.Zone = f.dial(grpc.WithContextDialer(p.dialEtcd)), p.zone
 	p.Member = must(Join(f.t.Context(), cfg))
 
 	server := grpc.NewServer()
@@ -224,7 +227,9 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	link.OverCapacity = link.Limit > 0 && link.LiveUse > link.Limit
 	status.Headroom = &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{link}}
 	resolved := status.ResolvedTs
-	switch {
+	switch left := p.unregistered.Add(-1); {
+	case left > 0:
+		status.Shards.Live, resolved = 998-uint64(left), 0
 	case p.f.idle.Load():
 		status = nil
 	case p.filling.Load() || link.OverCapacity:
@@ -235,7 +240,7 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	// Like a real puller, it follows only the slices that it owns or is about to.
 	response, view := &peerv1.InspectResponse{Puller: status}, p.View()
 	for _, r := range view.Owned(p.addr).Union(view.Awaited(p.addr)) {
-		response.Slices = append(response.Slices, &peerv1.Resolved{Slice: r.Proto(), Ts: resolved})
+		response.Slices = append(response.Slices, &peerv1.Resolved{Slice: r.Proto(), Ts: resolved, Shards: status.GetShards()})
 	}
 	return response, nil
 }

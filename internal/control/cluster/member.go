@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +32,8 @@ type Config struct {
 	// Self is the address at which others reach this puller, and its identity.
 	Self    string
 	Version string
+	// Zone, if not empty, is shared by the pullers that may fail together.
+	Zone string
 	// MemoryLimit is only passed on to the other members.
 	MemoryLimit int64
 	Store       census.Store
@@ -56,6 +57,7 @@ type timing struct {
 	unleased    time.Duration // for which a puller that lost its lease but answers keeps its slices
 	forget      time.Duration // for which an absent puller keeps its seat
 	loadCheck   time.Duration
+	drainStall  time.Duration // for which a drain waits without getting any further
 }
 
 var defaultTiming = timing{
@@ -70,6 +72,7 @@ var defaultTiming = timing{
 	unleased:    2 * time.Minute,
 	forget:      5 * time.Minute,
 	loadCheck:   5 * time.Second,
+	drainStall:  30 * time.Second,
 }
 
 // Member is this puller's place in the cluster. It is safe for concurrent use.
@@ -160,30 +163,6 @@ func (m *Member) Changed() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.mu.changed
-}
-
-// Drain gives up this puller's slices for good, and waits until others hold
-// them and are fresh. It returns at once if no other puller is serving. Run
-// must be running.
-func (m *Member) Drain(ctx context.Context) error {
-	m.draining.Store(true)
-	m.recordChanged.Raise()
-	self := []string{m.cfg.Self}
-	for {
-		changed, view := m.Changed(), m.View()
-		serving := view.Serving()
-		if len(layout.Except(serving, self)) == 0 {
-			return nil
-		}
-		if !slices.Contains(serving, m.cfg.Self) && len(view.Owned(m.cfg.Self))+len(view.Inherited(m.cfg.Self)) == 0 {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("wait for other pullers to take over: %w", context.Cause(ctx))
-		}
-	}
 }
 
 func (m *Member) snapshot() *snapshot {

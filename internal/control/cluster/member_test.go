@@ -281,3 +281,18 @@ func TestSlicesOnTheirWayToAPullerAreToldFromThoseItMayInherit(t *testing.T) {
 		t.Errorf("it awaited %v, and now owns %v", awaited, view.Owned(newcomer.addr))
 	}
 }
+
+func TestHeirsAreInAnotherZone(t *testing.T) {
+	f := newFixture(t)
+	var all []*puller
+	zones := map[string]string{}
+	for _, zone := range []string{"east", "east", "west", "west"} {
+		p := f.start(func(p *puller) { p.zone = zone })
+		all, zones[p.addr] = append(all, p), zone
+	}
+	for _, s := range f.settled(all...).live {
+		if zones[s.Pullers[0]] == zones[s.Pullers[1]] {
+			t.Errorf("%v are both in the %s", s.Pullers, zones[s.Pullers[0]])
+		}
+	}
+}

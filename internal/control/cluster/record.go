@@ -27,6 +27,7 @@ type memberRecord struct {
 	Draining    bool   `json:"draining,omitempty"`
 	Protocol    int    `json:"protocol,omitempty"`
 	MemoryLimit int64  `json:"memory_limit,omitempty"`
+	Zone        string `json:"zone,omitempty"`
 	// Process tells apart the processes that advertise one address. Evicts names one that this one found in its place.
 	Process string `json:"process,omitempty"`
 	Evicts  string `json:"evicts,omitempty"`

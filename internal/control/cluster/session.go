@@ -89,7 +89,7 @@ func (m *Member) announce(ctx context.Context) error {
 	m.mu.Lock()
 	record := memberRecord{
 		Format: format, Version: m.cfg.Version, Draining: m.draining.Load(), Protocol: version.Protocol, Process: m.process, Evicts: m.mu.evicts,
-		MemoryLimit: m.cfg.MemoryLimit,
+		MemoryLimit: m.cfg.MemoryLimit, Zone: m.cfg.Zone,
 	}
 	m.mu.Unlock()
 	return m.list.Put(ctx, m.lease, record)
@@ -153,6 +153,7 @@ func membersOf(stored membership.Stored) (members []Info) {
 		if record := entry.Record; entry.Readable {
 			members = append(members, Info{
 				Address: entry.Address, Version: record.Version, Draining: record.Draining, Protocol: record.Protocol, MemoryLimit: record.MemoryLimit,
+				Zone: record.Zone,
 			})
 		}
 	}

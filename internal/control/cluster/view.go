@@ -18,6 +18,7 @@ type Info struct {
 	Protocol int
 	// MemoryLimit is 0 if it gives none.
 	MemoryLimit int64
+	Zone        string
 }
 
 // View is the cluster as one member last saw it. It must not be changed.

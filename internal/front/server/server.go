@@ -24,7 +24,6 @@ import (
 )
 
 const (
-	drainTimeout = 30 * time.Second
 	// How long a new connection may take to say what it wants.
 	greetingTimeout = 10 * time.Second
 	// How long HTTP streams get to write their last line.
@@ -51,7 +50,7 @@ type Puller interface {
 	Register(grpc.ServiceRegistrar)
 	// Run returns once ctx ends.
 	Run(ctx context.Context) error
-	// Drain hands the puller's work to the others.
+	// Drain hands the puller's work to the others, and gives up if that stalls.
 	Drain(ctx context.Context) error
 	// Ready says why the puller should get no traffic, or nil.
 	Ready() error
@@ -162,8 +161,6 @@ func (s *Server) newMux(listener net.Listener) cmux.CMux {
 func (s *Server) drain(ctx context.Context, puller Puller) {
 	s.draining.Store(true)
 	s.config.Logger.Info("draining; signal again to stop at once")
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
 	if err := puller.Drain(ctx); err != nil {
 		s.config.Logger.Warn("stopping before the hand-over finished", "error", err)
 	}

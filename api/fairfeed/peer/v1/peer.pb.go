@@ -477,7 +477,9 @@ type Resolved struct {
 	Slice *v1.KeyRange           `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
 	Ts    uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	// In `slices` only: how far the puller has had every change that was made, though a lock may hold `ts` further back.
-	CaughtUpTs    uint64 `protobuf:"varint,3,opt,name=caught_up_ts,json=caughtUpTs,proto3" json:"caught_up_ts,omitempty"`
+	CaughtUpTs uint64 `protobuf:"varint,3,opt,name=caught_up_ts,json=caughtUpTs,proto3" json:"caught_up_ts,omitempty"`
+	// Those that it follows there.
+	Shards        *v1.ShardCounts `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Resolved) GetCaughtUpTs() uint64 {
 		return x.CaughtUpTs
 	}
 	return 0
+}
+
+func (x *Resolved) GetShards() *v1.ShardCounts {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 type LegReport struct {
@@ -942,12 +951,13 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
 	"waitingFor\x12\x1b\n" +
-	"\theld_back\x18\x03 \x01(\bR\bheldBack\"i\n" +
+	"\theld_back\x18\x03 \x01(\bR\bheldBack\"\x9b\x01\n" +
 	"\bResolved\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05slice\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
 	"\fcaught_up_ts\x18\x03 \x01(\x04R\n" +
-	"caughtUpTs\"\x8a\x05\n" +
+	"caughtUpTs\x120\n" +
+	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\"\x8a\x05\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
@@ -1038,20 +1048,21 @@ var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
 	8,  // 9: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
 	6,  // 10: fairfeed.peer.v1.SubscriptionReport.relays:type_name -> fairfeed.peer.v1.RelayReport
 	18, // 11: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
-	18, // 12: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
-	0,  // 13: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	12, // 14: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	3,  // 15: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	10, // 16: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	1,  // 17: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
-	4,  // 18: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	11, // 19: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	2,  // 20: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 12: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
+	18, // 13: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
+	0,  // 14: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
+	12, // 15: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	3,  // 16: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	10, // 17: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	1,  // 18: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
+	4,  // 19: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	11, // 20: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	2,  // 21: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_peer_proto_init() }

@@ -11,6 +11,7 @@ type Roster struct {
 	// Expected pullers are draining or have left, and may well be restarting. Their places are kept
 	// empty: substitutes would register all of those shards, only to hand them back.
 	Expected []string
+	Zones    Zones
 }
 
 // Ready reports whether successor has caught up with owner in the live slice that holds key.
@@ -21,7 +22,7 @@ type Ready func(successor, owner, key string) bool
 // of its list, and takes the first place only when it is ready.
 func Step(live, plan Layout, roster Roster, ready Ready) Layout {
 	pieces := overlay(live, plan, roster)
-	chooseSubstitutes(pieces, roster.Serving)
+	chooseSubstitutes(pieces, roster.Serving, roster.Zones)
 	var next Layout
 	for _, p := range pieces {
 		list := p.nextList(ready)
@@ -68,7 +69,7 @@ func overlay(live, plan Layout, roster Roster) []piece {
 }
 
 // chooseSubstitutes fills the remaining places with the least busy pullers.
-func chooseSubstitutes(pieces []piece, serving []string) {
+func chooseSubstitutes(pieces []piece, serving []string, zones Zones) {
 	busy := map[string]float64{}
 	for _, p := range pieces {
 		for _, puller := range p.wanted {
@@ -77,7 +78,11 @@ func chooseSubstitutes(pieces []piece, serving []string) {
 	}
 	for i := range pieces {
 		for p := &pieces[i]; len(p.wanted) < min(p.places, len(serving)); {
-			substitute := least(Except(serving, p.wanted), func(puller string) float64 { return busy[puller] })
+			candidates := Except(serving, p.wanted)
+			if len(p.wanted) > 0 {
+				candidates = zones.awayFrom(p.wanted[0], candidates)
+			}
+			substitute := least(candidates, func(puller string) float64 { return busy[puller] })
 			p.wanted = append(p.wanted, substitute)
 			busy[substitute]++
 		}
