@@ -29,6 +29,7 @@ type anyPuller struct {
 // roster is the pullers that are known, and the one to ask.
 type roster struct {
 	seeds []string
+	pin   protocol.Pin
 
 	mu     sync.Mutex
 	layout *pullerv1.Layout
@@ -82,8 +83,21 @@ func (r *roster) learn(layout *pullerv1.Layout) *pullerv1.Layout {
 	return layout
 }
 
-// try calls each puller at most once, until one is available and not of an earlier release.
+// try is tryEach, and goes on with the cluster's successor if only that is left.
 func (a *anyPuller) try(call func(grpc.ClientConnInterface) error) error {
+	var failures []error
+	err := a.tryEach(func(conn grpc.ClientConnInterface) error {
+		failures = append(failures, call(conn))
+		return failures[len(failures)-1]
+	})
+	if status.Code(err) == codes.Unavailable && slices.ContainsFunc(failures, a.pin.FollowSuccessor) {
+		return a.tryEach(call)
+	}
+	return err
+}
+
+// tryEach calls each puller at most once, until one is available and not of an earlier release.
+func (a *anyPuller) tryEach(call func(grpc.ClientConnInterface) error) error {
 	var unavailable error
 	for tries := 1; ; tries++ {
 		address, known := a.pick()

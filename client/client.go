@@ -41,6 +41,8 @@ type Config struct {
 }
 
 // Client is safe for concurrent use. Its embedded API calls go to any puller that answers.
+//
+// It stays with the cluster that answers first, and takes a puller of any other for one that is away.
 type Client struct {
 	fairfeedv1.FairfeedClient
 	puller  pullerv1.PullerClient
@@ -66,7 +68,8 @@ func New(config Config) (*Client, error) {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
-	return newClient(newRoster(config.Addrs), options), nil
+	pullers := newRoster(config.Addrs)
+	return newClient(pullers, append(options, pullers.pin.DialOptions()...)), nil
 }
 
 func newClient(pullers *roster, options []grpc.DialOption) *Client {
@@ -78,6 +81,9 @@ func newClient(pullers *roster, options []grpc.DialOption) *Client {
 		opening: wait.Patience{Least: callTimeout, Most: maxPatience},
 	}
 }
+
+// Cluster returns the opaque name of the cluster that the client stays with, or "" until one has answered.
+func (c *Client) Cluster() string { return string(c.conn.pin.ID()) }
 
 // Close ends the client's connections. Close its streams first.
 func (c *Client) Close() error {

@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
@@ -32,6 +33,11 @@ func (c *Client) readGateway(ctx context.Context, s *Stream) error {
 			return err
 		}
 		c.conn.failed(address)
+		if protocol.IsStranger(err) {
+			asking, cancel := context.WithTimeout(ctx, callTimeout)
+			_ = c.FindPullers(asking) // This goes on to the cluster's successor, if it has one.
+			cancel()
+		}
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
 
@@ -145,6 +146,17 @@ func (g *Gateway) Ready() error {
 		return nil
 	}
 	return fmt.Errorf("no puller answers: %s", status.Convert(err).Message())
+}
+
+// ClusterID returns the cluster of the gateway's pullers.
+func (g *Gateway) ClusterID(ctx context.Context, wanted protocol.ClusterID) protocol.ClusterID {
+	pullers := g.clients.anonymous
+	if wanted != "" && string(wanted) != pullers.Cluster() {
+		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+		defer cancel()
+		_ = pullers.FindPullers(ctx) // A refusal names the cluster too.
+	}
+	return protocol.ClusterID(pullers.Cluster())
 }
 
 // Run closes the connections to the pullers once ctx ends.

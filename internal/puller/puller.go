@@ -4,7 +4,6 @@ package puller
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"runtime/debug"
@@ -15,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -25,7 +23,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
-	"github.com/fairfeed/fairfeed/internal/base/quorum"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
@@ -44,7 +42,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/tikv"
-	"github.com/fairfeed/fairfeed/internal/tikv/duplex"
 )
 
 // The memory limit is shared out in sixteenths. What is left is for the shard
@@ -66,11 +63,7 @@ const (
 	gcPercent = 400
 )
 
-const (
-	connectRetryDelay = 200 * time.Millisecond
-	// memberSyncInterval is how often the placement server is asked for its members, which hold etcd.
-	memberSyncInterval = 5 * time.Second
-)
+const connectRetryDelay = 200 * time.Millisecond
 
 // Config describes one puller.
 type Config struct {
@@ -123,6 +116,11 @@ type Puller struct {
 	// subscribed is the keys of all subscriptions, or nil until they are known.
 	subscribed atomic.Pointer[keys.Set]
 
+	// pdEtcd is the etcd inside the placement server. Without Config.Etcd, it is etcd itself.
+	pdEtcd   *clientv3.Client
+	etcdID   etcdID
+	contacts *scratch.Kept
+
 	hugePages *hugePages
 	// followCost is how long assignment last took.
 	followCost time.Duration
@@ -149,7 +147,8 @@ func Start(ctx context.Context, config Config) (*Puller, error) {
 func keepConnecting(ctx context.Context, config Config, connect func(*Puller) error) (*Puller, error) {
 	for deadline := time.Now().Add(config.ConnectTimeout); ; {
 		p := &Puller{config: config}
-		p.peers = peers.New(slices.Concat(config.PeerOptions, []grpc.DialOption{
+		p.config.PeerOptions = slices.Concat(config.PeerOptions, (&protocol.Pin{Own: p.clusterID}).DialOptions())
+		p.peers = peers.New(slices.Concat(p.config.PeerOptions, []grpc.DialOption{
 			grpc.WithContextDialer(p.sockets.Dial), peers.RelayWindow(config.MemoryLimit), memory.RationLegs(),
 		})...)
 		err := connect(p)
@@ -167,26 +166,15 @@ func keepConnecting(ctx context.Context, config Config, connect func(*Puller) er
 
 func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	config := &p.config
-	room := duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes()))
-	store := tikv.Config{PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial, Room: room}
-	if p.store, err = tikv.Connect(ctx, store); err != nil {
+	if err := p.dial(ctx); err != nil {
 		return err
 	}
-	etcd := clientv3.Config{
-		Endpoints: config.Etcd, Logger: zap.L(), DialOptions: []grpc.DialOption{tikv.Reconnect},
-		DialKeepAliveTime: peers.KeepaliveInterval, DialKeepAliveTimeout: peers.KeepaliveInterval / 2,
-	}
-	if len(etcd.Endpoints) == 0 {
-		etcd.Endpoints, etcd.AutoSyncInterval = config.PD, memberSyncInterval
-	}
-	if etcd.TLS, err = config.StoreTLS.Load(); err != nil {
+	etcdTLS, err := config.StoreTLS.Load()
+	if err != nil {
 		return err
-	}
-	if p.etcd, err = quorum.NewClient(etcd); err != nil {
-		return fmt.Errorf("connecting to etcd: %w", err)
 	}
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
-		Etcd: p.etcd, EtcdTLS: etcd.TLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
+		Etcd: p.etcd, EtcdTLS: etcdTLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
 		Smallest: p.smallestMember, Witnesses: []catalog.Witness{scratch.NewNotebook(config.DataDir), p.store},
 	})
 	if err != nil {
@@ -279,7 +267,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.headroom.Run, p.followCluster, p.collectGarbage} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.headroom.Run, p.followCluster, p.collectGarbage, p.keepContacts} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
@@ -318,6 +306,9 @@ func (p *Puller) close() {
 	p.peers.Close()
 	if p.etcd != nil {
 		_ = p.etcd.Close()
+	}
+	if p.pdEtcd != nil && p.pdEtcd != p.etcd {
+		_ = p.pdEtcd.Close()
 	}
 	if p.store != nil {
 		p.store.Close()

@@ -50,6 +50,7 @@ func (s SinkProcess) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { s.p.sinks.Run(ctx) })
+	running.Go(func() { s.p.keepContacts(ctx) })
 	return s.p.catalog.Run(ctx)
 }
 

@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-
-	"google.golang.org/grpc/codes"
-	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 )
 
 // Echo picks a storage node, and returns a call that only goes there and back.
@@ -25,11 +21,5 @@ func (s *Store) Echo(ctx context.Context) (call func(context.Context) error, _ e
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return func(ctx context.Context) error {
-		_, err := healthv1.NewHealthClient(conn).Check(ctx, new(healthv1.HealthCheckRequest))
-		if code := status.Code(err); code == codes.Unimplemented || code == codes.NotFound {
-			return nil // any answer will do
-		}
-		return err
-	}, nil
+	return func(ctx context.Context) error { return s.greet(ctx, conn) }, nil
 }

@@ -58,10 +58,25 @@ type feedStream struct {
 	batch  Batch
 }
 
-// OpenStream connects afresh, so success means that the node is answering.
+// OpenStream connects afresh, so success means that the node is answering, and is this store's.
 // The stream and its connection end with ctx.
 func (s *Store) OpenStream(ctx context.Context, node uint64) (Stream, error) {
-	return s.dialStream(ctx, node)
+	stream, err := s.dialStream(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := s.dial(s.Address(node))
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	greeting, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	// Any other failure shows on the stream, whose registrations name the cluster too.
+	if err := s.greet(greeting, conn); isMismatch(err) {
+		return nil, asAbsence(err, conn)
+	}
+	return stream, nil
 }
 
 func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn, maxBytes int) (*feedStream, error) {

@@ -68,7 +68,7 @@ func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []
 		return nil, rest, err
 	}
 	response, err := tikvpb.NewTikvClient(conn).KvScanLock(ctx, &kvrpcpb.ScanLockRequest{
-		Context: route.context(), MaxVersion: ts, Limit: recordsPerScan,
+		Context: s.header(route), MaxVersion: ts, Limit: recordsPerScan,
 		StartKey: []byte(route.Range.Start), EndKey: route.Range.EndBytes(),
 	})
 	switch {

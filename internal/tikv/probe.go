@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -24,7 +23,7 @@ func (s *Store) Probe(ctx context.Context, node uint64) {
 		if err != nil {
 			return
 		}
-		_, err = healthv1.NewHealthClient(conn).Check(ctx, &healthv1.HealthCheckRequest{}, grpc.WaitForReady(patient))
+		err = s.greet(ctx, conn, grpc.WaitForReady(patient))
 		// A connection that timed out, or that Disconnect closed, is no sign of life.
 		code := status.Code(err)
 		if code != codes.Canceled && (code != codes.Unavailable || time.Since(began) < refusalWithin) {

@@ -93,9 +93,10 @@ func (r Route) epoch() *metapb.RegionEpoch {
 	return &metapb.RegionEpoch{Version: r.Version, ConfVer: r.ConfVersion}
 }
 
-func (r Route) context() *kvrpcpb.Context {
+// header begins every request about r's shard.
+func (s *Store) header(r Route) *kvrpcpb.Context {
 	return &kvrpcpb.Context{
-		RegionId: r.Shard, RegionEpoch: r.epoch(), Peer: &metapb.Peer{Id: r.Peer, StoreId: r.Node}, RequestSource: requestSource,
+		ClusterId: s.clusterID, RegionId: r.Shard, RegionEpoch: r.epoch(), Peer: &metapb.Peer{Id: r.Peer, StoreId: r.Node}, RequestSource: requestSource,
 	}
 }
 

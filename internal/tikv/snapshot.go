@@ -81,7 +81,7 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		return Page{}, err
 	}
 	request := &kvrpcpb.ScanRequest{
-		Context: r.Route.context(), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
+		Context: s.header(r.Route), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
 		Limit: uint32(r.MaxRows), Version: r.TS, KeyOnly: r.KeyOnly,
 	}
 	if r.Route.RoundedEnd && r.Span.End == r.Route.Range.End {

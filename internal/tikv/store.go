@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/fairfeed/fairfeed/internal/base/vet"
 	"github.com/fairfeed/fairfeed/internal/tikv/duplex"
 )
 
@@ -58,8 +59,10 @@ func (f TLSFiles) Load() (*tls.Config, error) {
 
 // Config says where the store is.
 type Config struct {
-	PD  []string
-	TLS TLSFiles
+	PD []string
+	// Last, if it has members, is the store that PD led to before. It is looked for first.
+	Last vet.Known[uint64]
+	TLS  TLSFiles
 	// ResourceGroup, if set, is the store's resource group whose priority snapshot pages get. Its quota is
 	// enforced by the official client, which pages do not go through.
 	ResourceGroup string
@@ -107,22 +110,37 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 		s.credentials = credentials.NewTLS(tlsConfig)
 	}
 
+	unreachable := func(err error) error {
+		return fmt.Errorf("cannot reach the store's placement server at %s: %w", strings.Join(cfg.PD, ","), err)
+	}
+	found, err := s.placementServers().Find(ctx, cfg.PD, cfg.Last)
+	if err != nil {
+		return nil, unreachable(err)
+	}
 	// The placement client lives as long as its context, which must outlast ctx.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, stop)()
 	redial := &redialer{dial: dialTCP}
-	s.pd, err = pd.NewClientWithContext(life, cfg.PD,
+	s.pd, err = pd.NewClientWithContext(life, found.Members,
 		pd.SecurityOption{CAPath: cfg.TLS.CA, CertPath: cfg.TLS.Cert, KeyPath: cfg.TLS.Key},
 		opt.WithEnableRouterClient(false), opt.WithMaxErrorRetry(connectAttempts), opt.WithCustomTimeoutOption(placementTimeout),
+		opt.WithGRPCDialOptions(placementOptions...),
 		opt.WithGRPCDialOptions(redial.option(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes))))
 	if err != nil {
 		stop()
-		return nil, fmt.Errorf("cannot reach the store's placement server at %s: %w", strings.Join(cfg.PD, ","), err)
+		return nil, unreachable(err)
 	}
 	s.stop = stop
 	redial.conns.Store(s.pd.GetServiceDiscovery().GetClientConns())
 	s.statistics = pdhttp.NewClientWithServiceDiscovery("fairfeed", s.pd.GetServiceDiscovery(), pdhttp.WithHTTPClient(&http.Client{
-		Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: statisticsConnections, MaxIdleConnsPerHost: statisticsConnections},
+		Transport: &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, connectTimeout+placementTimeout) // It outlives the request that began it.
+				defer cancel()
+				return s.DialPlacement(ctx, address)
+			},
+			TLSClientConfig: tlsConfig, MaxConnsPerHost: statisticsConnections, MaxIdleConnsPerHost: statisticsConnections,
+		},
 	}))
 	s.clusterID = s.pd.GetClusterID(ctx)
 	s.mu.nodes = make(map[uint64]*nodeClient)
@@ -153,6 +171,12 @@ func (s *Store) Close() {
 
 // ClusterID identifies the store.
 func (s *Store) ClusterID() uint64 { return s.clusterID }
+
+// PlacementMembers returns the URLs of the placement servers.
+func (s *Store) PlacementMembers() []string { return s.pd.GetServiceDiscovery().GetServiceURLs() }
+
+// Credentials returns what secures connections to the store.
+func (s *Store) Credentials() credentials.TransportCredentials { return s.credentials }
 
 // Now returns a timestamp above every one issued before the call.
 func (s *Store) Now(ctx context.Context) (uint64, error) {

@@ -81,5 +81,5 @@ func (s *Store) get(ctx context.Context, route Route, key string) (*kvrpcpb.GetR
 	if err != nil {
 		return nil, err
 	}
-	return tikvpb.NewTikvClient(conn).KvGet(ctx, &kvrpcpb.GetRequest{Context: route.context(), Key: []byte(key), Version: 1})
+	return tikvpb.NewTikvClient(conn).KvGet(ctx, &kvrpcpb.GetRequest{Context: s.header(route), Key: []byte(key), Version: 1})
 }

@@ -52,7 +52,7 @@ func (s *Store) readVersions(ctx context.Context, request HistoryRequest, start 
 	if err != nil {
 		return err
 	}
-	r := versionReader{HistoryRequest: request, client: tikvpb.NewTikvClient(conn), header: request.Route.context(), visit: visit, unread: map[string]*Row{}}
+	r := versionReader{HistoryRequest: request, client: tikvpb.NewTikvClient(conn), header: s.header(request.Route), visit: visit, unread: map[string]*Row{}}
 	s.giveWayToTransactions(r.header)
 	scan := &kvrpcpb.RawScanRequest{Context: r.header, Cf: recordsFamily, Limit: recordsPerScan}
 	scan.StartKey, scan.EndKey = encodeRange(keys.Range{Start: start, End: request.Span.End})
@@ -87,7 +87,7 @@ func (s *Store) Unchanged(ctx context.Context, route Route, from, to uint64) boo
 	if err != nil {
 		return false
 	}
-	scan := &kvrpcpb.RawScanRequest{Context: route.context(), Cf: recordsFamily, Limit: recordsPerGlance, KeyOnly: true}
+	scan := &kvrpcpb.RawScanRequest{Context: s.header(route), Cf: recordsFamily, Limit: recordsPerGlance, KeyOnly: true}
 	scan.StartKey, scan.EndKey = encodeRange(route.Range)
 	response, err := tikvpb.NewTikvClient(conn).RawScan(ctx, scan)
 	if err != nil || response.RegionError != nil || len(response.Kvs) >= recordsPerGlance {

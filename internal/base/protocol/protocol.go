@@ -1,4 +1,4 @@
-// Package protocol keeps programs of different releases from misunderstanding each other.
+// Package protocol keeps programs of different releases, or of different clusters (see Pin), from misunderstanding each other.
 //
 // fairfeed's own clients name their version.Protocol in every call, and a server answers with its own. Then:
 //

@@ -1,4 +1,4 @@
-// Package quorum gives a client of etcd that uses only the members which can answer for the majority.
+// Package quorum gives a client of etcd that follows its members as they are replaced, and uses only those which can answer for the majority.
 //
 // The plain client sends calls to the members in turn, and leaves one out only if its connection fails. A member
 // that is cut off from its peers, or whose disk hangs, keeps its connections. Every few calls then time out.
@@ -10,14 +10,15 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"github.com/fairfeed/fairfeed/internal/base/vet"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -30,26 +31,69 @@ const (
 	checkedKey   = "/fairfeed/health"
 )
 
+// Dialer connects to a member, or fails if the server at that address is none.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
 // NewClient is clientv3.New. The members are checked once before it returns, and then until the client is closed.
-func NewClient(config clientv3.Config) (*clientv3.Client, error) {
-	m := &members{config: config, probes: map[string]*clientv3.Client{}, conns: map[*conn]struct{}{}}
+//
+// It uses config.Endpoints for good, since they may be a proxy's, and beside them the members that etcd lists. listed is those that are known so far.
+func NewClient(config clientv3.Config, listed []string, dial Dialer) (*clientv3.Client, error) {
+	m := &members{config: config, connect: dial, probes: map[string]*clientv3.Client{}, conns: map[*conn]struct{}{}}
+	config.Endpoints = vet.Union(config.Endpoints, listed)
 	config.DialOptions = append(slices.Clone(config.DialOptions), grpc.WithContextDialer(m.dial))
 	client, err := clientv3.New(config)
 	if err != nil {
 		return nil, err
 	}
-	m.check(client.Ctx(), client.Endpoints())
+	m.use(client, listed)
+	var latest atomic.Pointer[[]string]
+	latest.Store(&listed)
+	go func() { // apart, so that a member which hangs does not delay its own check
+		for wait.Sleep(client.Ctx(), checkInterval) {
+			if urls := list(client); len(urls) > 0 {
+				latest.Store(&urls)
+			}
+		}
+	}()
 	go func() {
 		for wait.Sleep(client.Ctx(), checkInterval) {
-			m.check(client.Ctx(), client.Endpoints())
+			m.use(client, *latest.Load())
 		}
 		m.keepProbes(nil)
 	}()
 	return client, nil
 }
 
+// list returns the URLs of the members that serve clients, or none if it gets no answer.
+func list(client *clientv3.Client) (urls []string) {
+	ctx, cancel := context.WithTimeout(client.Ctx(), checkTimeout)
+	defer cancel()
+	response, err := client.MemberList(ctx)
+	if err != nil {
+		return nil
+	}
+	for _, member := range response.Members {
+		if !member.IsLearner {
+			urls = append(urls, member.ClientURLs...)
+		}
+	}
+	return urls
+}
+
+// use checks the endpoints and gives them to the client, with those that answer first.
+func (m *members) use(client *clientv3.Client, listed []string) {
+	all := vet.Union(m.config.Endpoints, listed)
+	failed := m.check(client.Ctx(), all)
+	m.leaveOut(failed)
+	sound := slices.DeleteFunc(slices.Clone(all), func(endpoint string) bool { return slices.Contains(failed, vet.AddressOf(endpoint)) })
+	if all = vet.Union(sound, all); !slices.Equal(all, client.Endpoints()) {
+		client.SetEndpoints(all...)
+	}
+}
+
 type members struct {
-	config clientv3.Config
+	config  clientv3.Config
+	connect Dialer
 	// probes has a client of each endpoint alone. It belongs to check.
 	probes map[string]*clientv3.Client
 
@@ -59,8 +103,8 @@ type members struct {
 	conns   map[*conn]struct{}
 }
 
-// check leaves out the members that fail a linearizable read which another answers.
-func (m *members) check(ctx context.Context, endpoints []string) {
+// check returns the addresses of the members that fail a linearizable read which another answers.
+func (m *members) check(ctx context.Context, endpoints []string) (failed []string) {
 	if len(endpoints) < 2 {
 		endpoints = nil
 	}
@@ -78,20 +122,19 @@ func (m *members) check(ctx context.Context, endpoints []string) {
 			failures <- endpoint
 		}()
 	}
-	var failed []string
 	answered := false
 	for range m.probes {
 		if endpoint := <-failures; endpoint != "" {
-			failed = append(failed, addressOf(endpoint))
+			failed = append(failed, vet.AddressOf(endpoint))
 		} else if !answered {
 			answered = true
 			deadline.Reset(lateAfter)
 		}
 	}
 	if !answered {
-		failed = nil
+		return nil
 	}
-	m.leaveOut(failed)
+	return failed
 }
 
 func (m *members) keepProbes(endpoints []string) {
@@ -104,7 +147,8 @@ func (m *members) keepProbes(endpoints []string) {
 	for _, endpoint := range endpoints {
 		if m.probes[endpoint] == nil {
 			config := m.config
-			config.Endpoints, config.AutoSyncInterval, config.Logger = []string{endpoint}, 0, zap.NewNop()
+			config.Endpoints, config.Logger = []string{endpoint}, zap.NewNop()
+			config.DialOptions = append(slices.Clone(config.DialOptions), grpc.WithContextDialer(m.connect))
 			if probe, err := clientv3.New(config); err == nil { // The shared client has accepted the same settings.
 				m.probes[endpoint] = probe
 			}
@@ -126,7 +170,7 @@ func (m *members) leaveOut(addresses []string) {
 }
 
 func (m *members) dial(ctx context.Context, address string) (net.Conn, error) {
-	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	plain, err := m.connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -152,12 +196,4 @@ func (c *conn) Close() error {
 	delete(c.members.conns, c)
 	c.members.mu.Unlock()
 	return c.Conn.Close()
-}
-
-// addressOf returns the HOST:PORT of an endpoint, which may be a URL.
-func addressOf(endpoint string) string {
-	if _, rest, isURL := strings.Cut(endpoint, "://"); isURL {
-		endpoint, _, _ = strings.Cut(rest, "/")
-	}
-	return endpoint
 }

@@ -50,7 +50,9 @@ func TestCallsAvoidAMemberWhileItIsCutOff(t *testing.T) {
 		t.Cleanup(server.Stop)
 		config.Endpoints = append(config.Endpoints, "http://"+listener.Addr().String())
 	}
-	client, err := NewClient(config)
+	client, err := NewClient(config, nil, func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

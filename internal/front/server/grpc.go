@@ -35,8 +35,12 @@ var grpcOptions = []grpc.ServerOption{
 
 func (s *Server) newGRPCServer(puller Puller, memoryGuard *memory.Guard) *grpc.Server {
 	cluster, _ := puller.(protocol.Cluster)
+	var identity []grpc.ServerOption
+	if member, ok := puller.(protocol.Member); ok {
+		identity = protocol.MemberOptions(member)
+	}
 	server := grpc.NewServer(slices.Concat(
-		memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), protocol.ServerOptions(version.Protocol, cluster), grpcOptions,
+		identity, memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), protocol.ServerOptions(version.Protocol, cluster), grpcOptions,
 	)...)
 	puller.Register(memoryGuard.Registrar(server))
 	reflection.Register(server)

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"sync"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -165,6 +166,11 @@ func (k *kv) BatchCommands(call tikvpb.Tikv_BatchCommandsServer) error {
 }
 
 func (k *kv) dispatch(ctx context.Context, cmd *command) (*answer, error) {
+	if cmd.Cmd != nil { // Each kind of command wraps one request.
+		if err := k.checkCluster(reflect.ValueOf(cmd.Cmd).Elem().Field(0).Interface()); err != nil {
+			return nil, err
+		}
+	}
 	switch c := cmd.Cmd.(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Get:
 		reply, err := k.KvGet(ctx, c.Get)

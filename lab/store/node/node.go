@@ -42,6 +42,8 @@ type node struct {
 	config   *scenario.Store
 	layout   *workload.Layout
 	number   topology.Node
+	// clusterID is 0 until placement has answered.
+	clusterID atomic.Uint64
 	// unsent counts the bytes of live rows queued on all streams.
 	unsent atomic.Int64
 	// feedBytes and catchupBytes count what pullers were sent since the last beat.
@@ -111,7 +113,7 @@ func Run(ctx context.Context, config store.Config) error {
 	}
 	defer n.recorder.kept.close()
 
-	options := append(rpc.ServerOptions(), grpc.WaitForHandlers(true))
+	options := append(rpc.ServerOptions(), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.withinCluster))
 	if streamTimeout > 0 {
 		options = append(options, grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: streamTimeout}))
 	}
