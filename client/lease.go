@@ -23,7 +23,7 @@ const (
 	// A lease is about one part in agePerLease of the time that the client has run.
 	agePerLease = 5
 	// renewPatience is how long a puller has to answer. It leaves time to turn to another before the leases lapse.
-	renewPatience, maxTakePatience = 2 * time.Second, 8 * time.Second
+	minRenewPatience, renewPatience, maxTakePatience = 600 * time.Millisecond, 2 * time.Second, 8 * time.Second
 	// farewellPatience is how long a release waits for a puller to hear of it. If none does, the successor waits for the lease to lapse.
 	farewellPatience = 500 * time.Millisecond
 )
@@ -210,13 +210,8 @@ func (h *leaseHolder) renewInterval(roundTrip time.Duration) time.Duration {
 
 // holdAt keeps the leases at one puller, until it fails or there are none.
 func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	// The leases are void before the call ends, which may release them.
-	void := func() { h.each(func(l *lease) { l.lapses.Store(0) }) }
-	hangUp := func() {
-		void()
-		cancel()
-	}
+	// The leases outlast a broken call, here as at the puller, so rows go on while another is found.
+	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	defer h.endCall()
 	began := time.Now()
@@ -254,6 +249,9 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		if renew || sent+interval < renewAt {
 			renewAt = sent + interval
 		}
+		if len(request.Take) == 0 { // A young client's leases are too short for renewPatience.
+			silence.Reset(min(max(2*interval, minRenewPatience), renewPatience))
+		}
 		_ = stream.Send(request) // Recv gives the reason.
 		answer, open := <-answers
 		roundTrip = time.Since(origin) - sent
@@ -264,7 +262,7 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		}
 		if answer.ValidMs == 0 {
 			// A puller that is stopping waits for its leases, so they are given up.
-			void()
+			h.each(func(l *lease) { l.lapses.Store(0) })
 			_ = stream.CloseSend()
 			<-answers
 		}

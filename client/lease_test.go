@@ -96,6 +96,19 @@ func TestLapsedLeaseDelaysRowsAndLosesNone(t *testing.T) {
 	f.until(stream, reaches(2000))
 }
 
+// The fake's leases last a minute.
+func TestRowsGoOnUnderALeaseWhileNoPullerRenewsIt(t *testing.T) {
+	f := newFixture(t, 1)
+	stream := f.subscribe(client.Options{})
+	f.until(stream, isRows)
+	var calls int
+	f.locked(func() { f.holdDelay, calls = time.Hour, f.holdCalls })
+	f.eventually(func() bool { return f.holdCalls > calls })
+	if event, err := stream.Next(t.Context()); err != nil || waitsFor("no other consumer")(event) {
+		t.Fatalf("it waits for %q, with error %v", event.WaitingFor, err)
+	}
+}
+
 func TestStreamsShareOneLeaseCall(t *testing.T) {
 	f := newFixture(t, 1)
 	var streams []*client.Stream

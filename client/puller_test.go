@@ -62,7 +62,7 @@ type fakeCluster struct {
 	value     []byte
 	ranges    keys.Set
 	openDelay time.Duration
-	// frozen is the address of a puller that answers no Open. readErr ends every leg, and holdErr the next call of Hold.
+	// frozen is the address of a puller that answers neither Open nor Hold. readErr ends every leg, and holdErr the next call of Hold.
 	frozen           string
 	readErr, holdErr error
 	// wantedMs is what each request of Hold asked for. With a holdDelay, it gets that much after so long.
@@ -116,15 +116,20 @@ func (c *fakeCluster) Probe(context.Context, *pullerv1.Leg) (*pullerv1.ProbeResp
 	return new(pullerv1.ProbeResponse), nil
 }
 
+// freeze returns how long a call hangs.
+func (c *fakeCluster) freeze(ctx context.Context) (hangs time.Duration) {
+	c.locked(func() {
+		if ends, _ := peer.FromContext(ctx); ends.LocalAddr.String() == c.frozen {
+			hangs = time.Hour
+		}
+	})
+	return hangs
+}
+
 func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	var delay time.Duration
 	c.locked(func() { c.tokens, delay = metadata.ValueFromIncomingContext(ctx, "authorization"), c.openDelay })
-	c.locked(func() {
-		if ends, _ := peer.FromContext(ctx); ends.LocalAddr.String() == c.frozen {
-			delay = time.Hour
-		}
-	})
-	wait.Sleep(ctx, delay)
+	wait.Sleep(ctx, max(delay, c.freeze(ctx)))
 	if request.Name != "orders" {
 		return nil, status.Error(codes.NotFound, "no such subscription")
 	}
@@ -221,7 +226,7 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 				}
 			}
 		})
-		time.Sleep(delay)
+		wait.Sleep(stream.Context(), max(delay, c.freeze(stream.Context())))
 		if err := stream.Send(response); err != nil {
 			return err
 		}

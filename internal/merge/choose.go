@@ -13,6 +13,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -26,6 +27,10 @@ const (
 	// freedFor takes its place when the other hears the very node that the leg waits for. The other
 	// would have stopped saying so before the first began to wait, so only a node's return needs allowing for.
 	freedFor = 400 * time.Millisecond
+	// A piece that has left quickMoves pullers within waryFor treats a ready one as any other, so false alarms cannot keep it moving.
+	quickMoves, waryFor = 3, time.Minute
+	// A suspected puller gets lastChance to answer a probe once the others have.
+	lastChance = 25 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
 	roomToMove = 4
 )
@@ -49,12 +54,18 @@ func (a answer) frees(other answer) bool {
 	return a.ProbeResponse != nil && a.HeldBy == 0 && other.GetHeldBy() != 0 && !slices.Contains(a.UnheardNodes, other.HeldBy)
 }
 
+// hearsAsMuch reports whether that puller is no worse connected to the store than the other.
+func (a answer) hearsAsMuch(other answer) bool {
+	return a.GetUnheard() <= other.GetUnheard() && (a.GetHeldBy() == 0 || other.GetHeldBy() != 0)
+}
+
 // outscans reports whether a snapshot would be far quicker at that puller than at the other.
 func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMove*other.GetScanRoom() }
 
 // pick is the whole rule for choosing a puller. A move may make a puller register a whole slice, so a piece stays
 // where it is however busy that is. It leaves a puller that is gone or cut off from the store, and
 // it returns to one that is listed earlier once that is ready. It reports whether the reason for the move must last a while.
+// A move to a puller that is ready costs little, so a first sign is enough for that.
 //
 // A snapshot also goes to a puller that has far more room and nothing to read, since pages cost far more than registrations.
 // It does so once, and ends there: a puller that it has left soon seems to have room again, and would draw it back.
@@ -64,17 +75,18 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 	here := answers[current]
 	gone := here.ProbeResponse == nil && !here.final && (here.refused || at.silent > goneAfter)
 	for i, other := range answers {
+		cheap := other.ready() && !at.wary
 		switch {
 		case i == current || other.ProbeResponse == nil || here.frees(other):
-		case i < current && other.Abreast && (other.Covers || here.lacks()) && other.Unheard <= here.GetUnheard() && (!at.scanning || !at.movedForRoom):
+		case i < current && other.Abreast && (other.Covers || here.lacks()) && other.hearsAsMuch(here) && (!at.scanning || !at.movedForRoom):
 			return i, false
 		case here.ProbeResponse == nil: // it may be too busy sending to answer, so its leg must be silent as well
-			if here.refused || at.silent > goneAfter || other.ready() && at.silent >= probeTimeout {
+			if here.refused || at.silent > goneAfter || cheap && (at.suspected || at.silent >= probeTimeout) {
 				return i, false
 			}
-		case (other.Unheard < here.Unheard || other.frees(here)) && at.stalled:
-			return i, !other.ready()
-		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.Unheard <= here.Unheard:
+		case other.Unheard < here.Unheard && at.stalled, other.frees(here) && (at.stalled || cheap):
+			return i, !cheap
+		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.hearsAsMuch(here):
 			return i, true
 		}
 	}
@@ -92,7 +104,7 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 		return p.puller
 	}
 	current := slices.Index(candidates, p.puller)
-	answers := p.probe(ctx, candidates, current, at())
+	answers := p.probe(ctx, candidates, current, at)
 	if slices.ContainsFunc(answers, func(a answer) bool { return a.ProbeResponse != nil }) {
 		p.unansweredSince = time.Time{}
 	} else {
@@ -100,7 +112,7 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 		p.merger.layouts.refresh()
 	}
 	latest := at()
-	latest.movedForRoom = p.movedForRoom
+	latest.movedForRoom, latest.wary = p.movedForRoom, time.Since(p.left[0]) < waryFor
 	best, mustLast := pick(answers, current, latest)
 	if mustLast {
 		p.cutOffSince = cmp.Or(p.cutOffSince, time.Now())
@@ -114,6 +126,9 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 		p.movedForRoom = p.movedForRoom || latest.scanning && answers[best].outscans(answers[current])
 	}
 	p.cutOffSince = time.Time{}
+	if best > current && !answers[current].refused {
+		p.left[copy(p.left[:], p.left[1:])] = time.Now()
+	}
 	return candidates[best]
 }
 
@@ -139,27 +154,42 @@ func (p *piece) candidates() []string {
 }
 
 // probe returns each candidate's answer.
-func (p *piece) probe(ctx context.Context, candidates []string, current int, at place) []answer {
+func (p *piece) probe(ctx context.Context, candidates []string, current int, latest func() place) []answer {
 	timeout := probeTimeout
 	if !p.unansweredSince.IsZero() {
 		timeout = min(max(timeout, time.Since(p.unansweredSince)/4), maxProbeTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	at := latest()
 	// Progress by range can be large, and matters only when the piece may return to an earlier puller.
 	if current == 0 {
 		at.progress = keys.Progress{TS: at.progress.TS}
 	}
 	leg := p.leg(at)
 	answers := make([]answer, len(candidates))
-	var probes sync.WaitGroup
-	for i, candidate := range candidates {
-		probes.Go(func() {
-			response, err := p.merger.Cluster.Probe(ctx, candidate, leg)
-			answers[i] = answer{response, status.Code(err) == codes.Unavailable && ctx.Err() == nil, Final(err) && !protocol.IsTooOld(err)}
-			p.merger.layouts.heardOf(response.GetLayoutVersion())
-		})
+	ask := func(i int) {
+		response, err := p.merger.Cluster.Probe(ctx, candidates[i], leg)
+		answers[i] = answer{response, status.Code(err) == codes.Unavailable && ctx.Err() == nil, Final(err) && !protocol.IsTooOld(err)}
+		p.merger.layouts.heardOf(response.GetLayoutVersion())
 	}
-	probes.Wait()
+	var own, others sync.WaitGroup
+	unanswered, answered := context.WithCancel(ctx)
+	own.Go(func() {
+		defer answered()
+		ask(current)
+	})
+	for i := range candidates {
+		if i != current {
+			others.Go(func() { ask(i) })
+		}
+	}
+	others.Wait()
+	for wait.Sleep(unanswered, lastChance) {
+		if latest().suspected && slices.ContainsFunc(slices.Concat(answers[:current], answers[current+1:]), answer.ready) {
+			cancel()
+		}
+	}
+	own.Wait()
 	return answers
 }

@@ -246,7 +246,7 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 	if l.err == nil && l.oneIn(l.breakEvery) {
 		l.err = errUnavailable
 	}
-	message.LayoutVersion = l.view.layoutVersion
+	message.LayoutVersion, message.LostNodes = l.view.layoutVersion, uint32(min(l.view.state.heldBy, 1))
 	if l.err == nil {
 		l.progress = l.progress.After(message)
 		l.locked(func() { l.sentBytes += len(message.Changes) })

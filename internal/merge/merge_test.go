@@ -228,6 +228,8 @@ func TestPick(t *testing.T) {
 		lacking         = says(&pullerv1.ProbeResponse{Abreast: true})
 		cutOff          = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, Unheard: 2})
 		heldUp          = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, Unheard: 1, UnheardNodes: []uint64{1}, HeldBy: 1})
+		muted           = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, UnheardNodes: []uint64{1}, HeldBy: 1})
+		lateRound       = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, UnheardNodes: []uint64{1}})
 		elsewhere       = says(&pullerv1.ProbeResponse{Unheard: 1, UnheardNodes: []uint64{2}})
 		likewise        = says(&pullerv1.ProbeResponse{Unheard: 1, UnheardNodes: []uint64{1}})
 		silent, refused = answer{}, answer{refused: true}
@@ -245,6 +247,13 @@ func TestPick(t *testing.T) {
 		"one too busy to answer is not left":        {owner: silent, heir: idle, at: place{silent: 900 * ms}},
 		"until its leg has long been silent":        {owner: silent, heir: idle, at: place{silent: 1600 * ms}, want: 1},
 		"or briefly, if the heir is ready":          {owner: silent, heir: ready, at: place{silent: 900 * ms}, want: 1},
+		"or has left a ping unanswered":             {owner: silent, heir: ready, at: place{suspected: true}, want: 1},
+		"which is too little for a cold heir":       {owner: silent, heir: idle, at: place{suspected: true}},
+		"or after several moves":                    {owner: silent, heir: ready, at: place{suspected: true, silent: 900 * ms, wary: true}},
+		"a lost node is left before any stall":      {owner: muted, heir: ready, want: 1},
+		"but not for a cold heir":                   {owner: muted, heir: idle},
+		"nor after several moves":                   {owner: muted, heir: ready, at: place{wary: true}},
+		"and a late round there sends nothing back": {owner: muted, heir: lateRound, current: 1, want: 1},
 		"one that is cut off is left if that lasts": {owner: cutOff, heir: idle, at: stalled, want: 1, mustLast: true},
 		"at once, if the heir is ready":             {owner: cutOff, heir: ready, at: stalled, want: 1},
 		"but not while the leg gets on":             {owner: cutOff, heir: ready},

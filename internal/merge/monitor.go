@@ -19,6 +19,8 @@ const (
 	// A stalled leg's pullers are probed less often as the stall goes on, but at least every maxProbeGap.
 	// A leg that is away from its slice's owner probes every stallAfter, to learn when it can return.
 	maxProbeGap = 2 * time.Second
+	// A ping is for a puller that is only quiet, so pings rest for pingRests times as long as probes.
+	pingRests = 5
 	// deadAfter is several missed heartbeats. It doubles with each leg that is lost, up to maxDeadAfter, in case a message needs longer.
 	deadAfter, maxDeadAfter = 3 * time.Second, 10 * time.Minute
 )
@@ -37,7 +39,9 @@ type place struct {
 	// away says that it does not read from its slice's owner.
 	away, movedForRoom bool
 	probeRest          time.Duration
-	stalled            bool
+	lostNodes          uint32
+	// suspected says that its puller has left a ping unanswered, and wary that the piece has moved too often to act on so little.
+	stalled, suspected, wary bool
 	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
 	silent, lostAfter time.Duration
 }
@@ -48,7 +52,7 @@ func (at place) watched() bool { return at.away || at.scanning }
 func (p *piece) place() place {
 	return place{
 		progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,
-		away: p.puller != (*p.pullers.Load())[0], probeRest: p.progress.probeRest, lostAfter: max(p.lostAfter, deadAfter),
+		away: p.puller != (*p.pullers.Load())[0], probeRest: p.progress.probeRest, lostNodes: p.progress.lostNodes, lostAfter: max(p.lostAfter, deadAfter),
 	}
 }
 
@@ -88,7 +92,9 @@ type legHealth struct {
 	mu    sync.Mutex
 	place place
 	// blocked says that the alarm is off until the message that is being delivered has gone.
-	delivering, blocked                     bool
+	delivering, blocked bool
+	// warned says that there is news against the puller, which no probe has followed up yet.
+	warned                                  bool
 	opened, lastHeard, lastProgress, probed time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
@@ -96,7 +102,20 @@ type legHealth struct {
 
 func newLegHealth(at place, look func()) *legHealth {
 	now := time.Now()
-	return &legHealth{alarm: time.AfterFunc(stallAfter, look), place: at, opened: now, lastHeard: now, lastProgress: now, probed: now}
+	at.lostNodes = 0 // That was the last leg's puller.
+	h := &legHealth{alarm: time.AfterFunc(stallAfter, look), place: at, opened: now, lastHeard: now, lastProgress: now, probed: now}
+	h.watch.SetRest(pingRests * at.probeRest)
+	h.watch.OnSuspicion = func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.warnLocked()
+	}
+	return h
+}
+
+func (h *legHealth) warnLocked() {
+	h.warned = true
+	h.alarm.Reset(h.place.probeRest - time.Since(h.probed))
 }
 
 func (h *legHealth) received() {
@@ -109,16 +128,20 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
+	lostNode := at.lostNodes > h.place.lostNodes && at.probeRest < stallAfter // or thousands of legs would probe at once
 	h.delivering, h.place, h.lastHeard = false, at, now
+	h.watch.SetRest(pingRests * at.probeRest)
 	if h.blocked {
 		h.blocked = false
 		h.alarm.Reset(monitorInterval)
 	}
-	if !progressed {
-		return
+	if progressed {
+		h.gaps, h.lastProgress = [2]time.Duration{h.gaps[1], now.Sub(h.lastProgress)}, now
 	}
-	h.gaps, h.lastProgress = [2]time.Duration{h.gaps[1], now.Sub(h.lastProgress)}, now
-	if !at.watched() {
+	switch {
+	case lostNode:
+		h.warnLocked()
+	case progressed && !at.watched() && !h.warned:
 		h.alarm.Reset(h.patienceLocked())
 	}
 }
@@ -135,7 +158,7 @@ func (h *legHealth) read() place {
 	at := h.place
 	at.stalled = time.Since(h.lastProgress) >= h.patienceLocked()
 	if !h.delivering {
-		at.silent = h.watch.Silence(h.lastHeard, at.lostAfter)
+		at.silent, at.suspected = h.watch.Silence(h.lastHeard, at.lostAfter), h.watch.Suspected()
 	}
 	return at
 }
@@ -157,8 +180,8 @@ func (h *legHealth) check() (lost, probe bool) {
 	case silent > lostAfter:
 		return true, false
 	case sinceProbe < h.place.probeRest:
-	case stalled >= patience && sinceProbe > min(stalled/8, maxProbeGap) || h.place.watched() && sinceProbe >= stallAfter:
-		h.probed = time.Now()
+	case h.warned, stalled >= patience && sinceProbe > min(stalled/8, maxProbeGap) || h.place.watched() && sinceProbe >= stallAfter:
+		h.probed, h.warned = time.Now(), false
 		return false, true
 	}
 	return false, false

@@ -49,6 +49,8 @@ type piece struct {
 	// unansweredSince is when the last candidate stopped answering probes, and cutOffSince when the piece's
 	// puller began to hear less of the store than another. Each is zero while that is not so.
 	unansweredSince, cutOffSince time.Time
+	// left is when it last left a puller that still took connections, oldest first.
+	left [quickMoves]time.Time
 	// movedForRoom says that its snapshot has left a puller for one with more room.
 	movedForRoom bool
 	// lostAfter is 0 unless legs have fallen silent since it last got on briskly.

@@ -207,7 +207,7 @@ func (p *Puller) assemble(now uint64) {
 	})
 	p.feed = feed.New(feed.Config{
 		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.bufferShare(feedShare), Now: now, Lost: p.failLost,
-		Logger: config.Logger, Metrics: config.Metrics,
+		OnNodeLost: func() { p.legs.Beat() }, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Subscribed: p.subscribed.Load}
 	p.headroom = headroom.New(headroom.Config{

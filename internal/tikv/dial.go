@@ -47,6 +47,8 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 
 type duplexMessages struct{ stream *duplex.Stream }
 
+func (m duplexMessages) Unanswered() time.Duration { return m.stream.Unanswered() }
+
 func (m duplexMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
 	encoded := make([][]byte, len(requests))
 	for i, request := range requests {

@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"context"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -33,17 +34,22 @@ type Stream interface {
 	Send(...Request) error
 	// Recv returns the next batch, which is valid until the next call.
 	Recv() (*Batch, error)
+	// Unanswered returns how long the node has left a ping unanswered. A quiet node is pinged within 300 ms.
+	Unanswered() time.Duration
 }
 
 // messages is a feed's transport.
 type messages interface {
 	send([]*cdcpb.ChangeDataRequest) error
 	receive(*Batch) error
+	Unanswered() time.Duration
 }
 
 type grpcMessages struct{ stream grpc.ClientStream }
 
 func (m grpcMessages) receive(batch *Batch) error { return m.stream.RecvMsg(batch) }
+
+func (grpcMessages) Unanswered() time.Duration { return 0 }
 
 func (m grpcMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
 	for i := 0; i < len(requests) && err == nil; i++ {
@@ -99,6 +105,8 @@ func (s *feedStream) Send(requests ...Request) error {
 	}
 	return s.stream.send(messages)
 }
+
+func (s *feedStream) Unanswered() time.Duration { return s.stream.Unanswered() }
 
 func (s *feedStream) message(r Request) *cdcpb.ChangeDataRequest {
 	message := &cdcpb.ChangeDataRequest{Header: s.header, RequestId: r.Group | r.Route.Name()&belowUnfed, RegionId: r.Route.Shard}

@@ -88,6 +88,8 @@ func (st *stream) serve(request tikv.Request) {
 	})
 }
 
+func (*stream) Unanswered() time.Duration { return 0 }
+
 func (st *stream) Recv() (batch *tikv.Batch, _ error) {
 	for {
 		st.store.do(func() {

@@ -66,6 +66,7 @@ type Pool struct {
 
 	mu    sync.Mutex
 	conns map[group][]*conn // nil once closed
+	lives map[string]*liveness
 }
 
 // group names the connections to one puller that carry changes, or else the one that carries everything urgent.
@@ -80,18 +81,27 @@ type conn struct {
 	streams atomic.Int32
 	// arrived is when it last brought part of a transfer, and spoke when it last sent anything.
 	arrived, spoke atomic.Pointer[time.Time]
+	// puller is shared by all connections to the same address.
+	puller *liveness
 }
 
 // New returns an empty pool. Connections are in plain text unless options,
 // which override the defaults, supply transport credentials.
 func New(options ...grpc.DialOption) *Pool {
-	return &Pool{options: slices.Concat(defaults, protocol.DialOptions(version.Protocol), options), conns: map[group][]*conn{}}
+	return &Pool{options: slices.Concat(defaults, protocol.DialOptions(version.Protocol), options), conns: map[group][]*conn{}, lives: map[string]*liveness{}}
 }
 
 // Conn returns the connection to addr without blocking; it connects at the
 // first call made on it. If addr or the options are unusable, or the pool is
 // closed, every call fails with the reason.
 func (p *Pool) Conn(addr string) grpc.ClientConnInterface { return peer{p, addr} }
+
+// Suspected reports whether the puller at addr has left a ping unanswered, and sent nothing since.
+func (p *Pool) Suspected(addr string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lives[addr] != nil && p.lives[addr].suspected.Load()
+}
 
 // Close closes every connection, which cancels the calls in flight.
 func (p *Pool) Close() {
@@ -128,7 +138,10 @@ func (p *Pool) take(g group) (*conn, error) {
 }
 
 func (p *Pool) dial(addr string) (_ *conn, err error) {
-	c, options := new(conn), slices.Clone(p.options)
+	if p.lives[addr] == nil {
+		p.lives[addr] = newLiveness(p.Conn(addr))
+	}
+	c, options := &conn{puller: p.lives[addr]}, slices.Clone(p.options)
 	for i, option := range options {
 		if given, ok := option.(credentialsOption); ok {
 			options[i] = grpc.WithTransportCredentials(listening{given.credentials, c})
@@ -163,6 +176,9 @@ func (p peer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method strin
 		return nil, err
 	}
 	watch(ctx, c)
+	if method == peerv1.Slots_Borrow_FullMethodName { // So a puller knows of a frozen peer before that one's consumers come to it.
+		c.puller.add(ctx, &Watch{OnSuspicion: func() {}})
+	}
 	if urgent {
 		return c.NewStream(ctx, desc, method, options...)
 	}

@@ -11,8 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
-
-	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 )
 
 const (
@@ -59,12 +57,15 @@ type listenedSocket struct {
 
 func (s listenedSocket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
+	now := time.Now()
+	if n > 0 {
+		s.conn.puller.hear(&now)
+	}
 	if n >= transferBytes {
-		now := time.Now()
 		s.conn.arrived.Store(&now)
 		if spoke := s.conn.spoke.Load(); spoke != nil && now.Sub(*spoke) > speakAfter {
 			s.conn.spoke.Store(&now)
-			go s.conn.speak()
+			go ping(s.conn, time.Second) // It shows the puller that the connection is alive.
 		}
 	}
 	return n, err
@@ -75,15 +76,14 @@ func (s listenedSocket) Write(p []byte) (int, error) {
 	return s.Conn.Write(p)
 }
 
-// speak shows the puller that the connection is alive. Any call will do, and its answer is of no use.
-func (c *conn) speak() {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_, _ = pullerv1.NewPullerClient(c).GetLayout(ctx, new(pullerv1.GetLayoutRequest))
-}
-
 // Watch tells a call whose message is slow to cross its link from one that has gone silent. gRPC shows only whole messages.
-type Watch struct{ conn atomic.Pointer[conn] }
+type Watch struct {
+	// OnSuspicion, if set, has the puller pinged while it is quiet, and is called when it becomes suspected. It must not block.
+	OnSuspicion func()
+
+	conn atomic.Pointer[conn]
+	rest atomic.Int64
+}
 
 type watchKey struct{}
 
@@ -95,7 +95,19 @@ func (w *Watch) Attach(ctx context.Context) context.Context {
 func watch(ctx context.Context, c *conn) {
 	if w, found := ctx.Value(watchKey{}).(*Watch); found {
 		w.conn.Store(c)
+		if w.OnSuspicion != nil {
+			c.puller.add(ctx, w)
+		}
 	}
+}
+
+// SetRest sets the least time between pings.
+func (w *Watch) SetRest(rest time.Duration) { w.rest.Store(int64(rest)) }
+
+// Suspected is Pool.Suspected for the call's puller.
+func (w *Watch) Suspected() bool {
+	c := w.conn.Load()
+	return c != nil && c.puller.suspected.Load()
 }
 
 // Silence returns for how long nothing has arrived for a call that began, or had its last message, at heard.

@@ -74,9 +74,11 @@ type Config struct {
 	// Now is a recent timestamp from the store.
 	Now uint64
 	// Lost must durably fail those who were following keys at ts, since the store has lost them.
-	Lost    func(ctx context.Context, keys keys.Range, ts uint64, reason string) error
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Lost func(ctx context.Context, keys keys.Range, ts uint64, reason string) error
+	// OnNodeLost, if set, is called when LostNodes has risen.
+	OnNodeLost func()
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Feed is safe for concurrent use.
@@ -88,6 +90,7 @@ type Feed struct {
 	resolver    lockResolver
 	pollMemory  *budget.Bytes
 	lost        func(context.Context, keys.Range, uint64, string) error
+	onNodeLost  func()
 	logger      *slog.Logger
 	metrics     *metrics
 
@@ -96,6 +99,7 @@ type Feed struct {
 	// nowReadAt is when now was asked for, or nil at first.
 	nowReadAt       atomic.Pointer[time.Time]
 	placementSilent atomic.Bool
+	lostNodes       atomic.Int32
 	// agedTS was issued a lock's lifetime ago, if the store's clock has stood still since. Otherwise it is 0.
 	agedTS atomic.Uint64
 	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
@@ -146,7 +150,7 @@ func New(config Config) *Feed {
 	f := &Feed{
 		store: config.Store, slots: config.Slots, log: config.Log, memoryLimit: config.MemoryBytes,
 		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, suspects: make(map[tikv.Route]bool), wakeDetector: wait.NewSignal(),
-		logger: config.Logger, metrics: newMetrics(config.Metrics),
+		onNodeLost: config.OnNodeLost, logger: config.Logger, metrics: newMetrics(config.Metrics),
 		wakeRouter: wait.NewSignal(), wakeChecker: wait.NewSignal(),
 		resolver: locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, Logger: config.Logger}),
 		table:    keyspace.New(&shard{resolved: never, route: tikv.Route{Range: keys.Everything}}),

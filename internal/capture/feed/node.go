@@ -48,8 +48,8 @@ type node struct {
 	overdue atomic.Bool
 	// deserted says that the shards in returned should be looked up again.
 	deserted atomic.Bool
-	// missedRound and muted are the pulse's, as of the last tick.
-	missedRound, muted atomic.Bool
+	// As of the last tick, late says that a round or the answer to a ping is overdue, and muted that a ping has waited for mutedAfter.
+	late, muted atomic.Bool
 
 	// mu guards these, and the rows of the shards registered here.
 	mu     sync.Mutex

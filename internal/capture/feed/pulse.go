@@ -86,10 +86,6 @@ func (p *pulse) missedRound() bool {
 	return time.Since(p.heardAt) > time.Duration(p.roundTicks+2)*tickInterval
 }
 
-// muted reports whether nothing at all has come for half of the patience. That is no evidence
-// against the node, but it is against the way here if another puller has missed no round.
-func (p *pulse) muted() bool { return 2*p.quietTicks > p.patience() }
-
 func (p *pulse) silent() bool { return max(p.quietTicks, p.unresolvedTicks) > p.patience() }
 
 // patience is how many ticks a sound stream may be silent for. It grows when every node is heard late, since the puller is then the cause.

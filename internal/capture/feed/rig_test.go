@@ -62,6 +62,8 @@ func (r reports) Report(route tikv.Route, startTS uint64) {
 // idleStream stands for a connection that the test reads and writes by hand.
 type idleStream struct{ tikv.Stream }
 
+func (idleStream) Unanswered() time.Duration { return 0 }
+
 func withRig(t *testing.T, memoryBytes int64, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		quiet := slog.New(slog.DiscardHandler)

@@ -138,49 +138,6 @@ func (f *Feed) Nodes(self string) []*fairfeedv1.NodeStatus {
 	return statuses
 }
 
-// Unheard counts the store's servers that the feed needs and does not hear from, the placement server included.
-func (f *Feed) Unheard() (count int) {
-	if f.placementSilent.Load() {
-		count++
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, n := range f.nodeList {
-		if n.unheardLocked() {
-			count++
-		}
-	}
-	return count
-}
-
-// UnheardNodes lists the storage nodes that the feed cannot vouch for, and names the one that leads set's least resolved shard if
-// the feed has lost it. The first takes less silence than the second, so a node that stops is listed everywhere before it is named anywhere.
-func (f *Feed) UnheardNodes(set keys.Set) (all []uint64, heldBy uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var lost []uint64
-	for _, n := range f.nodeList {
-		if n.state != nodeUp || n.missedRound.Load() {
-			all = append(all, n.id)
-		}
-		if n.unheardLocked() || n.muted.Load() {
-			lost = append(lost, n.id)
-		}
-	}
-	if len(lost) == 0 {
-		return all, 0
-	}
-	if slowest := f.table.LeastResolved(set, 1); len(slowest) > 0 && slices.Contains(lost, slowest[0].route.Node) {
-		heldBy = slowest[0].route.Node
-	}
-	return all, heldBy
-}
-
-// unheardLocked needs the feed's mutex.
-func (n *node) unheardLocked() bool {
-	return n.state == nodeDoubted || n.state == nodeDown && len(n.parked) > 0
-}
-
 // Load samples the shards and traffic in set.
 func (f *Feed) Load(set keys.Set) []*peerv1.LoadSample {
 	f.mu.Lock()

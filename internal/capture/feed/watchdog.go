@@ -63,6 +63,7 @@ func (f *Feed) guard(ctx context.Context) {
 		for _, n := range f.allNodes() {
 			n.check(!f.placementSilent.Load(), (tick+n.id)%ticksPerSweep == 0)
 		}
+		f.countLostNodes()
 		f.measureDelay()
 		if period := time.Since(sampled); period >= samplePeriod {
 			f.sampleLoad(period)
@@ -129,8 +130,7 @@ func (n *node) check(placementUp, sweep bool) {
 	defer n.mu.Unlock()
 	n.pulse.lateTicks = int(time.Duration(n.feed.medianDelay.Load()) / tickInterval)
 	n.pulse.tick(placementUp && n.shards.count() > 0, placementUp && n.anyInitializedLocked() != nil)
-	n.missedRound.Store(n.shards.count() > 0 && n.pulse.missedRound())
-	n.muted.Store(n.pulse.muted())
+	n.checkReachLocked()
 	if n.state != nodeUp || n.pulse.silent() || n.probing || n.deserted.Load() {
 		n.lockFeed()
 		n.judgeSilenceLocked()

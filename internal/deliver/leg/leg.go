@@ -66,7 +66,7 @@ type leg struct {
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), guard: new(headroom.Guard)}
 	l.out.send, l.out.free = send, make(chan struct{}, 1)
-	l.claim = budget.NewClaim(context.Background())
+	l.heartbeat, l.claim = time.NewTicker(heartbeatInterval), budget.NewClaim(context.Background())
 	l.unlockOut()
 	l.sub.Store(sub)
 	l.sent.Store(new(keys.ProgressOf(request.Leg)))
@@ -89,7 +89,7 @@ func (l *leg) run(ctx context.Context) error {
 
 // serve sends the changes, with any snapshot that is owed before them or beside them.
 func (l *leg) serve(ctx context.Context, watch watch) error {
-	l.watch, l.heartbeat = watch, time.NewTicker(heartbeatInterval)
+	l.watch = watch
 	defer l.heartbeat.Stop()
 	defer l.lockOut() // no send may outlast the call
 	group, ctx := errgroup.WithContext(ctx)

@@ -3,6 +3,7 @@ package leg
 import (
 	"cmp"
 	"context"
+	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
@@ -10,6 +11,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
+
+// beatWithin is also how often a leg tries again while a send is blocked.
+const beatWithin = 50 * time.Millisecond
 
 // Probe says whether this puller could take a leg over.
 func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
@@ -32,6 +36,19 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 		answer.Abreast, answer.Covers = true, len(missing) == 0
 	}
 	return answer, nil
+}
+
+// Beat has every leg send a heartbeat now, so that idle ones too tell their readers of a lost node.
+func (s *Service) Beat() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, open := range s.open {
+		for stream := range open.all {
+			if l, ok := stream.(*leg); ok {
+				l.heartbeat.Reset(beatWithin)
+			}
+		}
+	}
 }
 
 // missing returns the keys of set for which the log cannot give every change above progress. It has all of theirs above upTo.

@@ -142,7 +142,7 @@ func (l *leg) transmitLocked(message *pullerv1.ReadResponse) error {
 	}
 	message.LayoutVersion, message.Established = l.service.config.Layout().Version, l.established.Load()
 	l.guard.Sending(message)
-	message.ProbeRestMs = l.service.probeRestMS()
+	message.ProbeRestMs, message.LostNodes = l.service.probeRestMS(), uint32(l.service.config.Feed.LostNodes())
 	l.service.sentBytes.Add(float64(len(message.Changes)))
 	progress, silence := l.progress().After(message), heartbeatInterval
 	if message.ResolvedTs != 0 {

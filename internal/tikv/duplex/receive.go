@@ -22,11 +22,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 )
 
-// A server that has been quiet for pingTicks is pinged, and given up at deadTicks.
+// A server that has been quiet for pingTicks is pinged, so an idle one is soon told from one that is out of reach. It is given up at deadTicks.
 // The ticks are this stream's own, so a pause of the puller is not the server's silence.
 const (
-	keepaliveTick        = time.Second
-	pingTicks, deadTicks = 10, 15
+	keepaliveTick        = 100 * time.Millisecond
+	pingTicks, deadTicks = 3, 150
 )
 
 var errUnanswered = errors.New("the server does not answer pings")
@@ -38,8 +38,7 @@ type inbound struct {
 	data, joined []byte
 	encoding     string
 	// between says that nothing of the next message has come.
-	between    bool
-	quietTicks int
+	between bool
 	// giveRoomBack is set while the last message has room.
 	giveRoomBack func()
 
@@ -263,6 +262,17 @@ func (s *Stream) consume(size uint32) error {
 	})
 }
 
+// Unanswered returns how long Recv has waited since it pinged the server, or 0 if anything has come since. Any goroutine may call it.
+func (s *Stream) Unanswered() time.Duration {
+	return time.Duration(max(s.quietTicks.Load()-pingTicks, 0)) * keepaliveTick
+}
+
+// ping sends empty settings, which a server must acknowledge. PING frames this often would make some gRPC servers hang up.
+func (s *Stream) ping() error {
+	s.in.unacknowledged++
+	return s.write(func() error { return s.framer.WriteSettings() })
+}
+
 // socket reads a stream's connection, and keeps it alive.
 type socket struct{ *Stream }
 
@@ -270,7 +280,7 @@ func (s socket) Read(p []byte) (int, error) {
 	for {
 		n, err := s.conn.Read(p)
 		if n > 0 {
-			s.in.quietTicks = 0
+			s.quietTicks.Store(0)
 			if n < smallReadBytes {
 				s.call.Pacer.count()
 			}
@@ -279,16 +289,16 @@ func (s socket) Read(p []byte) (int, error) {
 		if !os.IsTimeout(err) {
 			return 0, err
 		}
-		s.in.quietTicks++
+		quietTicks := s.quietTicks.Add(1)
 		err = s.conn.SetReadDeadline(time.Now().Add(keepaliveTick))
-		switch s.in.quietTicks {
+		switch quietTicks {
 		case pingTicks:
-			err = s.write(func() error { return s.framer.WritePing(false, [8]byte{}) })
+			err = s.ping()
 		case deadTicks:
 			err = errUnanswered
 		}
 		if err != nil {
-			return 0, fmt.Errorf("after %d quiet seconds: %w", s.in.quietTicks, err)
+			return 0, fmt.Errorf("after %s of silence: %w", time.Duration(quietTicks)*keepaliveTick, err)
 		}
 	}
 }

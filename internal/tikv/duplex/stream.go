@@ -15,6 +15,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -58,8 +59,9 @@ type Stream struct {
 	end  context.CancelCauseFunc
 	conn net.Conn
 	// framer reads for Recv alone, and writes under out's mutex.
-	framer *http2.Framer
-	in     inbound
+	framer     *http2.Framer
+	in         inbound
+	quietTicks atomic.Int32
 	// sent is raised by each Send, and widened when the server's window opens.
 	sent, widened wait.Signal
 

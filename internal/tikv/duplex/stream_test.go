@@ -178,6 +178,22 @@ func TestAQuietServerIsKeptUntilItStopsAnsweringPings(t *testing.T) {
 	})
 }
 
+func TestAnIdleServerIsToldFromOneThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, w := open(t, new(Pacer), echo)
+		go func() { _, _ = s.Recv() }()
+		for range 100 {
+			if time.Sleep(70 * time.Millisecond); s.Unanswered() > 0 {
+				t.Fatal("an idle server seems not to answer")
+			}
+		}
+		w.cut.Store(true)
+		if time.Sleep(650 * time.Millisecond); s.Unanswered() < 300*time.Millisecond {
+			t.Fatalf("a ping has waited for only %v", s.Unanswered())
+		}
+	})
+}
+
 func TestTheServersPingsAreAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := open(t, new(Pacer), func(stream grpc.ServerStream) error {

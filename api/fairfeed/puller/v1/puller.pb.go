@@ -759,6 +759,8 @@ type ReadResponse struct {
 	InStep bool `protobuf:"varint,12,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
 	// The least time between two rounds of probes for this leg. It grows with the puller's legs, so that their probes do not.
 	ProbeRestMs uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
+	// How many storage nodes the puller has lost. When it rises, the reader probes without waiting for a stall.
+	LostNodes uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// If not 0, this message only gives the size of the next, to a reader that sent the header fairfeed-announce.
 	NextBytes     uint64 `protobuf:"varint,40,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -879,6 +881,13 @@ func (x *ReadResponse) GetProbeRestMs() uint32 {
 	return 0
 }
 
+func (x *ReadResponse) GetLostNodes() uint32 {
+	if x != nil {
+		return x.LostNodes
+	}
+	return 0
+}
+
 func (x *ReadResponse) GetNextBytes() uint64 {
 	if x != nil {
 		return x.NextBytes
@@ -895,7 +904,7 @@ type ProbeResponse struct {
 	Covers bool `protobuf:"varint,8,opt,name=covers,proto3" json:"covers,omitempty"`
 	// How many of the store's servers it does not hear from, the placement server included.
 	Unheard uint32 `protobuf:"varint,9,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	// The storage nodes that it has not heard in the last round, and the one that leads the leg's least resolved shard, if it has lost that.
+	// The storage nodes that it cannot vouch for, and one that it has lost and that leads some of the leg's shards.
 	UnheardNodes []uint64 `protobuf:"varint,12,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	HeldBy       uint64   `protobuf:"varint,13,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The bytes a second that a snapshot could have there. It is infinite unless the link or the processors have lately been full.
@@ -1057,7 +1066,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
-	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xea\x03\n" +
+	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\x89\x04\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -1074,6 +1083,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	" \x01(\bR\vestablished\x12\x17\n" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
 	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18( \x01(\x04R\tnextBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\x83\x02\n" +
 	"\rProbeResponse\x12%\n" +

@@ -1,0 +1,92 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	// A node that leaves a ping unanswered for mutedAfter counts as lost. That is no evidence
+	// against the node, but it is against the way here if another puller still hears it.
+	mutedAfter = 300 * time.Millisecond
+	// sampledLeaves bounds the search for a leg's shard on a lost node. One that it misses is the least resolved within a round.
+	sampledLeaves = 4
+)
+
+func (n *node) checkReachLocked() {
+	var unanswered time.Duration
+	if n.conn != nil {
+		unanswered = n.conn.Unanswered()
+	}
+	needed := n.shards.count() > 0
+	n.late.Store(unanswered > 0 || needed && n.pulse.missedRound())
+	n.muted.Store(needed && unanswered >= mutedAfter)
+}
+
+// unheardLocked needs the feed's mutex.
+func (n *node) unheardLocked() bool {
+	return n.state == nodeDoubted || n.state == nodeDown && len(n.parked) > 0
+}
+
+// Unheard counts the store's servers that the feed needs and does not hear from, the placement server included.
+func (f *Feed) Unheard() (count int) {
+	if f.placementSilent.Load() {
+		count++
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.nodeList {
+		if n.unheardLocked() {
+			count++
+		}
+	}
+	return count
+}
+
+// LostNodes counts the storage nodes that were unheard or muted at the last tick. It takes no lock.
+func (f *Feed) LostNodes() int { return int(f.lostNodes.Load()) }
+
+func (f *Feed) countLostNodes() {
+	f.mu.Lock()
+	count := int32(len(f.lostNodesLocked()))
+	f.mu.Unlock()
+	if count > f.lostNodes.Swap(count) && f.onNodeLost != nil {
+		f.onNodeLost()
+	}
+}
+
+func (f *Feed) lostNodesLocked() (lost []uint64) {
+	for _, n := range f.nodeList {
+		if n.unheardLocked() || n.muted.Load() {
+			lost = append(lost, n.id)
+		}
+	}
+	return lost
+}
+
+// UnheardNodes lists the storage nodes that the feed cannot vouch for, and names one that it has lost and that leads some of set.
+// The first takes less silence than the second, so a node that stops is listed everywhere by the time that it is named anywhere.
+func (f *Feed) UnheardNodes(set keys.Set) (all []uint64, heldBy uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.nodeList {
+		if n.state != nodeUp || n.late.Load() {
+			all = append(all, n.id)
+		}
+	}
+	lost := f.lostNodesLocked()
+	if len(lost) == 0 {
+		return all, 0
+	}
+	leaves := 0
+	sample := f.table.Find(set, func(*keyspace.Summary) bool { leaves++; return leaves <= sampledLeaves })
+	for _, s := range append(f.table.LeastResolved(set, 1), sample...) {
+		if s.State() != unfollowed && slices.Contains(lost, s.route.Node) {
+			return all, s.route.Node
+		}
+	}
+	return all, 0
+}
