@@ -71,6 +71,9 @@ type Report struct {
 
 func (o Options) hasSmallPullers() bool { return o.Seed%2 == 0 }
 
+// losesEtcd spares an upgrade, whose `fairfeed consume` has no operator.
+func (o Options) losesEtcd() bool { return o.Extras.Has(extras.Etcd) && o.UpgradeFrom == "" }
+
 // setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
 func (o Options) setting() rig.Config {
 	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, UpgradeFrom: o.UpgradeFrom, Shards: o.Shards, Hold: 24 * time.Hour, LongestFault: o.LongestFault}
@@ -82,6 +85,9 @@ func (o Options) setting() rig.Config {
 	config.ClockOffset = []time.Duration{0, 7 * time.Minute, -7 * time.Minute}[o.Seed%3]
 	if o.Seed%5 == 4 && o.UpgradeFrom == "" { // lost history calls for a seek, whose clear the last release writes with no epoch
 		config.Hold = 4 * time.Second
+	}
+	if o.losesEtcd() {
+		config.OwnEtcd, config.KeepsHistory = o.Seed/2%2 == 1, !config.HoldsLapse()
 	}
 	config.PullerFlags = []string{"--scan-cap=4"}
 	if o.hasSmallPullers() {
@@ -193,6 +199,24 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	r.history.Outages = r.rig.Outages()
 }
 
+// letFaultsLast returns when faults are to end. The time that a loss of etcd takes does not count.
+func (r *run) letFaultsLast(ctx, faults context.Context, fleet *consumers.Fleet) error {
+	if !r.losesEtcd() {
+		chance.Sleep(ctx, r.Duration)
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Duration+2*patience)
+	defer cancel()
+	chance.Sleep(ctx, r.Duration/3)
+	fleet.BackUp(ctx, r.rig.BackUpEtcd)
+	r.log.Info("etcd is backed up", "at", record.Now())
+	chance.Sleep(ctx, r.Duration/3)
+	err := fleet.Survive(ctx, faults, func() (rig.Loss, error) { return r.rig.LoseEtcd(ctx, r.note) })
+	r.log.Info("the subscriptions are recovered", "at", record.Now())
+	chance.Sleep(ctx, r.Duration/3)
+	return err
+}
+
 // load writes and reads through the upgrade, the faults and the recovery, and then reads to the end.
 func (r *run) load(ctx context.Context) error {
 	faults, endFaults := context.WithCancel(ctx)
@@ -211,11 +235,21 @@ func (r *run) load(ctx context.Context) error {
 		}
 	}
 	fleet.AddExtras(faults)
-	defer time.AfterFunc(r.Duration, endFaults).Stop()
 
-	recovery, cancel := context.WithTimeout(ctx, r.Duration+max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
-	defer cancel()
+	recovery, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var lossErr error
+	stopTiming := background(ctx, func(ctx context.Context) {
+		lossErr = r.letFaultsLast(ctx, faults, fleet)
+		endFaults()
+		chance.Sleep(ctx, max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
+		giveUp()
+	})
+	defer stopTiming()
 	r.disturb(recovery, faults, fleet)
+	if <-faults.Done(); ctx.Err() == nil && lossErr != nil {
+		return fmt.Errorf("the loss of etcd: %w", lossErr)
+	}
 	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())
 	calm := time.Now()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +21,11 @@ var (
 	reduces      = flag.Bool("reduce", false, "leave out every step that a failure of two clusters can do without")
 )
 
-const clusterSteps = 400
+const (
+	clusterSteps = 400
+	// patience ends a history in which a call never returns.
+	patience = 3 * time.Minute
+)
 
 func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
 	var (
@@ -45,6 +50,8 @@ func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
 
 func playClusters(ctx context.Context, seed uint64) (*deployment, error) {
 	try := func(steps []uint64) (*deployment, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
 		d := newDeployment(ctx, seed)
 		defer d.close()
 		return d, play(func() { d.run(seed, steps) })
@@ -159,6 +166,7 @@ func (d *deployment) run(seed uint64, steps []uint64) {
 	d.create()
 	for _, step := range steps {
 		d.random = rand.New(rand.NewPCG(seed, step))
+		d.check(d.ctx.Err())
 		d.restartExited()
 		if step%40 == 0 {
 			d.recover()

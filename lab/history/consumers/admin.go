@@ -92,7 +92,8 @@ func (s *subscription) changeRates(ctx, faults context.Context) {
 	for faults.Err() == nil {
 		for _, rate := range []uint64{s.fleet.drawRate(random), 0} {
 			chance.Sleep(faults, chance.Between(random, 0, 3*time.Second))
-			if err := s.update(ctx, random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, ScanRowsPerSecond: &rate}); err != nil {
+			request := &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, ScanRowsPerSecond: &rate}
+			if err := s.fleet.act(func() error { return s.update(ctx, random, request) }); err != nil {
 				if ctx.Err() == nil {
 					s.fleet.mishap(s.name, fmt.Errorf("change the scan rate: %w", err))
 				}

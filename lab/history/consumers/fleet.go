@@ -77,6 +77,10 @@ type Fleet struct {
 	open          context.Context
 	cancel        context.CancelFunc
 	running       sync.WaitGroup
+	// Each operator read-locks operators while it acts, so that a backup of etcd holds a state that the record knows.
+	operators sync.RWMutex
+	// backupEnded is set from a backup of etcd until its loss.
+	backupEnded record.Time
 
 	mu       sync.Mutex
 	refusals []record.Refusal
@@ -160,6 +164,13 @@ func (f *Fleet) add(ctx, faults context.Context, s *subscription, late bool) {
 			f.mishap(s.name, err)
 		}
 	})
+}
+
+// act lets an operator act, once etcd is neither being backed up nor recovered.
+func (f *Fleet) act(do func() error) error {
+	f.operators.RLock()
+	defer f.operators.RUnlock()
+	return do()
 }
 
 func (f *Fleet) mishap(name string, err error) {

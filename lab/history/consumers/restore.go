@@ -94,7 +94,7 @@ func (c *consumer) mayOutliveImport() bool {
 
 // inheritance returns a part's latest position in the generation that the current one restores, if any.
 func (s *subscription) inheritance(part int) position {
-	if export := s.current().Restores; export != nil {
+	if export := s.current().Restores; export != nil && export.Edits == len(s.generations[export.Generation].Edits) {
 		for _, c := range slices.Backward(s.consumers) {
 			if c.generation != s.generations[export.Generation] || c.part != part || c.habit == peeker {
 				continue
@@ -144,6 +144,14 @@ func (s *subscription) restore(ctx, faults context.Context, backup *fairfeedv1.E
 func (s *subscription) delete(ctx context.Context) error {
 	old := s.supersede()
 	old.Deleted = true
+	if err := s.sendDelete(ctx); err != nil {
+		return err
+	}
+	old.Replaced = record.Now()
+	return nil
+}
+
+func (s *subscription) sendDelete(ctx context.Context) error {
 	retried, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) error {
 		_, err := api.DeleteSubscription(ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: s.name})
 		return err
@@ -151,6 +159,5 @@ func (s *subscription) delete(ctx context.Context) error {
 	if err != nil && (!retried || status.Code(err) != codes.NotFound) {
 		return fmt.Errorf("delete: %w", err)
 	}
-	old.Replaced = record.Now()
 	return nil
 }

@@ -171,16 +171,25 @@ func (s *sink) operate(ctx, faults context.Context) error {
 		}
 	}
 	for !s.isGone() && chance.Sleep(ctx, time.Second) {
-		if err := s.recoverIfFailed(ctx); err != nil {
-			return err
-		}
-		if faults.Err() != nil || s.recorded.Destination == record.Consume {
-			s.calm.Store(true)
-		} else if err := s.interfere(ctx, faults); err != nil {
+		if err := s.fleet.act(func() error { return s.lookAfter(ctx, faults) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *sink) lookAfter(ctx, faults context.Context) error {
+	if s.isGone() {
+		return nil
+	}
+	if err := s.recoverIfFailed(ctx); err != nil {
+		return err
+	}
+	if faults.Err() != nil || s.recorded.Destination == record.Consume {
+		s.calm.Store(true)
+		return nil
+	}
+	return s.interfere(ctx, faults)
 }
 
 // recoverIfFailed seeks a sink that has outlived its history, or whose destination was restored. Nothing else may stop one.
@@ -244,7 +253,7 @@ func (s *sink) interfere(ctx, faults context.Context) error {
 		return s.backUpAndRestore(ctx, faults)
 	case (n == 5 || n == 6) && s.name != bankTable:
 		return s.change(ctx, s.bands, s.drawChangeOfParts(len(s.lastEpoch().Parts)))
-	case n == 10 && !s.fleet.HoldsLapse && s.fleet.Extras.Has(extras.Moves):
+	case n == 10 && s.fleet.mayMove() && s.fleet.Extras.Has(extras.Moves):
 		return s.move(ctx, faults, nil)
 	case n >= 7 && n < 10 && s.bands != nil:
 		before := slices.Clone(s.bands)
@@ -334,12 +343,16 @@ func (s *sink) backUpAndRestore(ctx, faults context.Context) error {
 	if status.Code(err) != codes.OutOfRange {
 		return err
 	}
-	// Nothing holds the history of a deleted subscription. What its destination got until now is still judged.
-	s.mu.Lock()
-	s.recorded.Left = true
-	s.mu.Unlock()
-	s.calm.Store(true)
+	s.leave() // Nothing holds the history of a deleted subscription.
 	return s.fleet.refused(ctx, s.name, oldestPosition(backup))
+}
+
+// leave gives up a sink that cannot be imported. What its destination got until now is still judged.
+func (s *sink) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recorded.Left = true
+	s.calm.Store(true)
 }
 
 // watermark returns the lowest of its parts', in the last epoch.

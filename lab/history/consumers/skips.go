@@ -102,7 +102,7 @@ func (s *sink) seekOrMove(ctx, faults context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.random.IntN(2) == 0 && !s.fleet.HoldsLapse {
+	if s.random.IntN(2) == 0 && s.fleet.mayMove() {
 		s.fleet.count(sinkMoved, before.midScan)
 		return s.move(ctx, faults, &before)
 	}

@@ -31,6 +31,8 @@ type subscription struct {
 	lost atomic.Pointer[record.Generation]
 	// calm is set while nothing more will be done to it.
 	calm atomic.Bool
+	// backedUp is its state in the backup of etcd, and lastSaved that just before the loss. Each is nil if it did not exist.
+	backedUp, lastSaved *saved
 
 	// mu guards the slices here and in the generations. Only the operator adds generations and consumers.
 	mu          sync.Mutex
@@ -40,25 +42,22 @@ type subscription struct {
 
 func (s *subscription) operate(ctx, faults context.Context, delay time.Duration) error {
 	chance.Sleep(faults, delay)
-	if err := s.create(ctx, faults); err != nil {
-		return err
-	}
-	for due := record.Now(); chance.Sleep(ctx, 100*time.Millisecond); {
-		var err error
-		switch {
-		case s.lost.Load() == s.current():
-			err = s.seek(ctx, start{snapshot: true, rolling: s.current().Rolling})
-		case faults.Err() != nil:
-			s.calm.Store(true)
-		case record.Now() > due:
-			err = s.interfere(ctx, faults)
-			due = record.Now() + chance.Between(s.random, 500*time.Millisecond, 8*time.Second)
-		}
-		if err != nil {
+	err := s.fleet.act(func() error { return s.create(ctx, faults) })
+	for due := record.Now(); err == nil && chance.Sleep(ctx, 100*time.Millisecond); {
+		err = s.fleet.act(func() (err error) {
+			switch {
+			case s.lost.Load() == s.current():
+				err = s.seek(ctx, start{snapshot: true, rolling: s.current().Rolling})
+			case faults.Err() != nil:
+				s.calm.Store(true)
+			case record.Now() > due:
+				err = s.interfere(ctx, faults)
+				due = record.Now() + chance.Between(s.random, 500*time.Millisecond, 8*time.Second)
+			}
 			return err
-		}
+		})
 	}
-	return nil
+	return err
 }
 
 func (s *subscription) interfere(ctx, faults context.Context) error {

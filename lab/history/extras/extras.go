@@ -31,6 +31,7 @@ const (
 	Moves     Name = "moves"
 	Skips     Name = "skips"
 	Restores  Name = "restores"
+	Etcd      Name = "etcd"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -38,12 +39,12 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd}
 }
 
 // Default leaves out the extras that cost most.
 func Default() Set {
-	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks, Postgres, Skips, Restores}.Has)
+	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks, Postgres, Skips, Restores, Etcd}.Has)
 }
 
 // Has reports whether the set holds an extra.

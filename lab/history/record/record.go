@@ -133,6 +133,8 @@ type Trial struct {
 type Export struct {
 	// Generation indexes the subscription's own generations.
 	Generation int
+	// Edits counts those of that generation that came before it.
+	Edits int
 	Period
 }
 
@@ -144,6 +146,8 @@ type Generation struct {
 	Snapshot, Rolling, PreviousValues bool
 	// Restores is set if an import began it.
 	Restores *Export
+	// LostTS, unless 0, says that it was recovered after a loss of etcd. It is a store timestamp from just before that.
+	LostTS uint64
 	// Divides is set if a change of parts began it. To fairfeed it is then still the same generation.
 	Divides *Edit
 	// KeepsCopies says that its consumers go on with the copies of the one before.

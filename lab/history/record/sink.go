@@ -40,6 +40,8 @@ const (
 	Sought   Cause = "seek"
 	Changed  Cause = "change"
 	Imported Cause = "import"
+	// Recovered is whatever gave it an epoch after a loss of etcd. It has the fields of an import.
+	Recovered Cause = "recovery"
 	// Moved begins the record of a sink's later destination.
 	Moved Cause = "move"
 )

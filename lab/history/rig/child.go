@@ -14,27 +14,35 @@ import (
 
 const childVariable = "HISTORY_CHECK_STORE_PROCESS"
 
-// ServeIfChild must come first in main or TestMain: the store's processes are
+// child is an etcd, or else a process of the store.
+type child struct {
+	Etcd  *etcdConfig
+	Store store.Config
+}
+
+// ServeIfChild must come first in main or TestMain: the store's processes and etcd are
 // copies of the calling program, and in those it does not return.
 func ServeIfChild() {
 	text := os.Getenv(childVariable)
 	if text == "" {
 		return
 	}
-	var config store.Config
+	var config child
 	err := json.Unmarshal([]byte(text), &config)
-	if err == nil {
-		run := node.Run
-		if config.Placement == "" {
-			run = placement.Run
-		}
-		err = run(context.Background(), config)
+	switch {
+	case err != nil:
+	case config.Etcd != nil:
+		err = config.Etcd.serve()
+	case config.Store.Placement == "":
+		err = placement.Run(context.Background(), config.Store)
+	default:
+		err = node.Run(context.Background(), config.Store)
 	}
 	fmt.Fprintln(os.Stderr, "stopped:", err)
 	os.Exit(1)
 }
 
-func storeCommand(config store.Config) (*exec.Cmd, error) {
+func childCommand(config child) (*exec.Cmd, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -140,27 +140,38 @@ const (
 
 func (r *Rig) restart(m *member, disk string) fault {
 	return fault{"kill puller, " + disk + " disk", m.name, m, func(ctx context.Context, length time.Duration) {
-		p, saved := m.process.Load(), m.dir+".saved"
 		if disk == oldDisk {
-			for p.Pause(); p.Running() && !p.Paused(); {
-				time.Sleep(time.Millisecond)
-			}
-			r.mishap(os.MkdirAll(m.dir, 0o700)) // it may be too young to have one
-			r.mishap(os.CopyFS(saved, os.DirFS(m.dir)))
-			p.Resume()
+			r.saveDisk(m)
 			length /= 2
 			chance.Sleep(ctx, length)
 		}
-		p.Kill()
-		if disk != keptDisk {
-			r.mishap(os.RemoveAll(m.dir))
-		}
-		if disk == oldDisk {
-			r.mishap(os.Rename(saved, m.dir))
-		}
+		m.process.Load().Kill()
+		r.replaceDisk(m, disk)
 		chance.Sleep(ctx, length)
 		r.start(m)
 	}}
+}
+
+func (m *member) savedDir() string { return m.dir + ".saved" }
+
+// saveDisk copies a disk as of one moment.
+func (r *Rig) saveDisk(m *member) {
+	p := m.process.Load()
+	for p.Pause(); p.Running() && !p.Paused(); {
+		time.Sleep(time.Millisecond)
+	}
+	defer p.Resume()
+	r.mishap(os.MkdirAll(m.dir, 0o700)) // it may be too young to have one
+	r.mishap(os.CopyFS(m.savedDir(), os.DirFS(m.dir)))
+}
+
+func (r *Rig) replaceDisk(m *member, disk string) {
+	if disk != keptDisk {
+		r.mishap(os.RemoveAll(m.dir))
+	}
+	if disk == oldDisk {
+		r.mishap(os.Rename(m.savedDir(), m.dir))
+	}
 }
 
 func (r *Rig) terminate(m *member) fault {

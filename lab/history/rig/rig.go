@@ -82,6 +82,10 @@ type Config struct {
 	SinkDir string
 	// Database adds a PostgreSQL server.
 	Database bool
+	// OwnEtcd keeps the subscriptions out of PD's etcd.
+	OwnEtcd bool
+	// KeepsHistory has the store collect nothing within a run, as with TiDB's default of ten minutes.
+	KeepsHistory bool
 }
 
 func (c Config) rRows() string {
@@ -121,6 +125,9 @@ type Rig struct {
 	nodes     []*member
 	pullers   []*member
 	gateway   *member
+	// etcd is nil unless the pullers have their own.
+	etcd        *member
+	etcdAddress string
 	// sinkRunners only run sinks, and listen on sinkAddresses.
 	sinkRunners   []*member
 	sinkAddresses []string
@@ -142,6 +149,8 @@ type member struct {
 	program string
 	command func() (*exec.Cmd, error)
 	process atomic.Pointer[proc.Process]
+	// mayExit is a process whose etcd has been taken from under it.
+	mayExit atomic.Pointer[proc.Process]
 	// faulty is held for the length of a fault.
 	faulty sync.Mutex
 }
@@ -154,7 +163,7 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 		}
 	}
 	r := &Rig{config: config, network: proxy.NewNetwork(), Gateway: proc.NewAddress()}
-	for _, step := range []func(context.Context) error{r.startDatabase, r.startStore, r.startSinkRunners, r.awaitPullers} {
+	for _, step := range []func(context.Context) error{r.startDatabase, r.startEtcd, r.startStore, r.startSinkRunners, r.awaitPullers} {
 		if err := step(ctx); err != nil {
 			return nil, fmt.Errorf("%w; processes that failed: %q", err, r.Close())
 		}
@@ -163,7 +172,11 @@ func Start(ctx context.Context, config Config) (*Rig, error) {
 }
 
 func (r *Rig) startStore(ctx context.Context) error {
-	text := fmt.Sprintf(storeScenario, r.config.Seed, nodes, r.config.Shards, Retention.Seconds(), r.config.Hold.Seconds(), r.config.rRows())
+	retention := Retention
+	if r.config.KeepsHistory {
+		retention = 10 * time.Minute
+	}
+	text := fmt.Sprintf(storeScenario, r.config.Seed, nodes, r.config.Shards, retention.Seconds(), r.config.Hold.Seconds(), r.config.rRows())
 	if r.config.BusyRows() > 0 {
 		text += busyWrites
 	}
@@ -176,6 +189,7 @@ func (r *Rig) startStore(ctx context.Context) error {
 		return err
 	}
 	r.Placement, r.placement = placement.Endpoints[0].Listen, r.startStoreProcess("placement", placement)
+	r.placement.dir = filepath.Join(placement.Dir, "etcd")
 	for i := range nodes {
 		node := store.Config{Scenario: s, Node: i, Placement: r.Placement, Dir: filepath.Join(r.config.Dir, fmt.Sprint("node-", i))}
 		if node.Endpoints, err = r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: i}); err != nil {
@@ -214,7 +228,7 @@ func (r *Rig) proxied(server proxy.Endpoint, caller func(net.Conn) proxy.Endpoin
 }
 
 func (r *Rig) startStoreProcess(name string, config store.Config) *member {
-	m := &member{name: name, command: func() (*exec.Cmd, error) { return storeCommand(config) }}
+	m := &member{name: name, command: func() (*exec.Cmd, error) { return childCommand(child{Store: config}) }}
 	r.start(m)
 	return m
 }
@@ -239,6 +253,9 @@ func (r *Rig) startPullers(placements []store.Endpoint) error {
 func (r *Rig) serve(m *member, args []string) {
 	if r.config.SinkDir != "" {
 		args = append(args, "--sink-dir", r.config.SinkDir)
+	}
+	if r.etcd != nil {
+		args = append(args, "--etcd", r.etcdAddress)
 	}
 	m.program = cmp.Or(r.config.UpgradeFrom, r.config.PullerBin)
 	r.run(m, args...)
@@ -320,7 +337,7 @@ func (r *Rig) start(m *member) {
 func (r *Rig) supervise(m *member, p *proc.Process) {
 	<-p.Done()
 	err := p.Unprompted()
-	if err == nil {
+	if err == nil || m.mayExit.Load() == p {
 		return
 	}
 	r.mishap(fmt.Errorf("%s exited unasked (%w); see its log before %s", m.name, err, time.Now().Format(time.TimeOnly)))
@@ -367,7 +384,7 @@ func (r *Rig) logOf(m *member) string { return filepath.Join(r.config.Dir, m.nam
 // Close kills every process, and lists those that failed to start, exited unasked or fail auditLog.
 func (r *Rig) Close() []string {
 	r.closed.Store(true)
-	for _, m := range slices.Concat(r.sinkRunners, r.pullers, r.nodes, []*member{r.gateway, r.placement}) {
+	for _, m := range slices.Concat(r.sinkRunners, r.pullers, r.nodes, []*member{r.gateway, r.placement, r.etcd}) {
 		if m == nil {
 			continue
 		}

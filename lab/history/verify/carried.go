@@ -34,6 +34,21 @@ func (g *generation) hadSnapshot() bool {
 
 func (g *generation) refills() bool { return g.isOutdated() && g.hadSnapshot() }
 
+// addRecoveredEdition goes on from the saved one. Whether that needs a refill is for fairfeed to know, and for the copies to show.
+func (g *generation) addRecoveredEdition(edit record.Edit) {
+	saved, refilled := g.exported().editions[g.Restores.Edits], g.Edition > g.LostTS
+	if refilled {
+		edit.Rescan = g.Keys
+	}
+	g.addEdition(edit, saved)
+	for key, now := range g.lastEdition().keys {
+		if !refilled && !g.KeepsCopies || refilled && !g.exported().hadSnapshot() {
+			now.whole, now.since = false, 0
+			g.lastEdition().keys[key] = now
+		}
+	}
+}
+
 // repeatsRescan reports whether g was sought to before a rescan or a refill.
 func (g *generation) repeatsRescan() bool {
 	for e := g; g.isSought() && e != nil; e = e.predecessor() {

@@ -57,6 +57,8 @@ func (g *generation) makeEditions() {
 	switch first := (record.Edit{Keys: g.Keys, Edition: g.Edition, Parts: g.Parts}); {
 	case g.Divides != nil:
 		g.addEdition(*g.Divides, g.previous().lastEdition())
+	case g.LostTS != 0:
+		g.addRecoveredEdition(first)
 	case g.refills():
 		first.Rescan = g.Keys
 		g.addEdition(first, g.exported().lastEdition())

@@ -141,10 +141,13 @@ func (s *sink) addEpoch(e *epoch) {
 	case e.Cause == record.Changed:
 		addsUnscanned := e.ChangesOnly && len(e.Parts) == len(s.lastEpoch().Parts) && !s.lastEpoch().unanswered
 		before, e.exact, e.mayLack, e.mayBeAhead = s.lastEpoch().keys, false, s.lastEpoch().mayLack || addsUnscanned, s.lastEpoch().mayBeAhead
-	case e.Cause == record.Imported:
+	case e.Cause == record.Imported, e.Cause == record.Recovered:
 		exported := s.epochs[slices.IndexFunc(s.epochs, func(o *epoch) bool { return o.index == e.Restores && !o.unanswered })]
 		// If the destination has heard of more than the export has, its rows must come again.
 		e.refills = exported != s.lastEpoch()
+		if e.Cause == record.Recovered {
+			e.refills = e.Edition > e.Earliest // If it should have and did not, the copies show that.
+		}
 		before, e.exact = exported.keys, exported.exact && !e.refills
 		e.mayLack, e.mayBeAhead = exported.mayLack || s.lastEpoch().mayLack, exported.mayBeAhead || s.lastEpoch().mayBeAhead
 	}

@@ -1,0 +1,279 @@
+package consumers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+	"github.com/fairfeed/fairfeed/lab/history/rig"
+)
+
+// The cases of the etcd extra.
+const (
+	wentBack      = "subscription went back to an earlier state"
+	wentOn        = "subscription went on with no refill"
+	createdAfresh = "subscription could not be recovered"
+)
+
+// saved is a subscription at a time when its operator was idle.
+type saved struct {
+	export *fairfeedv1.Export
+	taken  record.Export
+	bands  bands
+	// epoch indexes a sink's.
+	epoch int
+}
+
+// BackUp exports each subscription, and calls backUpEtcd before any is changed again.
+func (f *Fleet) BackUp(ctx context.Context, backUpEtcd func()) {
+	f.operators.Lock()
+	defer f.operators.Unlock()
+	f.forEach(func(s *subscription, sink *sink) (err error) {
+		s.backedUp, err = s.save(ctx, sink)
+		return err
+	})
+	backUpEtcd()
+	f.backupEnded = record.Now()
+}
+
+// Survive exports each subscription once more, calls loseEtcd, and then recovers each by the manual.
+func (f *Fleet) Survive(ctx, faults context.Context, loseEtcd func() (rig.Loss, error)) error {
+	f.operators.Lock()
+	defer f.operators.Unlock()
+	f.forEach(func(s *subscription, sink *sink) (err error) {
+		if s.lastSaved, err = s.save(ctx, sink); sink == nil {
+			s.abandonConsumers(ctx)
+		}
+		return err
+	})
+	lostTS, err := f.Now(ctx)
+	if err != nil {
+		return err
+	}
+	loss, err := loseEtcd()
+	if err != nil {
+		return err
+	}
+	f.forEach(func(s *subscription, sink *sink) error {
+		if sink != nil {
+			return sink.survive(ctx, loss, lostTS)
+		}
+		return s.survive(ctx, faults, loss, lostTS)
+	})
+	f.backupEnded = 0
+	return nil
+}
+
+// mayMove is false while a restore could take a sink back to a destination whose record has ended.
+func (f *Fleet) mayMove() bool { return !f.HoldsLapse && f.backupEnded == 0 }
+
+// forEach visits all that exist at once, with the sink of each that has one.
+func (f *Fleet) forEach(visit func(*subscription, *sink) error) {
+	var visiting sync.WaitGroup
+	defer visiting.Wait()
+	start := func(s *subscription, sink *sink) {
+		visiting.Go(func() {
+			if err := visit(s, sink); err != nil {
+				f.mishap(s.name, fmt.Errorf("around the loss of etcd: %w", err))
+			}
+		})
+	}
+	for _, s := range f.subscriptions {
+		if len(s.generations) > 0 {
+			start(s, nil)
+		}
+	}
+	for _, s := range f.sinks {
+		if !s.isGone() {
+			start(s.subscription, s)
+		}
+	}
+}
+
+func (s *subscription) save(ctx context.Context, sink *sink) (_ *saved, err error) {
+	state := &saved{bands: slices.Clone(s.bands), taken: record.Export{Generation: len(s.generations) - 1, Edits: len(s.current().Edits)}}
+	if sink != nil {
+		state.epoch = len(sink.recorded.Epochs) - 1
+	}
+	state.taken.Began = record.Now()
+	if state.export, err = s.export(ctx); err != nil {
+		return nil, err
+	}
+	state.taken.Ended = record.Now()
+	return state, nil
+}
+
+// abandonConsumers leaves them to read until they are cut off. A peek has no session to lose, and so is stopped.
+func (s *subscription) abandonConsumers(ctx context.Context) {
+	s.supersede().Deleted = true
+	for _, c := range s.consumers {
+		for c.habit == peeker && !c.exited.Load() && chance.Sleep(ctx, 50*time.Millisecond) {
+			if crash := c.crash.Load(); crash != nil {
+				(*crash)()
+			}
+		}
+	}
+}
+
+// recover imports either export, or none if etcd still has the subscription, and does what its status then asks for.
+// It tells found of the state that the subscription has, as often as that may have got a new epoch. It returns the last, or nil.
+func (s *subscription) recover(ctx context.Context, loss rig.Loss, lostTS uint64, found func(*saved) error) (state *saved, _ error) {
+	var inHand *saved
+	switch loss {
+	case rig.Spared:
+		state = s.lastSaved
+	case rig.Restored:
+		state, inHand = s.backedUp, chance.Pick(s.random, nil, s.backedUp, s.lastSaved)
+	default:
+		inHand = chance.Pick(s.random, s.backedUp, s.lastSaved)
+	}
+	if state != nil {
+		if err := found(state); err != nil {
+			return nil, err
+		}
+	}
+	if inHand != nil {
+		switch err := s.importOver(ctx, inHand.export); status.Code(err) {
+		case codes.OK:
+			state = inHand
+		case codes.OutOfRange:
+			if err := s.fleet.refused(ctx, s.name, oldestPosition(inHand.export)); err != nil {
+				return nil, err
+			}
+		default:
+			return nil, fmt.Errorf("import: %w", err)
+		}
+	}
+	if s.fleet.count(createdAfresh, state == nil); state == nil {
+		return nil, nil
+	}
+	s.bands = state.bands
+	if err := s.awaitNewEpoch(ctx, state, lostTS); err != nil {
+		return nil, err
+	}
+	return state, found(state)
+}
+
+// importOver first deletes another subscription of that name, if the refusal asks for that.
+func (s *subscription) importOver(ctx context.Context, export *fairfeedv1.Export) error {
+	_, _, err := s.sendImport(ctx, export)
+	if status.Code(err) == codes.AlreadyExists {
+		if err = s.sendDelete(ctx); err == nil {
+			_, _, err = s.sendImport(ctx, export)
+		}
+	}
+	return err
+}
+
+// awaitNewEpoch returns once the subscription has one, or has failed. It must then be the one that was saved.
+func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, lostTS uint64) error {
+	for {
+		export, err := s.export(ctx)
+		if err != nil {
+			return err
+		}
+		described, err := s.describe(ctx)
+		if err != nil {
+			return err
+		}
+		got, want := export.Subscriptions[0], state.export.Subscriptions[0]
+		if got.Epoch < lostTS && described.State != fairfeedv1.Subscription_FAILED {
+			if !chance.Sleep(ctx, 500*time.Millisecond) {
+				return fmt.Errorf("it got no new epoch, and is %s: %s", described.State, described.StateReason)
+			}
+			continue
+		}
+		gotKeys, wantKeys := rangesOf(got.Spec.Ranges), rangesOf(want.Spec.Ranges)
+		differs := func(key string) bool { return gotKeys.Contain(key) != wantKeys.Contain(key) }
+		if got.Id != want.Id || len(got.Parts) != len(want.Parts) || slices.ContainsFunc(s.fleet.Keys, differs) {
+			return errors.New("it has not come back with the id, keys and parts that were saved")
+		}
+		s.fleet.count(wentBack, want.Epoch != s.lastSaved.export.Subscriptions[0].Epoch)
+		s.fleet.count(wentOn, described.Edition < lostTS && got.Epoch > lostTS)
+		return nil
+	}
+}
+
+// survive starts new consumers, which go on with the old ones' copies.
+func (s *subscription) survive(ctx, faults context.Context, loss rig.Loss, lostTS uint64) error {
+	state, err := s.recover(ctx, loss, lostTS, func(*saved) error { return nil })
+	if s.current().Replaced = record.Now(); err != nil {
+		return err
+	}
+	if state == nil {
+		return s.create(s.fleet.open, faults)
+	}
+	answer, err := s.describe(ctx)
+	if err != nil {
+		return err
+	}
+	old, taken := s.generations[state.taken.Generation], state.taken
+	switch { // Its positions may be etcd's own.
+	case loss == rig.Spared:
+		taken.Ended = record.Now()
+	case loss == rig.Restored && s.backedUp != nil:
+		taken.Period = record.Period{Began: s.backedUp.taken.Began, Ended: max(taken.Ended, s.fleet.backupEnded)}
+	}
+	isCurrent := old == s.current() && taken.Edits == len(old.Edits)
+	g := &record.Generation{
+		Subscription: s.name, Keys: rangesOf(state.export.Subscriptions[0].Spec.Ranges), Snapshot: old.Snapshot, Rolling: old.Rolling, PreviousValues: old.PreviousValues,
+		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken, LostTS: lostTS,
+		// Only the old consumer knows whether it had just restored its copy.
+		KeepsCopies: (isCurrent || old.Snapshot) && s.extra != extras.Backups,
+	}
+	noteAnswer(g, answer)
+	if !old.Retried && answer.State != fairfeedv1.Subscription_FAILED {
+		s.begin(s.fleet.open, g)
+		return nil
+	}
+	// Its history is gone, or the record cannot say which try of a seek was saved.
+	g.EarliestTS, g.LatestTS = g.StartTS, g.StartTS
+	s.mu.Lock()
+	s.generations = append(s.generations, g)
+	s.mu.Unlock()
+	if answer.State == fairfeedv1.Subscription_FAILED && !s.fleet.HoldsLapse {
+		s.fleet.mishap(s.name, fmt.Errorf("it failed, although the store has all its history: %s", answer.StateReason))
+	}
+	return s.seek(s.fleet.open, start{snapshot: true})
+}
+
+// survive records each epoch that the sink gets on its way. It may run as the backup has it before an import replaces that.
+func (s *sink) survive(ctx context.Context, loss rig.Loss, lostTS uint64) error {
+	since, began := lostTS, s.lastSaved.taken.Ended
+	state, err := s.recover(ctx, loss, lostTS, func(state *saved) error {
+		export, err := s.export(ctx)
+		if err != nil || export.Subscriptions[0].Epoch < since {
+			return err
+		}
+		answer, err := s.describe(ctx)
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		old := s.recorded.Epochs[state.epoch]
+		s.recorded.Epochs = append(s.recorded.Epochs, record.Epoch{
+			Cause: record.Recovered, Earliest: since, Latest: export.Subscriptions[0].Epoch, Restores: state.epoch, ExportedTS: positionsIn(state.export),
+			Generation: answer.Generation, StartTS: old.StartTS, Rolling: old.Rolling,
+			Edit: record.Edit{
+				Period: record.Period{Began: began, Ended: record.Now()}, Keys: old.Keys, Retried: old.Retried, Edition: answer.Edition, Parts: sharesOf(answer.Parts),
+			},
+		})
+		since = export.Subscriptions[0].Epoch + 1
+		return nil
+	})
+	if err == nil && state == nil {
+		s.leave()
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/proc"
+)
+
+// etcdConfig describes an etcd that the pullers have to themselves.
+type etcdConfig struct{ Dir, Address string }
+
+func (c etcdConfig) serve() error {
+	config := embed.NewConfig()
+	config.Dir, config.LogLevel, config.TickMs, config.ElectionMs = c.Dir, "error", 50, 500
+	config.ListenClientUrls, config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: c.Address}}, nil
+	config.AdvertiseClientUrls = config.ListenClientUrls
+	server, err := embed.StartEtcd(config)
+	if err != nil {
+		return err
+	}
+	return <-server.Err()
+}
+
+func (r *Rig) startEtcd(context.Context) error {
+	if r.config.OwnEtcd {
+		config := etcdConfig{filepath.Join(r.config.Dir, "etcd"), proc.NewAddress()}
+		r.etcd = &member{name: "etcd", dir: config.Dir, command: func() (*exec.Cmd, error) { return childCommand(child{Etcd: &config}) }}
+		r.etcdAddress = config.Address
+		r.start(r.etcd)
+	}
+	return nil
+}
+
+// etcds returns the processes that have one, with that of the subscriptions last.
+func (r *Rig) etcds() []*member {
+	if r.etcd == nil {
+		return []*member{r.placement}
+	}
+	return []*member{r.placement, r.etcd}
+}
+
+// BackUpEtcd copies the volume of each.
+func (r *Rig) BackUpEtcd() {
+	for _, m := range r.etcds() {
+		m.faulty.Lock()
+		r.outage(fault{play: func(context.Context, time.Duration) { r.saveDisk(m) }}).play(context.Background(), 0)
+		m.faulty.Unlock()
+	}
+}
+
+// Loss says what has become of the etcd that has the subscriptions.
+type Loss string
+
+// The losses. With Spared, it was only PD's etcd that was lost or restored.
+const (
+	Lost     Loss = "lost"
+	Restored Loss = "restored"
+	Spared   Loss = "spared"
+)
+
+// LoseEtcd empties the pullers' etcd, PD's or both, or puts their backups in their place. That happens while every process of fairfeed
+// is down, or else under them, and they are restarted a little later. It returns once each has been ready again.
+func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any)) (Loss, error) {
+	random := chance.New(r.config.Seed, "loss of etcd")
+	all, loss := r.etcds(), chance.Pick(random, Lost, Restored, Restored)
+	victims := chance.Pick(random, all, all[:1], all[len(all)-1:], all[len(all)-1:])
+	unnoticedFor, losesDisks := chance.Pick(random, 0, chance.Between(random, time.Millisecond, 8*time.Second)), random.IntN(3) == 0
+	processes := slices.Concat(r.pullers, r.sinkRunners)
+	var witness *member // If PD's etcd goes back, only a data directory can tell.
+	if loss == Restored && victims[0] == r.placement {
+		witness = chance.Pick(random, r.pullers...)
+	}
+
+	r.outage(fault{play: func(ctx context.Context, _ time.Duration) {
+		defer seize(slices.Concat(processes, victims))()
+		if witness != nil && losesDisks { // It may just have been given an empty one.
+			r.mishap(r.awaitReady(ctx, r.Uncut[slices.Index(r.pullers, witness)]))
+		}
+		for _, m := range processes {
+			if m.mayExit.Store(m.process.Load()); unnoticedFor == 0 {
+				m.process.Load().Kill()
+			}
+		}
+		for _, m := range victims {
+			note(fmt.Sprintf("%s's volume %s", m.name, loss), "pullers run on for", unnoticedFor.Round(time.Millisecond), "disks lost", losesDisks)
+			m.process.Load().Kill()
+			r.replaceDisk(m, map[Loss]string{Lost: emptyDisk, Restored: oldDisk}[loss])
+		}
+		for _, m := range victims {
+			r.start(m)
+		}
+		chance.Sleep(ctx, unnoticedFor)
+		for _, m := range processes {
+			if m.process.Load().Kill(); losesDisks && m != witness {
+				r.replaceDisk(m, emptyDisk)
+			}
+			r.start(m)
+		}
+		r.mishap(r.awaitPullers(ctx))
+	}}).play(ctx, 0)
+	if !slices.Contains(victims, all[len(all)-1]) {
+		loss = Spared
+	}
+	return loss, ctx.Err()
+}
+
+// seize waits for the members' faults to end, and lets none begin until release.
+func seize(members []*member) (release func()) {
+	var waiting sync.WaitGroup
+	for _, m := range members {
+		waiting.Go(m.faulty.Lock)
+	}
+	waiting.Wait()
+	return func() {
+		for _, m := range members {
+			m.faulty.Unlock()
+		}
+	}
+}
