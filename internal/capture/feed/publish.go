@@ -23,6 +23,9 @@ const (
 	markCostMultiple = 5
 	minMarkInterval  = PublishInterval * 3 / 2
 	maxMarkInterval  = 250 * time.Millisecond
+	// Each node's round moves the mark of every watch that has a shard there. A mark alone therefore wakes a watch only after a rest,
+	// of restPerIdleWatch for each watch that has no changes. The rest ends before a leg would send a heartbeat instead.
+	restPerIdleWatch, maxRest = 500 * time.Microsecond, 750 * time.Millisecond
 )
 
 // output is the changes on their way to the log.
@@ -36,12 +39,15 @@ type output struct {
 	// A stamp has a timestamp for each of slices, or a few. stampLimit caps it, if keys were followed from lower down while it was being made.
 	slices     []keys.Range
 	stampLimit uint64
-	// advanced says that some shard was resolved since the last marks.
+	// advanced says that some shard was resolved since the last marks, or that a watch has yet to be woken for its own.
 	advanced  bool
 	nextMarks time.Time
-	ticks     int
-	watches   watchIndex
-	drained   sync.Cond
+	// markedBlocks was the log's length at the last marks, and idle counts the watches that had had no change since those before.
+	markedBlocks uint64
+	idle         int
+	ticks        int
+	watches      watchIndex
+	drained      sync.Cond
 	// previousValues says whether to log them. Changes above previousSince have them.
 	previousValues atomic.Bool
 	previousSince  uint64
@@ -69,10 +75,11 @@ type release struct {
 	encoded [][]byte
 	changes int
 	stamp   keys.Timeline
-	// blocks is the log's length after it. marks lists the watches that advance.
+	// blocks is the log's length after it. marks lists the watches that advance, and rested those that are woken for it.
 	blocks  uint64
 	watches watchIndex
 	marks   []markedWatch
+	rested  []*Watch
 	// heldBack lists the watches that get the frontier.
 	frontier *Frontier
 	heldBack []*Watch
@@ -128,7 +135,7 @@ func (f *Feed) gather(e *release) (overLimit bool) {
 			n.overdue.Store(true)
 		}
 	}
-	*e = release{encoded: e.encoded[:0], marks: e.marks[:0]}
+	*e = release{encoded: e.encoded[:0], marks: e.marks[:0], rested: e.rested[:0]}
 	f.cutLocked(e)
 	return f.memoryBytes > f.memoryLimit
 }
@@ -154,17 +161,32 @@ func (f *Feed) cutLocked(e *release) {
 			e.stamp = append(e.stamp, f.sliceStampLocked(r, e.frontier)...)
 		}
 	}
-
-	began := time.Now()
-	if !o.advanced || began.Before(o.nextMarks) {
-		return
+	if now := time.Now(); o.advanced && !now.Before(o.nextMarks) {
+		f.markLocked(e, now)
+		o.nextMarks = now.Add(min(max(markCostMultiple*time.Since(now), minMarkInterval), maxMarkInterval))
 	}
+}
+
+func (f *Feed) markLocked(e *release, now time.Time) {
+	o := &f.output
+	rest := min(time.Duration(o.idle)*restPerIdleWatch, maxRest)
+	o.advanced, o.idle = false, 0
 	for w := range f.watches {
 		if ts := w.minimum.Compute(&f.table, w.ranges); ts > w.markedTS {
 			w.markedTS, e.marks = ts, append(e.marks, markedWatch{w, Mark{Blocks: o.blocks, TS: ts}})
 		}
+		if w.touched.Load() <= o.markedBlocks {
+			o.idle++
+		}
+		switch {
+		case w.wokenTS == w.markedTS:
+		case now.Sub(w.wokenAt) >= rest:
+			w.wokenTS, w.wokenAt, e.rested = w.markedTS, now, append(e.rested, w)
+		default:
+			o.advanced = true
+		}
 	}
-	o.advanced, o.nextMarks = false, began.Add(min(max(markCostMultiple*time.Since(began), minMarkInterval), maxMarkInterval))
+	o.markedBlocks = f.announced.Load()
 }
 
 // takeFrontierLocked finds the watches whose marks are far behind the furthest shard.
@@ -200,14 +222,15 @@ func (f *Feed) deliver(e *release) {
 		e.watches.each(touches, func(w *Watch) { w.touch(e.blocks) })
 		f.announced.Store(e.blocks)
 	}
-	for _, marked := range e.marks {
-		marked.watch.wake.Raise()
+	for _, w := range e.rested {
+		w.wake.Raise()
 	}
 	for _, w := range e.heldBack {
 		w.frontier.Store(e.frontier)
 		w.wake.Raise()
 	}
 	clear(e.marks)
+	clear(e.rested)
 	for _, buffer := range e.encoded {
 		bufpool.Put(buffer)
 	}

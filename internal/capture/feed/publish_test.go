@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -149,4 +150,39 @@ func TestKeysThatWereDroppedDoNotKeepOthersFromStartingEarlier(t *testing.T) {
 		r.Follow(keys.Set{right.Range}, 120)
 		r.wantCoverage(right.Range, 120, 0)
 	})
+}
+
+func TestIdleWatchesRestBetweenMarksButNotBeforeAChange(t *testing.T) {
+	const rounds = 50
+	for watches, want := range map[int][2]int{2: {rounds, rounds}, 2000: {2, 4}} {
+		withRig(t, plentyOfMemory, func(r *rig) {
+			r.startLive(left)
+			var watch *Watch
+			for range watches {
+				watch = r.Watch(keys.Set{left.Range}, 100, false)
+			}
+			woken := func() (times int) {
+				for ; len(watch.News()) > 0; times++ {
+					<-watch.News()
+				}
+				return times
+			}
+			times := 0
+			for ts := range uint64(rounds) {
+				r.pass(time.Second / rounds)
+				r.resolve(201+ts, left)
+				times += woken()
+			}
+			if times < want[0] || times > want[1] || watch.Mark().TS != 200+rounds {
+				t.Fatalf("one of %d watches was woken %d times in a second, and is at %d", watches, times, watch.Mark().TS)
+			}
+			r.pass(maxRest)
+			if r.publishOnce(); (woken() == 1) != (times < rounds) {
+				t.Fatalf("one of %d watches must be woken for its last mark, and only once", watches)
+			}
+			if r.send(left, committed("b", "1", 300)); woken() == 0 {
+				t.Fatal("a change waited for the end of a rest")
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
@@ -21,8 +22,10 @@ type Watch struct {
 	// touched is the log's length after the last block that may concern it, and touchedBefore after the one before that.
 	touched, touchedBefore atomic.Uint64
 
-	markedTS uint64                   // under Feed.mu
-	minimum  keyspace.Minimum[*shard] // under Feed.mu
+	// These are under Feed.mu. wokenTS is the last mark for which it was woken.
+	markedTS, wokenTS uint64
+	wokenAt           time.Time
+	minimum           keyspace.Minimum[*shard]
 }
 
 // Mark says that a cursor which has passed Blocks blocks has seen every change
@@ -62,6 +65,7 @@ func (w *Watch) Close() {
 }
 
 // News receives when the watch may have new changes in the log, a new mark, a frontier or a gap.
+// Among many idle watches, a mark may come well before its news.
 func (w *Watch) News() <-chan struct{} { return w.wake }
 
 // Mark returns how far the watch's shards are resolved, and where that is in the log.
