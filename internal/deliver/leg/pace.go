@@ -3,6 +3,7 @@ package leg
 import (
 	"context"
 	"math"
+	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,7 +17,19 @@ import (
 // A live leg sends one second a second without asking, so just over one costs the others little, and the leg still catches up.
 const liveShare = 1.05
 
-// pace makes changes that are not live wait their turn at the puller's gate. It belongs to one goroutine.
+const (
+	// A message costs about as much CPU as bytesPerFreeMessage of changes. A leg earns one with so many, and saves up to maxFreeMessages.
+	bytesPerFreeMessage, maxFreeMessages = 8 << 10, 32
+	// All legs share the other messages, which take about a tenth of each core. A leg that exceeds that rests, and then sends more at once.
+	smallMessagesPerCoreSecond, maxRest = 2500, 500 * time.Millisecond
+)
+
+func newSmallMessageLimit() *rate.Limiter {
+	perSecond := smallMessagesPerCoreSecond * runtime.GOMAXPROCS(0)
+	return rate.NewLimiter(rate.Limit(perSecond), perSecond/4)
+}
+
+// pace makes changes that are not live wait their turn at the puller's gate, and spaces small messages. It belongs to one goroutine.
 type pace struct {
 	leg    *leg
 	ranges keys.Set
@@ -25,6 +38,8 @@ type pace struct {
 	turn  turn
 	// lastFree is when it last sent on its live share.
 	lastFree time.Time
+	// earnedBytes is what it has sent beyond the price of its messages.
+	earnedBytes int
 }
 
 func newPace(l *leg, ranges keys.Set) pace {
@@ -48,10 +63,33 @@ func (p *pace) send(ctx context.Context, batch *pullerv1.ReadResponse, covers ti
 				return err
 			}
 		}
-		if err := p.leg.send(ctx, part); err != nil || part == batch {
+		if err := p.leg.send(ctx, part); err != nil {
 			return err
 		}
+		if part == batch {
+			return p.rest(ctx, whole, live)
+		}
 	}
+}
+
+// rest follows a batch. Without it, thousands of legs with a change or two each would fill any CPU, and a
+// stream that needs several goroutines for each of its messages would wait behind them all every time.
+func (p *pace) rest(ctx context.Context, bytes int, live bool) error {
+	left := min(p.earnedBytes+bytes, maxFreeMessages*bytesPerFreeMessage) - bytesPerFreeMessage
+	if p.earnedBytes = max(left, 0); left >= 0 || !live {
+		return nil
+	}
+	now := time.Now()
+	turn := p.leg.service.smallMessages.ReserveN(now, 1)
+	delay := turn.DelayFrom(now)
+	if delay == 0 {
+		return nil
+	}
+	if delay > maxRest {
+		turn.CancelAt(now)
+	}
+	_, _, err := await(ctx, p.leg, time.After(min(delay, maxRest)))
+	return err
 }
 
 // await waits until the leg may send so many bytes, which advance the stream by covers. They go when the gate grants them.

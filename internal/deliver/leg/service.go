@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -99,6 +100,7 @@ type Service struct {
 	recheckTimeout          time.Duration
 	legCount                atomic.Int64
 	overlays                overlayMemory
+	smallMessages           *rate.Limiter
 
 	mu   sync.Mutex
 	open map[string]*openStreams // by subscription
@@ -120,7 +122,7 @@ type stream interface {
 func NewService(config Config) *Service {
 	with := promauto.With(config.Metrics)
 	return &Service{
-		config: config, recheckTimeout: 500 * time.Millisecond, open: make(map[string]*openStreams),
+		config: config, recheckTimeout: 500 * time.Millisecond, open: make(map[string]*openStreams), smallMessages: newSmallMessageLimit(),
 		sentBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_delivered_bytes_total", Help: "Encoded changes and snapshot rows sent to consumers and gateways.",
 		}),
