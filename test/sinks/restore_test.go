@@ -200,6 +200,7 @@ func TestARestoredFolderListsNothingUnderNumbersThatAReaderHasPassed(t *testing.
 // The backup has every marker whose acknowledgement arrived, so nothing shows the restore.
 func TestAFolderThatIsRestoredAfterACrashListsNothingUnderUnacknowledgedNumbers(t *testing.T) {
 	t.Parallel()
+	testtool.Find(t, "duckdb")
 	const name, ackKey = "shop", "/fairfeed/catalog/live/subscriptions/shop/part/0"
 	r := startRig(t, "testdata/sink-source.yaml", []string{"writes=[]", "subscriptions=[]"})
 	host, files, chain := r.addHost("--sinks=only"), directory{r.fileDir}, filepath.Join(r.fileDir, "files", name, "part-0")

@@ -29,6 +29,8 @@ func TestARunningWriterCommitsNothingToATopicThatIsMadeAgain(t *testing.T) {
 			f := newFixture(t, kfake.MaxVersions(kversion.FromString(release)))
 			w := f.begin("", 8)
 			must(t, deliver(w, "k=1"), f.DeleteTopic("orders"), f.CreateTopic("orders", 1, nil))
+			// A topic with no id is known by its first record's millisecond. Only kfake can make one again within that.
+			time.Sleep(time.Millisecond)
 			if deliver(w, "k=2") == nil {
 				t.Error("the new topic took a row")
 			}
