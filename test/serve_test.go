@@ -240,7 +240,7 @@ func TestStoresThatCannotBeServedAreRefused(t *testing.T) {
 
 func TestServeNamesTheMistake(t *testing.T) {
 	sh := newShell(t)
-	serve := "fairfeed serve --data-dir data --listen 127.0.0.1:0 --pd " + unansweredAddress(t)
+	serve := "FAIRFEED_LISTEN=127.0.0.1:0 fairfeed serve --data-dir data --pd " + unansweredAddress(t)
 	for flags, cause := range map[string]string{
 		"--listen :0":             "--insecure",
 		"--listen " + demo.server: "address already in use",

@@ -42,6 +42,7 @@ func main() {
 	}
 	root.AddCommand(newRunCommand(), newUpCommand(), newCampaignCommand(), newPutCommand(), newDeleteCommand())
 	root.AddCommand(childCommands()...)
+	refuseRepeats(root)
 	status := exitStatus(0)
 	if err := root.ExecuteContext(ctx); err != nil && !errors.As(err, &status) {
 		fmt.Fprintln(os.Stderr, "fairfeed-lab:", err)

@@ -4,12 +4,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/fairfeed/fairfeed/internal/base/version"
 )
@@ -50,12 +52,16 @@ func newRootCommand() *cobra.Command {
 	root.SetUsageTemplate(strings.Replace(root.UsageTemplate(), "{{.LocalFlags.FlagUsages | trimTrailingWhitespaces}}", flagsTemplate, 1))
 	root.SetFlagErrorFunc(flagError)
 	readNumbersAsDecimal(root)
+	refuseRepeats(root)
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return applyEnvironment(cmd.Flags()) }
 	return root
 }
 
 // flagError blames an unknown command, if there is one, for the flags that follow it.
 func flagError(cmd *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && errors.Is(err, errRepeated) {
+		return usagef("--%s: %w", invalid.GetFlag().Name, errRepeated) // The parser's own text quotes the value, which may be a token.
+	}
 	if cmd.HasSubCommands() {
 		return cmp.Or(checkCommand(cmd, cmd.Flags().Args()), error(usageError{err}))
 	}

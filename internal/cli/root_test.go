@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -37,6 +39,37 @@ func TestUsageErrorsSayWhatToTry(t *testing.T) {
 		exit := Run(t.Context(), strings.Fields(line), nil, &stdout, &stderr)
 		if got := stderr.String(); exit != exitUsage || stdout.Len() > 0 || !strings.Contains(got, want) || !strings.Contains(got, "--help") {
 			t.Errorf("%s: exit %d and %q, want %s", line, exit, got, want)
+		}
+	}
+}
+
+func TestNoFlagDropsItsFirstValue(t *testing.T) {
+	ofKeys := regexp.MustCompile(`(prefix|range)$`)
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			_ = flag.Value.Set("1")
+			_, list := flag.Value.(pflag.SliceValue)
+			if refused := errors.Is(flag.Value.Set("0"), errRepeated); refused == (list || ofKeys.MatchString(flag.Name)) {
+				t.Errorf("%s --%s: that a second value is refused is %t", cmd.CommandPath(), flag.Name, refused)
+			}
+		})
+		for _, child := range cmd.Commands() {
+			visit(child)
+		}
+	}
+	visit(newRootCommand())
+}
+
+func TestARepeatedFlagIsNamedWithoutItsValue(t *testing.T) {
+	for line, want := range map[string]string{
+		"subscription create --sink file:a --sink-uri file:hunter2": "--sink: it is given twice",
+		"subscription describe --token hunter1 --token=hunter2":     "--token: it is given twice",
+		"subscription describe --json --json":                       "missing the subscription's NAME",
+	} {
+		var out strings.Builder
+		if exit := Run(t.Context(), strings.Fields(line), nil, &out, &out); exit != exitUsage || !strings.Contains(out.String(), want) || strings.Contains(out.String(), "hunter") {
+			t.Errorf("%s: exit %d and %q, want %s", line, exit, &out, want)
 		}
 	}
 }

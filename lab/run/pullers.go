@@ -168,11 +168,11 @@ func (r *pullerRole) add(index int) error {
 	if p.link != nil {
 		p.measured.Host = p.link.Host
 	}
-	args := []string{
-		"serve", "--pd", pd, "--listen", listen, "--advertise-addr", p.address, "--data-dir", p.dataDir,
+	args := append([]string{"serve"}, unlessGiven(limits.Flags,
+		"--pd", pd, "--listen", listen, "--advertise-addr", p.address, "--data-dir", p.dataDir,
 		"--scan-cap", strconv.Itoa(r.scenario.Store.ScanSlotsPerNode),
 		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fKiB", limits.DiskGiB*(1<<20)),
-	}
+	)...)
 	if !isLoopback(r.Host) {
 		args = append(args, "--insecure", "--allow-host", r.Host)
 	}
@@ -187,6 +187,16 @@ func (r *pullerRole) add(index int) error {
 	}
 	r.pullers[index] = p
 	return nil
+}
+
+// unlessGiven returns the pairs of a flag and its value that the scenario's own flags do not replace.
+func unlessGiven(own []string, pairs ...string) (kept []string) {
+	for pair := range slices.Chunk(pairs, 2) {
+		if !slices.ContainsFunc(own, func(word string) bool { return word == pair[0] || strings.HasPrefix(word, pair[0]+"=") }) {
+			kept = append(kept, pair...)
+		}
+	}
+	return kept
 }
 
 // caller tells another puller from a consumer.
