@@ -78,17 +78,13 @@ func ask(ctx context.Context, runner peerv1.SinksClient, request *peerv1.CheckSi
 	return reply, err
 }
 
-// agree returns the runners' common finding. A runner of an earlier release names no place, and so has no say.
+// agree returns the common finding of the runners that have answered.
 func agree(runners []roster.Runner, replies []*peerv1.CheckSinkResponse) (*peerv1.CheckSinkResponse, error) {
 	first := slices.IndexFunc(replies, func(reply *peerv1.CheckSinkResponse) bool { return reply != nil })
 	for i, reply := range replies {
-		switch place := replies[first].Place; {
-		case reply.GetPlace() == "":
-		case place == "":
-			first = i
-		case reply.Place != place:
+		if reply != nil && reply.Place != replies[first].Place {
 			return nil, status.Errorf(codes.FailedPrecondition, "the URI leads %s to %s, and %s to %s; all must reach the same destination, so look for a missing mount",
-				runners[first].Address, place, runners[i].Address, reply.Place)
+				runners[first].Address, replies[first].Place, runners[i].Address, reply.Place)
 		}
 	}
 	return replies[first], nil

@@ -2,12 +2,14 @@ package sinks
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 const quickFiles = "key-format=text&flush-interval=100ms"
@@ -89,6 +91,34 @@ func lostPlaceIsNoticed(t *testing.T, r *rig) {
 	r.run("subscription", "update", "lost", "--sink", files.uri("lost", quickFiles))
 	r.awaitDelivery("lost")
 	expectInAnyOrder(t, "the new place", files.deliveries("lost"), table{"lost/1": "a", "lost/2": "b"})
+}
+
+// A bucket's rule of expiry takes the files that are written only once, and the oldest markers.
+func TestAPlaceWhoseOldFilesHaveExpiredIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "duckdb")
+	r := startQuietRig(t)
+	files, want := directory{r.fileDir}, table{"lake/first": "v"}
+	uri, place := files.uri("lake", restoreParams(files)), filepath.Join(r.fileDir, "files", "lake")
+	r.put("lake/first", "v")
+	r.create("lake", uri, "--wait")
+	for _, key := range []string{"lake/1", "lake/2"} {
+		old := append(must(filepath.Glob(place+"/_*")), must(filepath.Glob(place+"/part-0/*/*"))...)
+		r.put(key, "v")
+		r.awaitDelivery("lake")
+		for _, path := range old {
+			check(os.RemoveAll(path))
+		}
+		r.put(key, "later")
+		want[key] = "later"
+		r.awaitReason("lake", fairfeedv1.Subscription_RUNNING, "`update` the sink with the same URI")
+		r.fails("could not tell them", "subscription", "update", "lake", "--sink", files.uri("lake", quickFiles))
+		r.run("subscription", "update", "lake", "--sink", uri)
+		r.awaitDelivery("lake")
+		if got := files.query("lake"); !maps.Equal(got, want) {
+			t.Fatalf("the place has %v, want %v", got, want)
+		}
+	}
 }
 
 func TestAProcessWithAMissingMountTakesNoRows(t *testing.T) {

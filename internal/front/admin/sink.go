@@ -107,7 +107,9 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	known := sub.SinkIdentity()
 	samePlace := catalog.IsAt(known, found.Place, found.Mark)
 	written := sub.LeftTopic(found.Place, found.Mark)
-	if samePlace {
+	// A folder that has lost its name, as to a bucket's rule of expiry, still has the markers that show it to be the present one.
+	present := found.Delivered && known != nil && found.Epoch >= sub.MovedAt()
+	if samePlace || present {
 		written = known
 	}
 	left := found.Epoch != 0 && found.Epoch < sub.MovedAt()
@@ -119,7 +121,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
 		_, err = s.cfg.Catalog.SetSink(ctx, sub, uri)
 		return err
-	case found.Delivered:
+	case found.Delivered && !present:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
 	}
 	if err := s.checkTopicHasRoom(ctx, newKeys{sub.Name, uri, found.Place, sub.Ranges}); err != nil {
