@@ -379,6 +379,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [`rows.sql` gave part of the rows, with no error](files-read-as-whole.md)
+- [A place whose name had expired refused the remedy in its status](expired-place-refuses-its-remedy.md)
 - [A file or PostgreSQL sink rolled back again and again at a rescan inside a large debt](split-batch-passes-rescan.md)
 - [After a live backup was restored, a file sink deleted its only marker and stopped](live-backup-loses-sound-marker.md)
 - [A file sink deleted the files of a restore that was still under way](sink-eats-restore-in-progress.md)
@@ -435,6 +437,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The command line and HTTP
 
+- [A flag that was given twice dropped its first value](second-flag-drops-first.md)
 - [The manual said that a gateway makes a late seek harmless](late-seek-through-gateway.md)
 - [`consume --ack` acknowledged rows that lay unread in a socket](consume-acknowledges-unread-socket.md)
 - [A `consume` that is killed in mid-write leaves a torn line in its file](killed-consume-leaves-a-torn-line.md)

@@ -56,6 +56,10 @@ func goOnWithChain(t *testing.T, d directory) {
 		}
 		w.Begin(last.ResumeTS)
 		sinktest.Must(t, w.Write(sinktest.Changes("shop/a3=found")), w.Flush(w.Last()))
+		part.Number = 1
+		other := d.open(t, format, "key-format=text&value-format=text&format="+format, part)
+		other.Begin(last.ResumeTS)
+		sinktest.Must(t, other.Flush(other.Last()))
 		if after := readMarkers(folder); len(after) != len(before)+1 {
 			t.Errorf("%s had %d markers, and has %d", format, len(before), len(after))
 		}

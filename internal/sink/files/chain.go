@@ -44,6 +44,7 @@ type marker struct {
 	Position       []byte    `json:"position"`
 	// Takeovers is empty only if the writer was of a release that left no intents.
 	Takeovers []takeover `json:"takeovers"`
+	coverage
 }
 
 type listed struct {
@@ -105,18 +106,28 @@ func (c chain) last(ctx context.Context, source destination.Source) (_ marker, s
 // holdings returns the position of every chain in a place. It refuses another subscription's.
 func holdings(ctx context.Context, p place, source destination.Source) (destination.Holdings, error) {
 	held := destination.Holdings{Positions: map[int][]byte{}}
+	ends, err := lastMarkers(ctx, p, source, 0)
+	for part, last := range ends {
+		held.Positions[part] = last.Position
+	}
+	return held, err
+}
+
+// lastMarkers returns the end of each chain from firstPart on.
+func lastMarkers(ctx context.Context, p place, source destination.Source, firstPart int) (map[int]marker, error) {
 	names, err := p.List(ctx, "", chainPrefix)
 	if err != nil {
-		return held, err
+		return nil, err
 	}
 	var (
 		reading errgroup.Group
 		mu      sync.Mutex
+		ends    = map[int]marker{}
 	)
 	reading.SetLimit(concurrentReads)
 	for _, name := range names {
 		number, err := strconv.Atoi(strings.TrimPrefix(name, chainPrefix))
-		if err != nil {
+		if err != nil || number < firstPart {
 			continue
 		}
 		reading.Go(func() error {
@@ -124,13 +135,13 @@ func holdings(ctx context.Context, p place, source destination.Source) (destinat
 			mu.Lock()
 			defer mu.Unlock()
 			if last.Sequence > 0 {
-				held.Positions[number] = last.Position
+				ends[number] = last
 			}
 			return err
 		})
 	}
 	err = reading.Wait()
-	return held, err
+	return ends, err
 }
 
 // lastName returns the path of the newest marker, or "". Unless below is "", that is the newest of those before it.

@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -22,21 +23,29 @@ func parquetFixture(t *testing.T, params string) fixture {
 	return fixture{t, sinktest.Environment(t, nil), sinktest.Parse(t, Parse, "file:orders?format=parquet&"+params).(*files)}
 }
 
-// expectFromDuckDB runs a query after the manual's rows.sql.
+// duckDB runs a query after the manual's rows.sql. Like a shell's user, it goes on after errors.
+func (f fixture) duckDB(query string) (string, error) {
+	const script = ".bail off\nSET threads = 2; SET memory_limit = '2GB'; SET temp_directory = ''; SET VARIABLE place = '%s/orders';\n.read ../../../examples/duckdb/rows.sql\n%s;"
+	duckdb := exec.Command(testtool.Find(f.T, "duckdb"), "-list", "-noheader")
+	duckdb.Stdin = strings.NewReader(fmt.Sprintf(script, f.env.FileDir, query))
+	out, err := duckdb.CombinedOutput()
+	return strings.Join(strings.Fields(string(out)), " "), err
+}
+
 func (f fixture) expectFromDuckDB(query, want string) {
 	f.Helper()
-	settings := fmt.Sprintf("SET threads = 2; SET memory_limit = '2GB'; SET temp_directory = ''; SET VARIABLE place = '%s/orders'", f.env.FileDir)
-	out, err := exec.Command(testtool.Find(f.T, "duckdb"), "-bail", "-list", "-noheader", "-c", settings, "-c", ".read ../../../examples/duckdb/rows.sql", "-c", query).CombinedOutput()
-	if got := strings.Join(strings.Fields(string(out)), " "); err != nil || got != want {
+	if got, err := f.duckDB(query); err != nil || got != want {
 		f.Errorf("DuckDB gives %q and %v, want %q", got, err, want)
 	}
 }
+
+var whole = destination.Checkpoint{Watermark: 1}
 
 // Spark skips a page whose bounds say that it cannot have the value.
 func TestAPagesBoundsHoldForBytesThatCannotBeRoundedUp(t *testing.T) {
 	f, ones := parquetFixture(t, ""), append(bytes.Repeat([]byte{0xff}, 40), 1)
 	w := f.open(1)
-	must(t, w.Write(slices.Values([]change.Change{{Key: ones, Value: ones, PreviousValue: ones}})), w.Flush(at("1")))
+	must(t, w.Write(slices.Values([]change.Change{{Key: ones, Value: ones, PreviousValue: ones}})), w.Flush(whole))
 	data, err := os.ReadFile(filepath.Join(f.env.FileDir, "orders", w.last.Files[0].Path))
 	must(t, err)
 	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
@@ -56,11 +65,11 @@ func TestNoJSONMakesAPlaceUnreadable(t *testing.T) {
 		`1="\ud83d\ude00"`, `2="\\ud83d"`, `3=[1e999,"\u0000","\"\uffff"]`, "4="+strings.Repeat("[", 9000)+strings.Repeat("]", 9000),
 		`5="\ud83d"`, `6="\ude00\ud83d"`, `7="\ud83d\u0041"`, `8={"\uD83D\\ude00":1}`, `"\ud83d"=9`)))
 	mend := change.Change{Key: []byte("5"), Value: []byte("5"), PreviousValue: []byte(`"\ud83d"`), CommitTS: 20}
-	must(t, w.Write(slices.Values([]change.Change{mend})), w.Flush(at("1")))
+	must(t, w.Write(slices.Values([]change.Change{mend})), w.Flush(whole))
 	if got := strings.Join(refused(), " "); got != `"\ud83d" 5 6 7 8` {
 		t.Errorf("%s were refused", got)
 	}
-	f.expectFromDuckDB("SELECT key FROM rows WHERE length(value) > 0 ORDER BY key; SELECT max(previous_value) IS NULL FROM changes", "1 2 3 4 5 true")
+	f.expectFromDuckDB("SELECT key FROM partial_rows WHERE length(value) > 0 ORDER BY key; SELECT max(previous_value) IS NULL FROM changes", "1 2 3 4 5 true")
 }
 
 func TestDuckDBReadsPastAClearOfVeryManyRanges(t *testing.T) {
@@ -71,9 +80,9 @@ func TestDuckDBReadsPastAClearOfVeryManyRanges(t *testing.T) {
 	}
 	w := f.open(1)
 	w.Begin(1)
-	must(t, w.Write(sinktest.Changes("kept=1", ranges[7].Start+"=1")), w.Flush(at("1")))
+	must(t, w.Write(sinktest.Changes("kept=1", ranges[7].Start+"=1")), w.Flush(whole))
 	w.Begin(2)
-	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(ranges...)}, 0), w.Flush(at("2")))
+	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(ranges...)}, 0), w.Flush(whole))
 	f.expectFromDuckDB("SELECT key FROM rows", "kept")
 }
 
@@ -82,11 +91,14 @@ func TestAReaderLearnsWhichKeysWereLeftOut(t *testing.T) {
 	sinktest.PassRefused(&part)
 	w := sinktest.Open(t, f.sink, f.env, part)
 	w.Begin(1)
-	must(t, w.Write(sinktest.Changes("a=1", "b=1", "c=1", "a={", "b={", "b=2", "d={", "d")), w.Flush(at("1")))
+	must(t, w.Write(sinktest.Changes("a=1", "b=1", "c=1", "a={", "b={", "b=2", "d={", "d")), w.Flush(whole))
 	const query = "SELECT key || '=' || value::VARCHAR FROM rows ORDER BY key; FROM left_out; SELECT DISTINCT typeof(value) FROM rows"
-	f.expectFromDuckDB(query, "b=2 c=1 a JSON")
+	f.expectFromDuckDB(strings.ReplaceAll(query, "rows", "partial_rows"), "b=2 c=1 a JSON")
+	if got, err := f.duckDB("FROM rows"); err == nil || !strings.Contains(got, "view left_out") {
+		t.Errorf("without a row, DuckDB gives %q and %v", got, err)
+	}
 	w.Begin(2)
-	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte("a")))}, 0), w.Flush(at("2")))
+	must(t, w.Clear(keys.Share{Ranges: keys.NewSet(keys.Prefix([]byte("a")))}, 0), w.Flush(whole))
 	f.expectFromDuckDB(query, "b=2 c=1 JSON")
 }
 
@@ -94,7 +106,8 @@ func TestDuckDBFindsTheRowsHoweverThePlaceIsSpelled(t *testing.T) {
 	f := parquetFixture(t, "key-format=text")
 	f.env.FileDir = filepath.Join(f.env.FileDir, "key=7", "epoch=x")
 	must(t, os.MkdirAll(f.env.FileDir, 0o700))
-	must(t, deliver(f.open(1), "1"))
+	w := f.open(1)
+	must(t, w.Write(sinktest.Changes("k=1")), w.Flush(whole))
 	for _, scheme := range []string{"", "file://"} {
 		f.env.FileDir = scheme + f.env.FileDir
 		f.expectFromDuckDB("SELECT key FROM rows", "k")

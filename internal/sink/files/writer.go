@@ -51,6 +51,8 @@ type writer struct {
 	// next is the marker being built. Its last file is current, unless that is nil.
 	next    marker
 	current upload
+	// cleared has the keys of next's clears.
+	cleared []keys.Share
 	// currentLimit is the size at which current ends.
 	currentLimit int64
 	// offered says that next may have been stored, so that its files must stay.
@@ -101,7 +103,7 @@ func (w *writer) Held() (destination.Holdings, error) {
 
 func (w *writer) beginMarker(sequence uint64) {
 	w.next = marker{Version: markerVersion, Sequence: sequence, Notice: encoding.NewNotice(w.part), SubscriptionID: w.part.ID, Files: []listed{}}
-	w.offered = false
+	w.offered, w.cleared = false, nil
 }
 
 func (w *writer) Begin(epoch uint64) { w.epoch = epoch }
@@ -202,6 +204,7 @@ func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
 		return err
 	}
 	w.next.Clear = append(w.next.Clear, encoding.Ranges(cleared, beforeTS)...)
+	w.cleared = append(w.cleared, cleared)
 	return nil
 }
 
@@ -227,6 +230,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	w.next.Epoch = w.epoch
+	if err := w.describeCoverage(); err != nil {
+		return err
+	}
 	return w.addNext(checkpoint)
 }
 
