@@ -47,6 +47,8 @@ type Event struct {
 	WaitingFor string
 	// Edition, on Opened, is the timestamp of the subscription's last change in place.
 	Edition uint64
+	// Generation, on Opened, is 1 until the subscription is sought.
+	Generation uint64
 	// Epoch rises whenever the subscription is created, sought, changed in place or imported. A row's version is
 	// (Epoch, CommitTS). A copy is right in any order of arrival if the highest version wins, and a Clear removes only lower ones.
 	Epoch uint64
@@ -88,7 +90,7 @@ func (e Event) Changes() iter.Seq[Change] {
 func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	switch e := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
-		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition, Epoch: e.Opened.Epoch}
+		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition, Generation: e.Opened.Generation, Epoch: e.Opened.Epoch}
 	case *fairfeedv1.SubscribeResponse_Changes:
 		event := Event{Kind: Rows}
 		for _, c := range e.Changes.Changes {

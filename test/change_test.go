@@ -17,7 +17,7 @@ func TestChangeKeepsThePositionAndScansOnlyWhatIsAdded(t *testing.T) {
 	sh.fails(`fairfeed subscription change grow --remove-prefix grow/b/`, "not confirmed")
 	sh.prints(`fairfeed subscription change grow --add-prefix grow/c/ --remove-prefix grow/b/ --force`, "grow/a/  grow/c/")
 	const read = `fairfeed consume grow --ack --until now | cut -f3- | grep -v opened | sort -u`
-	sh.equals(read, "clear\tgrow/b/\tgrow/b0", "put\tgrow/a/2\tunread", "snapshot\tgrow/c/1\tc")
+	sh.equals(read, "clear\tgrow/b/\tgrow/b0", "clear\tgrow/c/\tgrow/c0", "put\tgrow/a/2\tunread", "snapshot\tgrow/c/1\tc")
 
 	rescan := fmt.Sprintf(`{"rescan": {"prefixes": [%q]}}`, base64.StdEncoding.EncodeToString([]byte("grow/c/")))
 	answer, err := http.Post("http://"+demo.server+"/v1/subscriptions/grow/change", "application/json", strings.NewReader(rescan))

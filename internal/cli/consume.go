@@ -32,6 +32,8 @@ type consumer struct {
 	printer  *printer.Printer
 	opened   bool
 	openedTS uint64
+	// isNew says that the subscription is the first of its name, and was never changed or sought.
+	isNew bool
 	// kept is what the Reassigned events so far leave the part. Its lines are printed as one list.
 	kept *client.Keys
 	// oldest is set if only some rows are wanted and they are to be acknowledged.
@@ -223,11 +225,13 @@ func (c *consumer) handle(event client.Event) {
 		if c.opened || c.watermarks {
 			c.printer.Marker("opened", event.TS)
 		}
-		c.opened, c.openedTS = true, event.TS
+		c.opened, c.openedTS, c.isNew = true, event.TS, event.Generation == 1 && event.Edition == 0
 	case client.Rewind:
 		c.printer.Rewind(event.Ranges, event.TS)
 	case client.Clear:
-		c.printer.Keys("clear", event.Keys, c.openedTS)
+		if c.watermarks || !c.isNew { // A pipeline that wants only rows would trip over it.
+			c.printer.Keys("clear", event.Keys, c.openedTS)
+		}
 	case client.Reassigned:
 		c.kept = new(event.Keys.Intersect(cmp.Or(c.kept, event.Keys).Bounds()))
 	case client.Checkpoint:

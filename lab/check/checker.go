@@ -86,8 +86,8 @@ type Checker struct {
 	watermark uint64
 	// finished is whether this stream has announced the end of the snapshot.
 	finished bool
-	// saved is whether there has been a checkpoint.
-	saved bool
+	// saved is whether there has been a checkpoint, and savedRows whether one has covered rows. sawRows is of this stream's snapshot.
+	saved, savedRows, sawRows bool
 }
 
 // New returns a checker for a consumer that has received nothing.
@@ -219,6 +219,7 @@ const (
 // Receive enters a verified batch.
 func (c *Checker) Receive(b *Batch) {
 	c.Rows += int64(b.Rows)
+	c.sawRows = c.sawRows || b.snapshotBytes > 0
 	c.SnapshotBytes += int64(b.snapshotBytes)
 	c.ChangeBytes += int64(b.changeBytes)
 	for _, fault := range b.faults {
@@ -243,7 +244,7 @@ func (c *Checker) Open() {
 			c.Violate("a stream opened at an edition that nobody asked for, or that its position had passed")
 		}
 	}
-	c.opened, c.finished = true, false
+	c.opened, c.finished, c.sawRows = true, false, false
 	c.log(logged{kind: client.Opened, ts: c.ledger.floor})
 	c.enter(false, (*ledger).reopen)
 }
@@ -270,6 +271,7 @@ func (c *Checker) Checkpoint(resumeTS, watermark uint64) {
 		c.Violate("the watermark went back from %d to %d", c.highestWatermark, watermark)
 	}
 	c.watermark, c.highestWatermark, c.saved = max(c.watermark, watermark), max(c.highestWatermark, watermark), true
+	c.savedRows = c.savedRows || resumeTS > c.config.StartTS || c.sawRows && !c.config.Rolling
 	floor, wholeSnapshot := max(resumeTS, c.watermark), c.finished || c.watermark != 0
 	c.log(logged{kind: client.Checkpoint, ts: floor, watermark: watermark})
 	c.enter(true, func(l *ledger) { l.checkpoint(floor, wholeSnapshot, watermark != 0) })

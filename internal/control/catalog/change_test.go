@@ -36,7 +36,7 @@ func TestAddedKeysAloneAreScannedAndRemovedOnesClearedUntilAcknowledged(t *testi
 	check(t, w.Ack(w.ctx, "orders", token(before, 0, ts)))
 	start := must(w.deaf().Resume(after, 0, nil, 0))
 	wantPosition(t, start.At, ts, span("0", "a"))
-	if !slices.Equal(start.Clear.Ranges, keys.Set{span("x", "z")}) {
+	if !slices.Equal(start.Clear.Ranges, keys.Set{span("0", "a"), span("x", "z")}) {
 		t.Fatalf("it is told to clear %v", start.Clear)
 	}
 
@@ -217,7 +217,7 @@ func TestARescanThatIsStillOwedIsClearedAfterItsEditIsForgotten(t *testing.T) {
 
 	sub := w.change(Change{Name: "orders", Add: keys.Set{span("0", "9")}})
 	start := must(w.Resume(sub, 0, nil, 0))
-	if sub.shape.editions.base != rescanned.Edition || !slices.Equal(start.Clear.Ranges, keys.Set{span("a", "c")}) || start.ClearTS != rescanned.Edition {
+	if sub.shape.editions.base != rescanned.Edition || !slices.Equal(start.Clear.Ranges, keys.Set{span("0", "9"), span("a", "c")}) || start.ClearTS != rescanned.Edition {
 		t.Errorf("with the editions %+v it resumes with %+v", sub.shape.editions, start)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const hook = "https://example.com/hook"
@@ -162,7 +163,7 @@ func TestKeysThatComeBackAreClearedFirst(t *testing.T) {
 	}
 	w.settle("orders")
 	w.change(Change{Name: "orders", Add: keys.Set{span("0", "1"), gone[0]}})
-	w.wantDuties("orders", keys.Set{span("0", "1"), gone[0]}, gone)
+	w.wantDuties("orders", keys.Set{span("0", "1"), gone[0]}, keys.Set{span("0", "1"), gone[0]})
 }
 
 // The new parts begin at the oldest edition, and so clear the keys once more.
@@ -222,7 +223,7 @@ func TestAPositionOutlastsAnyNumberOfChanges(t *testing.T) {
 	sub := other.Cached("orders")
 	start := must(other.Resume(sub, 0, &at, backup.Edition))
 	if added := sub.Ranges.Subtract(backup.Ranges); len(added.Subtract(start.At.Unscanned)) > 0 || start.At.Unscanned.Contains("b") ||
-		!slices.Equal(start.Clear.Ranges, keys.Set{span("m", "z")}) {
+		!slices.Equal(start.Clear.Ranges, start.At.Unscanned.Union(keys.Set{span("m", "z")})) {
 		t.Errorf("the backup resumes with %+v", start)
 	}
 
@@ -246,7 +247,6 @@ func TestASinkWithAsManyChangesAsAreAllowedIsImported(t *testing.T) {
 func TestACreateOwesWhatADeletedSubscriptionLeftInItsCopy(t *testing.T) {
 	w, followed := newWorld(t), keys.Set{span("a", "m")}
 	w.create("orders", 1, span("a", "z"))
-	w.wantDuties("orders", keys.Set{span("a", "z")}, nil)
 	w.settle("orders")
 	w.change(Change{Name: "orders", Remove: keys.Set{span("x", "z")}})
 	check(t, w.Delete(w.ctx, "orders"))
@@ -261,25 +261,16 @@ func TestACreateOwesWhatADeletedSubscriptionLeftInItsCopy(t *testing.T) {
 	w.wantDuties("orders", followed, followed)
 }
 
-func TestACreateClearsADestinationThatAnotherNameHasLeft(t *testing.T) {
-	for name, leave := range map[string]func(*world, *Subscription){
-		"a delete": func(w *world, sub *Subscription) { check(t, w.Delete(w.ctx, sub.Name)) },
-		"a move": func(w *world, sub *Subscription) {
-			must(w.MoveSink(w.ctx, sub, hook+"2", true, true, admission.Census{}))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, followed := newWorld(t), keys.Set{span("a", "z")}
-			w.createSink("first", fairfeedv1.SubscriptionSpec_ROLLING, followed...)
-			leave(w, must(w.BindSink(w.ctx, "first", &fairfeedv1.SinkIdentity{Place: "used"}, func(*Subscription) error { return nil })))
-			for place, cleared := range map[string]keys.Set{"used": followed, "empty": nil} {
-				request := spec(place, 1, followed...)
-				request.Options.Sink, request.SinkPlace = hook, place
-				must(w.Create(w.ctx, request, admission.Census{}))
-				w.wantDuties(place, followed, cleared)
-			}
-		})
-	}
+// Nothing here knows who filled the copy before: every record of that may have been lost.
+func TestAFirstSnapshotBeginsWithAClearUntilAPositionIsPastIt(t *testing.T) {
+	w, followed := newWorld(t), keys.Set{span("a", "z")}
+	w.createSink("delivered", fairfeedv1.SubscriptionSpec_ROLLING, followed...)
+	w.wantDuties("delivered", followed, followed)
+	sub := w.consume("orders")
+	w.wantDuties("orders", followed, followed)
+	rest := keys.Set{span("m", "z")}
+	check(t, w.Ack(w.ctx, "orders", must(position.Encode(reader(sub, 0), position.Position{TS: sub.StartTS, Unscanned: rest, Rows: 1}))))
+	w.wantDuties("orders", rest, nil)
 }
 
 // outdatedExport returns one from before b was swapped for c, and deletes the subscription.

@@ -106,7 +106,7 @@ func (r released) wantPositionsResume(w *world) {
 		start, acked := must(w.Resume(sub, reader.Part, &at, reader.Edition)), w.Acked(sub, reader.Part)
 		start.At.Unscanned = start.At.Unscanned.Intersect(sub.Parts[reader.Part].Ranges)
 		wantPosition(w.t, start.At, acked.TS, acked.Unscanned...)
-		cleared := map[string]keys.Set{"changed": {span("b/", "b0")}, "sought": acked.Unscanned}[sub.Name]
+		cleared := map[string]keys.Set{"changed": {span("b/", "b0"), span("c/", "c0")}, "sought": acked.Unscanned, "index": acked.Unscanned}[sub.Name]
 		if start.Reassigned || !slices.Equal(start.Clear.Bounds(), cleared) || (start.ReplanTS != 0) != (sub.Name == "changed") {
 			w.t.Errorf("%s resumes with %+v", sub.Name, start)
 		}

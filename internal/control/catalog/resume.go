@@ -20,6 +20,7 @@ import (
 //  2. It clears the keys that those edits removed or moved.
 //  3. It clears the keys that it owes, if its copy may have older rows of them (Subscription.staleKeys).
 //     That is always safe, since their rows are still to come. A widened position is the exception (surelyOwed).
+//  4. It clears the keys whose first rows are yet to come, whoever may have left some in the copy (Subscription.unbegun).
 //
 // test/editions checks these rules against a model.
 type Resumption struct {
@@ -64,7 +65,9 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	start.Rolling = sub.Rolling || from.TS > sub.StartTS
 
 	cleared, reassigned := editions.since(edition)
-	stale, staleUntil := sub.staleKeys(start.surelyOwed(editions, acked).Intersect(share.Ranges))
+	owed := start.surelyOwed(editions, acked).Intersect(share.Ranges)
+	cleared = cleared.Union(sub.unbegun(owed, *from, edition))
+	stale, staleUntil := sub.staleKeys(owed)
 	if start.At.TS < staleUntil {
 		// A change from before staleUntil would bring a stale row back, so the stream replays those first.
 		start.ReplanTS, start.MinPageTS = staleUntil, math.MaxUint64
@@ -87,6 +90,19 @@ func (r Resumption) surelyOwed(editions editions, acked PartProgress) keys.Set {
 		return r.At.Unscanned.Intersect(acked.Owed)
 	}
 	return r.At.Unscanned
+}
+
+// unbegun returns the owed keys of a snapshot, or of an addition, that a position has not begun. A rescan's clear waits for its time.
+func (s *Subscription) unbegun(owed keys.Set, at position.Position, edition uint64) (set keys.Set) {
+	if at.TS <= s.StartTS && at.Rows == 0 {
+		set = owed
+	}
+	for _, edit := range s.shape.editions.edits {
+		if edit.edition > edition {
+			set = set.Union(edit.scan.Intersect(owed))
+		}
+	}
+	return set.Subtract(s.shape.editions.rescannedAfter(min(at.TS, edition)))
 }
 
 // staleKeys returns the owed keys of which a copy may have rows that the store no longer has, and

@@ -169,7 +169,7 @@ func (a *acceptance) inherit(predecessor *catalogv1.Tombstone, now uint64) {
 	shape := a.shape
 	shape.editions = shape.editions.remembering(everFollowed(predecessor))
 	owed := edit{edition: now, clear: keys.SetFromProto(predecessor.Uncleared), reassigns: a.head.Snapshot && shape.mayHoldOtherKeys(a.head)}
-	if len(owed.clear) > 0 || owed.reassigns {
+	if len(owed.clear) > 0 || a.head.Snapshot && a.head.Spec.Sink == "" { // By its edition, a consumer can tell that the name is not new.
 		shape.editions = shape.editions.with(owed)
 	}
 }

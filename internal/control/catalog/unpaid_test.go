@@ -1,11 +1,15 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -55,5 +59,19 @@ func TestTheLossOfEtcdAndOfEveryWitnessIsNoticed(t *testing.T) {
 	w.create("orders", 1, span("a", "z"))
 	lost := w.withNewEtcd()
 	lost.create("orders", 1, span("a", "z"))
-	testtool.KnownIssue(t, "etcd-lost-with-every-witness", lost.uncleared("b"))
+	check(t, lost.uncleared("b"))
+
+	backup := must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix()))
+	served := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}}).Epoch
+	etcd := catalogtest.Etcd(t)
+	for _, kv := range backup.Kvs {
+		if string(kv.Key) != metaKey {
+			must(etcd.Put(w.ctx, string(kv.Key), string(kv.Value)))
+		}
+	}
+	var wrong error
+	if w.openOn(etcd).Cached("orders").Epoch < served {
+		wrong = errors.New("the epoch has fallen")
+	}
+	testtool.KnownIssue(t, "etcd-lost-with-every-witness", wrong)
 }

@@ -46,9 +46,6 @@ func (w *world) seekWitnessed() *Subscription {
 func TestACreateAfterEtcdIsLostClearsTheCopy(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
-	if w.uncleared("b") == nil {
-		t.Error("a copy that nothing has filled is cleared")
-	}
 	w.settle("orders")
 	check(t, w.Delete(w.ctx, "orders"))
 	w.create("orders", 1, span("a", "z"))

@@ -87,6 +87,8 @@ func TestChangesOfKeys(t *testing.T) {
 		{"an old stream keeps the old keys", verify.Delivered, func(p *play) { p.third.Events, p.g.Edits[0].Ended = newPlay().third.Events, 350 }},
 		{"an edition that nobody made", verify.Edits, func(p *play) { p.third.Events[0].Edition = 36 }},
 		{"a clear with no change", verify.Edits, func(p *play) { insert(p.first, 1, clearing(between("y", ""))) }},
+		{"a clear before the first snapshot", "", func(p *play) { insert(p.first, 1, clearing(between("", "y"))); p.g.Acks[0].Event++ }},
+		{"a clear after its first rows", verify.Edits, func(p *play) { insert(p.first, 2, clearing(between("x", "y"))) }},
 		{"a key changes parts", verify.Parts, func(p *play) { p.g.Edits[0].Parts = []record.Share{{}, p.g.Parts[0]}; p.g.Streams = p.g.Streams[:2] }},
 	})
 }

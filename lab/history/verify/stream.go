@@ -3,6 +3,7 @@ package verify
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
@@ -81,7 +82,9 @@ func (s *stream) receive(index int) {
 		}
 		s.handOut(e)
 	case record.Clear, record.Reassigned:
-		if !s.edition.edited && len(s.g.earlier) == 0 {
+		beginsSnapshot := e.Kind == record.Clear && s.edition.snapshot && s.settled == s.g.StartTS && len(s.last) == 0 &&
+			!slices.ContainsFunc(slices.Concat(e.Keys.Whole, e.Keys.Hashed), s.reachesUnfollowed)
+		if !s.edition.edited && len(s.g.earlier) == 0 && !beginsSnapshot {
 			s.fail(Edits, "%s came with no change or seek", e.Kind)
 		}
 		s.handOut(e)
@@ -247,4 +250,14 @@ func (s *stream) checkWatermark(e *record.Event) {
 		s.g.watermarks[s.Part] = append(s.g.watermarks[s.Part], receipt{e.At, e.Watermark})
 	}
 	s.watermark = max(s.watermark, e.Watermark)
+}
+
+// reachesUnfollowed reports whether r has a key of the store's, or begins at one, that the generation does not follow.
+func (s *stream) reachesUnfollowed(r record.Range) bool {
+	for key := range s.g.truth.numbers {
+		if (record.Ranges{r}).Contain(key) && !s.g.Keys.Contain(key) {
+			return true
+		}
+	}
+	return !s.g.Keys.Contain(string(r.Start))
 }
