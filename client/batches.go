@@ -33,6 +33,15 @@ type BatchOptions struct {
 	// Apply that, but commit nothing until a later batch has one. If Next fails meanwhile, roll back.
 	// While the Disk keeps filling, Next may also fail just after such a later batch: commit that, and open a new stream.
 	Split bool
+
+	// After keys have changed parts with no scan, changes come again that their former parts had stored.
+	// Next then fails with FAILED_PRECONDITION, unless one of these is set.
+
+	// Positions returns the last position that each part has stored in each epoch, so that those changes can be left out.
+	// It is called only after such a change, once the former parts have stopped.
+	Positions func(context.Context) ([][]byte, error)
+	// AllowRepeats lets the changes of a former part come again if Positions has none of its positions. Set it if you write rows as upserts.
+	AllowRepeats bool
 }
 
 // Disk is a directory with a limit on its size, which several Batches may share.
@@ -50,9 +59,12 @@ type Batches struct {
 	// position is that of the last batch to have one, or else the one that the stream was given.
 	position []byte
 	ahead    keys.Timeline
+	// former is filled in by loadFormer, which is nil once that is done, or if there is no need.
+	former     formerParts
+	loadFormer func(context.Context) (formerParts, error)
 	// handed is the batch that Next returned last. Its changes are dropped at the next call.
 	handed *Batch
-	// preface collects the Clear and Reassigned events that belong to the next batch.
+	// preface collects the Clear, ClearOwn and Reassigned events that belong to the next batch.
 	preface  Batch
 	maySplit bool
 	split    split
@@ -76,17 +88,18 @@ type Batch struct {
 	// Watermark, unless 0, equals TS, and says that a copy is now exactly the store as of then.
 	// It is 0 during the snapshot, and while the stream withholds it.
 	Watermark uint64
-	// Clear and Reassigned are as in the events of those names, and come before the changes.
-	Clear      []Keys
-	Reassigned *Keys
+	// Clear, ClearOwn and Reassigned are as in the events of those names, and come before the changes.
+	Clear, ClearOwn []Keys
+	Reassigned      *Keys
 	// Epoch is as in an Event. The version of Clear is (Epoch, ClearTS).
 	Epoch, ClearTS uint64
 
 	// chunks is nil once the batch has expired.
 	chunks *[]*chunk
 	guard  *batchGuard
-	// ahead is the changes that the consumer had stored before the stream opened.
-	ahead keys.Timeline
+	// ahead and former are the changes that consumers had stored before the stream opened.
+	ahead  keys.Timeline
+	former formerParts
 }
 
 // Batches takes over the reading of s, whose Next must not be called again. Close the result.
@@ -95,6 +108,11 @@ func (s *Stream) Batches(options BatchOptions) *Batches {
 	b.position, b.ahead = s.given, s.ahead
 	if s.lease != nil {
 		b.stream = s
+		if len(s.formerParts) > 0 {
+			b.loadFormer = func(ctx context.Context) (formerParts, error) {
+				return loadFormerParts(ctx, options, s.lease.reader, s.formerParts)
+			}
+		}
 	}
 	return b
 }
@@ -124,7 +142,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			b.err = errSplitReplayed
 			break
 		}
-		if event.Kind == Clear || event.Kind == Reassigned {
+		if event.Kind == Clear || event.Kind == ClearOwn || event.Kind == Reassigned {
 			if b.split.shed {
 				b.err = errShed
 				break
@@ -137,6 +155,8 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			b.preface, b.replanTS = Batch{}, event.replanTS
 		case Clear:
 			b.preface.Clear, b.preface.ClearTS = append(b.preface.Clear, *event.Keys), event.TS
+		case ClearOwn:
+			b.preface.ClearOwn = append(b.preface.ClearOwn, *event.Keys)
 		case Reassigned:
 			if earlier := b.preface.Reassigned; earlier != nil {
 				event.Keys = new(event.Keys.Intersect(earlier.Bounds())) // Each event rules out some keys.
@@ -185,6 +205,12 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 		}
 		batch.guard = &batchGuard{stream: b.stream, abandoned: ctx.Err}
 	}
+	if b.loadFormer != nil {
+		if b.former, b.err = b.loadFormer(ctx); b.err != nil {
+			return nil, b.err
+		}
+		b.loadFormer = nil
+	}
 	if checkpoint.Position != nil && checkpoint.TS < b.ahead.Max() { // or it would take back what the stored one covers
 		if checkpoint.Position, b.err = position.WithAhead(checkpoint.Position, b.ahead); b.err != nil {
 			return nil, b.err
@@ -195,7 +221,7 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 		b.position = checkpoint.Position
 	}
 	batch.Position, batch.TS, batch.Watermark, batch.Epoch = checkpoint.Position, checkpoint.TS, checkpoint.Watermark, checkpoint.Epoch
-	batch.chunks, batch.ahead = &b.held.chunks, b.ahead
+	batch.chunks, batch.ahead, batch.former = &b.held.chunks, b.ahead, b.former
 	b.handed, b.preface = &batch, Batch{}
 	return b.handed, nil
 }
@@ -250,5 +276,5 @@ func (b *Batch) Changes() iter.Seq2[Change, error] {
 }
 
 func (b *Batch) wasStored(c *Change) bool {
-	return len(b.ahead) > 0 && c.Op != fairfeedv1.Change_SNAPSHOT && c.CommitTS <= b.ahead.At(c.Key)
+	return c.Op != fairfeedv1.Change_SNAPSHOT && (len(b.ahead) > 0 && c.CommitTS <= b.ahead.At(c.Key) || b.former.stored(c))
 }

@@ -31,6 +31,8 @@ const (
 	// Reassigned says that the keys were divided anew, and that this part has no others than Keys.
 	// If the part has a copy of its own, delete the others. If the parts share one, do nothing.
 	Reassigned
+	// ClearOwn is Clear for just the rows that this subscription wrote. It comes only if the spec says that the copy is shared.
+	ClearOwn
 )
 
 // Event is one step of a stream.
@@ -105,6 +107,8 @@ func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 		return Event{Kind: Rewind, TS: e.Rewind.Ts, Ranges: e.Rewind.Ranges}
 	case *fairfeedv1.SubscribeResponse_Clear:
 		return Event{Kind: Clear, TS: e.Clear.BeforeTs, Keys: new(keys.ShareFromProto(e.Clear))}
+	case *fairfeedv1.SubscribeResponse_ClearOwn:
+		return Event{Kind: ClearOwn, Keys: new(keys.ShareFromProto(e.ClearOwn))}
 	case *fairfeedv1.SubscribeResponse_Reassigned:
 		return Event{Kind: Reassigned, Keys: new(keys.ShareFromProto(e.Reassigned))}
 	default:

@@ -90,6 +90,8 @@ type Stream struct {
 	unchecked bool
 	// ahead is how far given covers the keys that stayed in the part, if the stream begins before that for the sake of others.
 	ahead keys.Timeline
+	// formerParts had this part's keys, and may have stored changes that the stream brings again.
+	formerParts []*pullerv1.FormerPart
 	// Next owns these: the rows that it returned last, and an event that waits for the lease.
 	latest  *handout
 	pending *Event
@@ -114,7 +116,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 		return nil, err
 	}
 	s := c.newStream(ctx, request, plan)
-	s.ahead = position.Ahead(options.Position, plan)
+	s.ahead, s.formerParts = position.Ahead(options.Position, plan), plan.FormerParts
 	s.given, s.unchecked = options.Position, options.Load == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)

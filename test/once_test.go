@@ -15,7 +15,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // ledger is a database that counts how often each key was changed, and stores a position with that.
@@ -42,13 +41,13 @@ func connect(t *testing.T, options ...grpc.DialOption) *client.Client {
 	return api
 }
 
-func (l *ledger) subscribe(options client.Options) (*client.Stream, *client.Batches) {
+func (l *ledger) subscribe(options client.Options) *client.Batches {
 	stream, err := connect(l.t).Subscribe(l.t.Context(), l.name, options)
 	check(l.t, err)
 	l.t.Cleanup(stream.Close)
 	batches := stream.Batches(client.BatchOptions{})
 	l.t.Cleanup(batches.Close)
-	return stream, batches
+	return batches
 }
 
 func (l *ledger) stored() []byte {
@@ -114,10 +113,10 @@ func (l *ledger) goOn(batches *client.Batches) (await func()) {
 
 func TestASuccessorReadsItsPositionOnceItsPredecessorHasStopped(t *testing.T) {
 	l := newLedger(t, "loaded")
-	_, old := l.subscribe(client.Options{})
+	old := l.subscribe(client.Options{})
 	l.write(old, "1")
 	var stopped func()
-	_, successor := l.subscribe(client.Options{Load: func(context.Context) ([]byte, uint64, error) {
+	successor := l.subscribe(client.Options{Load: func(context.Context) ([]byte, uint64, error) {
 		position := l.stored()
 		if stopped == nil {
 			l.write(old, "2")
@@ -134,18 +133,18 @@ func TestASuccessorReadsItsPositionOnceItsPredecessorHasStopped(t *testing.T) {
 
 func TestASuccessorThatReadItsPositionTooEarlyIsStopped(t *testing.T) {
 	l := newLedger(t, "overtaken")
-	_, old := l.subscribe(client.Options{})
+	old := l.subscribe(client.Options{})
 	l.write(old, "1")
 	early := l.stored()
 	l.write(old, "2")
 	stopped := l.goOn(old)
-	_, successor := l.subscribe(client.Options{Position: early})
+	successor := l.subscribe(client.Options{Position: early})
 	if _, err := successor.Next(t.Context()); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("its first batch came with %v", err)
 	}
 	stopped()
 
-	_, successor = l.subscribe(client.Options{Position: l.stored()})
+	successor = l.subscribe(client.Options{Position: l.stored()})
 	l.write(successor, "3")
 	check(t, l.repeated())
 }
@@ -154,33 +153,19 @@ func TestABatchEndsOnceASuccessorHasBegun(t *testing.T) {
 	const name = "long-batch"
 	newShell(t).ok(`for i in 1 2 3; do put long-batch/$i x; done; fairfeed subscription create long-batch --prefix long-batch/`)
 	l := &ledger{t: t, name: name, applied: map[string]int{}}
-	_, old := l.subscribe(client.Options{})
+	old := l.subscribe(client.Options{})
 	for rows := 0; rows == 0; {
 		batch, err := old.Next(t.Context())
 		check(t, err)
 		for c, err := range batch.Changes() {
 			if rows++; rows == 1 {
-				_, successor := l.subscribe(client.Options{})
+				successor := l.subscribe(client.Options{})
 				check(t, l.applyUntil(successor, "3"))
 			} else if status.Code(err) != codes.Aborted {
 				t.Errorf("after its successor's rows it got %q, and %v", c.Key, err)
 			}
 		}
 	}
-}
-
-// Whether the other parts have stored a change is known only to them.
-func TestAChangeOfPartsWithNoScanRepeatsWhatWasNotAcknowledged(t *testing.T) {
-	l := newLedger(t, "unscanned-move")
-	stream, old := l.subscribe(client.Options{})
-	for _, key := range []string{"1", "2", "3", "4"} {
-		l.write(old, key)
-	}
-	stream.Close()
-	l.sh.ok(`for parts in 2 1; do fairfeed subscription change unscanned-move --parts $parts --changes-only --force; done`)
-	_, next := l.subscribe(client.Options{Position: l.stored()})
-	l.write(next, "5")
-	testtool.KnownIssue(t, "batches-repeat-after-parts-change-with-no-scan", l.repeated())
 }
 
 // The first try is kept, and sent again once the caller's repeat of it has succeeded.

@@ -90,7 +90,7 @@ func replicate(ctx context.Context, name, file string, once bool) error {
 // follow saves the stream's batches, and closes it.
 func follow(ctx context.Context, stream *client.Stream, db *bbolt.DB, once bool) error {
 	defer stream.Close()
-	batches := stream.Batches(client.BatchOptions{})
+	batches := stream.Batches(client.BatchOptions{AllowRepeats: true}) // A row that is written twice stays the same.
 	defer batches.Close()
 	for {
 		batch, err := batches.Next(ctx)

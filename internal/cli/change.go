@@ -26,6 +26,7 @@ A change of parts ends their streams.`,
 	}
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
+	flags.BoolVar(&request.Snapshot, "snapshot", false, "scan the keys that are added or change parts, although the subscription began with no snapshot")
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name = args[0]
@@ -48,6 +49,9 @@ A change of parts ends their streams.`,
 			p.linef("Subscription %s is %s, and keeps its position.", args[0], state(sub))
 			p.keys(sub.GetSpec().GetRanges())
 			p.row("Parts:", len(sub.GetParts()))
+			if hasKeys(request.GetAdd()) && sub.GetScan() == nil && !request.GetSnapshot() && snapshotPromises[sub.GetSpec().GetStart()] == noSnapshotComes {
+				p.row("Snapshot:", "none, so the added keys' existing rows do not come; a rescan asks for them")
+			}
 			p.forecast(sub)
 		})
 	})

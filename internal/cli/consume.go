@@ -232,6 +232,8 @@ func (c *consumer) handle(event client.Event) {
 		if c.watermarks || !c.isNew { // A pipeline that wants only rows would trip over it.
 			c.printer.Keys("clear", event.Keys, c.openedTS)
 		}
+	case client.ClearOwn:
+		c.printer.Keys("clear_own", event.Keys, c.openedTS)
 	case client.Reassigned:
 		c.kept = new(event.Keys.Intersect(cmp.Or(c.kept, event.Keys).Bounds()))
 	case client.Checkpoint:

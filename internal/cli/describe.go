@@ -85,6 +85,9 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 		p.row("Reason:", reason)
 	}
 	p.keys(spec.GetRanges())
+	if spec.GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED {
+		p.row("Copy:", strings.ToLower(spec.GetCopy().String()))
+	}
 	p.row("Previous values:", map[bool]string{true: "yes", false: "no"}[spec.GetPreviousValues()])
 	p.priority(spec)
 	p.row("Created:", sub.GetCreateTime().AsTime().Format(notation.TimeLayout))

@@ -22,6 +22,7 @@ func newDraft(flags *pflag.FlagSet) *draft {
 		d.spec.PreviousValues, err = parseYesNo(text)
 		return err
 	})
+	copyFlag(flags, &d.spec.Copy)
 	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
 	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)
 	flags.Func("priority", priorityHelp+" (default normal)", func(text string) (err error) {

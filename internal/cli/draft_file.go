@@ -26,6 +26,7 @@ var fileFields = map[string]struct {
 	"start":           {flag: "start"},
 	"snapshot":        {flag: "snapshot"},
 	"previous_values": {flag: "previous-values"},
+	"copy":            {flag: "copy"},
 	"parts":           {flag: "parts"},
 	"priority":        {flag: "priority"},
 	"sink":            {flag: "sink"},

@@ -78,6 +78,15 @@ func (k *snapshotKind) parse(text string) error {
 	return nil
 }
 
+func copyFlag(flags *pflag.FlagSet, kind *fairfeedv1.SubscriptionSpec_Copy) {
+	flags.Func("copy", "`WHOSE` rows the consumers' copy holds: own for only this subscription's, or shared for others' too", func(text string) error {
+		if *kind = fairfeedv1.SubscriptionSpec_Copy(fairfeedv1.SubscriptionSpec_Copy_value[strings.ToUpper(text)]); *kind == 0 {
+			return errors.New("choose own or shared")
+		}
+		return nil
+	})
+}
+
 func parsePriority(text string) (fairfeedv1.SubscriptionSpec_Priority, error) {
 	number, known := fairfeedv1.SubscriptionSpec_Priority_value[strings.ToUpper(text)]
 	if !known {

@@ -30,7 +30,7 @@ func newPauseCommand(paused bool, verb, summary string) *cobra.Command {
 func newUpdateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "update NAME",
-		Short:   "Change the sink, the priority, or the rate limit of the initial scan",
+		Short:   "Change the sink, the priority, the kind of copy, or the rate limit of the initial scan",
 		Example: "  fairfeed subscription update orders --scan-rate 50000\n  fairfeed subscription update orders --sink kafka://kafka2:9092/orders",
 	}
 	rate := cmd.Flags().Uint64("scan-rate", 0, scanRateHelp)
@@ -40,18 +40,20 @@ func newUpdateCommand() *cobra.Command {
 		priority = &level
 		return err
 	})
+	var copyKind fairfeedv1.SubscriptionSpec_Copy
+	copyFlag(cmd.Flags(), &copyKind)
 	sink := cmd.Flags().String("sink", "", sinkHelp+"; '' removes the sink. Another destination than before gets the existing rows too")
 	changesOnly := cmd.Flags().Bool("changes-only", false, "with --sink, send another destination only the changes from the position on")
 	return remote(cmd, func(in *invocation, args []string) error {
-		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ChangesOnly: *changesOnly, Priority: priority}
+		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ChangesOnly: *changesOnly, Priority: priority, Copy: copyKind}
 		if cmd.Flags().Changed("scan-rate") {
 			request.ScanRowsPerSecond = rate
 		}
 		if cmd.Flags().Changed("sink") {
 			request.Sink = sink
 		}
-		if request.ScanRowsPerSecond == nil && request.Sink == nil && priority == nil {
-			return usagef("nothing to change: give --priority, --scan-rate or --sink")
+		if request.ScanRowsPerSecond == nil && request.Sink == nil && priority == nil && !cmd.Flags().Changed("copy") {
+			return usagef("nothing to change: give --copy, --priority, --scan-rate or --sink")
 		}
 		return in.update(request)
 	})

@@ -204,7 +204,7 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 		checkpoint.Position = stamper.stamped
 		flushed(checkpoint, changes)
 	}
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: true})
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: true, AllowRepeats: true})
 	defer batches.Close()
 	return p.run(ctx, p.batches(batches))
 }

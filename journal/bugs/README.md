@@ -34,10 +34,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
 
-### What a copy is owed
-
-- [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
-
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
@@ -50,7 +46,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
-- [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 
 ### Kafka and webhooks
@@ -63,7 +58,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
-- [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md) (partly fixed)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -176,6 +170,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### What a copy is owed
 
+- [A change of parts sent old rows to a subscription that had asked for none](more-parts-replay-rows.md)
+- [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
 - [Rows that a sink had left in a topic or a receiver escaped the next clear](left-rows-escape-clear.md)
 - [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
 - [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)
@@ -282,6 +278,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
+- [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)
 - [A gateway that got SIGTERM freed its consumers' leases at once](stopped-gateway-frees-plain-lease.md)
 - [`Batches` repeated changes after a restart in the replay that follows a change of parts](batches-repeat-after-restart-in-replay.md)
@@ -381,6 +378,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [`rows.sql` gave part of the rows, with no error](files-read-as-whole.md)
 - [A place whose name had expired refused the remedy in its status](expired-place-refuses-its-remedy.md)
+- [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md)
 - [A file or PostgreSQL sink rolled back again and again at a rescan inside a large debt](split-batch-passes-rescan.md)
 - [After a live backup was restored, a file sink deleted its only marker and stopped](live-backup-loses-sound-marker.md)
 - [A file sink deleted the files of a restore that was still under way](sink-eats-restore-in-progress.md)

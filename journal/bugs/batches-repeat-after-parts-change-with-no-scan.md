@@ -6,7 +6,7 @@
 
 **Cause.** A key that changes parts with no scan must resume where its old part stopped. That is in the old part's stored position, which neither the cluster nor the new part has seen.
 
-**Open.** Resuming from the new part's own position would lose changes if the old part was behind it. Refusing the position would stop for good the consumers that write rows as upserts, which are right today. A change without `--changes-only` is exact, but for [some keys that still owe their rows](batches-repeat-unscanned-keys.md).
+**What failed.** Resuming from the new part's own position would lose changes if the old part was behind it. Refusing the position would stop for good the consumers that write rows as upserts, which are right today.
 
 The first of those was built: the stream began at the acknowledgement, and its plan had `Batches` drop every change up to the part's own position. The test below then showed no repeat.
 But on real processes, when two parts became one and the other had been behind, the consumer lost 4 of 8 changes, under watermarks. Without that change it got them all. So it was taken out again.
@@ -15,6 +15,7 @@ Dropping the changes only of keys that stayed would be safe, if the edit listed 
 No rule in the cluster or the client can do better. Take two histories in which the old part was sent a change and died before its acknowledgement: in one its commit went through, and in the other it did not. The cluster and the new part see the same in both, yet must drop the change in one and apply it in the other.
 Draining the old parts before the change leaves that same gap. Waiting for each to come back with its position fails for a part that the change has removed. Only the consumers' database knows, so it would take a new option that reads every old part's position.
 
-No refusal can stand in for that. A part that the change has added has no position to refuse, and gets the repeats all the same. The change itself cannot be refused, since the cluster does not know whether consumers store positions, and the manual of `9d9df55` prescribes it for parts that share a copy.
+**Fix.** The plan says that keys moved with no scan, so `Batches` can stop in every part, also one that has no position. It goes on [with every former part's position](../whose-copy.md#changes-that-a-former-part-has-stored), or with leave to repeat.
+[Keys that still owe their rows](batches-repeat-unscanned-keys.md) at a change of parts are cleared like those that move.
 
-**Test.** `test.TestAChangeOfPartsWithNoScanRepeatsWhatWasNotAcknowledged`, which is expected to fail.
+**Test.** `test.TestBatchesRepeatNothingAfterAChangeOfPartsWithNoScan` and `leg.TestKeysThatStayAndStillOweTheirRowsAreClearedLikeThoseThatMove`.

@@ -9,7 +9,7 @@
 **Fix.** A position covers the changes of its unscanned keys too. So only the keys that came to the part, or are scanned again, are now left out for that reason.
 A rolling snapshot reads no row as of before the last change in place, so the stored changes up to then are dropped (`position.Droppable`).
 
-**What is left** is among the [known issues](batches-repeat-after-parts-change-with-no-scan.md). For a key that stayed and still owes its row, a stored change comes again if the row may be older:
+**What was left** was [fixed later](batches-repeat-after-parts-change-with-no-scan.md). For a key that stayed and still owes its row, a stored change comes again if the row may be older:
 when the old stream's position had passed the change of parts before it was fenced, or when the snapshot is exact.
 Reading the rows later would cover the first. But a stream that reconnects knows only the edition, and a bound that needs no memory is a minute after it, by which every snapshot would then be delayed.
 

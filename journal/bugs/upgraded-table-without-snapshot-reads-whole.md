@@ -18,8 +18,9 @@ A create, and the first `update` or `pass`, record the answer, so that this rele
 
 More sound tables lose their watermark for that: those last sought back, sought and then given more keys, with an unused dead-letter place, or whose passed key has since been written.
 
-**Open** where that release erased the last trace: a dead-letter place was removed from the URI, a pass was lost in its export, or a later change forgot an edit with `--changes-only`.
-The first leaves only a higher version of the sink, as every `resume` does. The second leaves an export like any other. No rule can tell these from sound tables, so only taking the watermark from nearly every upgraded table would catch them. That was not done. The changelog lists the steps after which a table must be rebuilt.
-By reading, it is open too where a puller of that release leaves a row out during a rolling upgrade, after a new one has recorded the table as whole.
+**Still wrong** where that release erased the last trace: a dead-letter place was removed from the URI, a pass was lost in its export, or a later change forgot an edit with `--changes-only`.
+The first leaves only a higher version of the sink, as every `resume` does. The second leaves an export like any other. No rule can tell these from sound tables, so only taking the watermark from nearly every upgraded table would catch them.
 
-**Test.** `catalog.TestAnEarlierReleasesCopyIsWholeOnlyIfItsRecordShowsThat`, `TestACopyThatAnEarlierReleaseSoughtForwardIsNotWhole` and `TestATableThatAnEarlierReleaseMayHaveLeftARowOutOfIsNotWhole`. `TestATableWhoseDeadLetterPlaceAnEarlierReleaseRemovedIsNotWhole` is expected to fail.
+**Last fix.** The inference is gone. A subscription with no record lacks rows until a seek with a snapshot. What `9638e84` inferred and then stored, at an `update` or a change, cannot be told from its own record, so its changelog's list of tables to rebuild still holds.
+
+**Test.** `catalog.TestACopyOfAReleaseThatKeptNoRecordIsWholeOnlyAfterASnapshot`.

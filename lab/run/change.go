@@ -75,7 +75,7 @@ func (r *consumerRole) askChange(ctx context.Context, e scenario.Event, s *subsc
 	keys := func(ranges []scenario.Range) *fairfeedv1.Keys {
 		return &fairfeedv1.Keys{Ranges: r.keyRanges(scenario.Change{Add: ranges}.Apply(nil))}
 	}
-	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.ID, Add: keys(e.Add), Remove: keys(e.Remove), Rescan: keys(e.Rescan), Parts: uint32(e.Parts)}
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.ID, Add: keys(e.Add), Remove: keys(e.Remove), Rescan: keys(e.Rescan), Parts: uint32(e.Parts), Snapshot: true}
 	var answer *fairfeedv1.Subscription
 	asked := false
 	err := call(ctx, func(ctx context.Context) (err error) {

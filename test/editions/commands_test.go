@@ -48,6 +48,8 @@ func (d *deployment) create() {
 	spec := &fairfeedv1.SubscriptionSpec{Name: pick(d.history, d.names), Ranges: ranges.Proto(), Parts: 1 + d.random.Uint32N(clusterParts), Start: pick(d.history, d.starts)}
 	if len(d.places) > 0 {
 		spec.Sink = pick(d.history, d.places)
+	} else {
+		spec.Copy = fairfeedv1.SubscriptionSpec_OWN
 	}
 	if m := d.anyPuller(nil); m != nil {
 		what := fmt.Sprintf("create %s %v, %d parts, %s %s", spec.Name, ranges, spec.Parts, spec.Start, spec.Sink)
@@ -62,7 +64,7 @@ func (d *deployment) delete() {
 }
 
 func (d *deployment) change() {
-	set, request := d.someKeys(), new(fairfeedv1.ChangeSubscriptionRequest)
+	set, request := d.someKeys(), &fairfeedv1.ChangeSubscriptionRequest{Snapshot: true}
 	kind := d.random.IntN(4)
 	m, sub := d.anySubscription()
 	if m == nil {

@@ -96,7 +96,9 @@ func (w *world) begin(c *consumer, plan *pullerv1.Plan, watermark uint64) {
 			c.own.deleteIf(func(k []byte) bool { return !share.Contains(k) })
 			continue
 		}
-		w.clear(c, keys.ShareFromProto(event.GetClear()), clearVersion(plan, event.GetClear()))
+		if event.GetClearOwn() == nil { // A part's own copy must be right without those.
+			w.clear(c, keys.ShareFromProto(event.GetClear()), clearVersion(plan, event.GetClear()))
+		}
 	}
 }
 

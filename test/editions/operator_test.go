@@ -2,6 +2,7 @@ package editions
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,6 +44,8 @@ func (w *world) create(usedCopies bool) {
 	spec := &fairfeedv1.SubscriptionSpec{Name: name, Ranges: ranges.Proto(), Parts: 1 + w.random.Uint32N(maxParts), Start: start}
 	if w.isSink {
 		spec.Sink = sinkURI
+	} else {
+		spec.Copy = []fairfeedv1.SubscriptionSpec_Copy{fairfeedv1.SubscriptionSpec_OWN, fairfeedv1.SubscriptionSpec_SHARED}[len(ranges)%2]
 	}
 	w.created = must(catalog.ParseSpec(spec))
 	w.logf("create %v with %v", ranges, w.created.Options)
@@ -116,7 +119,7 @@ func (w *world) repeatCreate() {
 
 // change reports whether the change was accepted.
 func (w *world) change(change catalog.Change) bool {
-	change.Name = name
+	change.Name, change.Snapshot = name, true // unless it has ChangesOnly
 	w.logf("change %+v at %s", change, w.time(w.tick()))
 	epoch := w.subscription().Epoch
 	_, err := w.catalog.Change(w.ctx, change, w.census)
@@ -239,7 +242,11 @@ func (w *world) seek() {
 	}
 	w.logf("seek to %s", w.time(ts))
 	acked := w.slowestAcknowledged()
-	must(w.catalog.Seek(w.ctx, w.subscription(), ts, false, admission.Census{}))
+	_, err := w.catalog.Seek(w.ctx, w.subscription(), ts, false, admission.Census{})
+	if !w.created.Snapshot() && strings.Contains(status.Convert(err).Message(), "would send their existing rows") {
+		return
+	}
+	w.check(err)
 	w.promiseReplay(acked, ts)
 }
 
@@ -267,6 +274,9 @@ func (w *world) seekWithSnapshot(ts uint64) {
 func (w *world) promiseSnapshot(ts uint64) {
 	w.promise(w.followed, wholeRow)
 	w.promised.own.set(everything.Subtract(w.followed), absent)
+	if w.created.Options.Copy == fairfeedv1.SubscriptionSpec_OWN {
+		w.promised.shared.set(everything.Subtract(w.followed), absent)
+	}
 	w.hadSnapshot = true
 	w.beginGeneration(ts)
 }

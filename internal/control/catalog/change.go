@@ -25,15 +25,17 @@ type Change struct {
 	Name                string
 	Add, Remove, Rescan keys.Set
 	// Parts is 0 unless the keys are to be divided anew.
-	Parts       int
-	ChangesOnly bool
+	Parts int
+	// ChangesOnly scans no key for being added or changing parts. Failing that, Snapshot scans them all.
+	// With neither, only Subscription.ChangesOnlyKeys go without a scan.
+	ChangesOnly, Snapshot bool
 	// newEpoch makes it a change even if it asks for nothing.
 	newEpoch bool
 }
 
 // ParseChange checks everything that can be checked without the subscription.
 func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) {
-	change := Change{Name: request.GetName(), Parts: int(request.GetParts()), ChangesOnly: request.GetChangesOnly()}
+	change := Change{Name: request.GetName(), Parts: int(request.GetParts()), ChangesOnly: request.GetChangesOnly(), Snapshot: request.GetSnapshot()}
 	var err error
 	parse := func(wire *fairfeedv1.Keys) keys.Set {
 		set, invalid := parseKeys(wire.GetRanges(), wire.GetPrefixes())
@@ -46,6 +48,8 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, err
 	case change.Parts > MaxParts:
 		return Change{}, overLimit("parts", change.Parts, MaxParts)
+	case change.ChangesOnly && change.Snapshot:
+		return Change{}, invalid("a change takes either changes_only or snapshot")
 	case len(both) > 0:
 		return Change{}, invalid("the keys from %.80q are both added and removed", both[0].Start)
 	case len(change.Add)+len(change.Remove)+len(change.Rescan)+change.Parts == 0:
@@ -100,6 +104,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		if change.newEpoch && kept.unacknowledged(e.progress) >= MaxEdits { // It is owed, and nobody is there to be refused.
 			kept = kept.withLastTwoMerged()
 		}
+		kept.changesOnly = shape.editions.changesOnly
 		shape.editions = kept.with(edit)
 		if edit.divided {
 			e.notePassedRescans(shape.editions.edits)
@@ -155,8 +160,8 @@ func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
 // reshape returns the next shape, whose editions are provisional, and what consumers must do about it. The shape is nil if nothing changes.
 func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set, count CountShards) (*shape, edit, error) {
 	sub, old := e.sub, e.sub.shape
-	added, removed := change.Add.Subtract(old.ranges), change.Remove.Intersect(old.ranges)
-	ranges := old.ranges.Subtract(removed).Union(added)
+	added := change.Add.Subtract(old.ranges)
+	ranges := old.ranges.Subtract(change.Remove).Union(added)
 	rescan := change.Rescan.Intersect(ranges)
 	switch {
 	case sub.Failure != "":
@@ -167,7 +172,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 		return nil, edit{}, invalid("subscription %q follows none of the keys to scan again", sub.Name)
 	case len(ranges) > MaxRanges:
 		return nil, edit{}, overLimit("ranges", len(ranges), MaxRanges)
-	case len(added)+len(removed)+len(rescan)+change.Parts == 0 && !change.newEpoch:
+	case len(added)+len(change.Remove.Intersect(old.ranges))+len(rescan)+change.Parts == 0 && !change.newEpoch:
 		return nil, edit{}, nil
 	}
 	division, err := change.divide(ctx, e, ranges, added, count)
@@ -176,38 +181,61 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 	}
 	next := newShape(ranges, division, admission.Census{})
 
-	edit := edit{scan: rescan, rescan: rescan, clear: removed, divided: change.Parts > 0}
-	if e.hasStrays() { // The added keys cease to be strays, and may not have been deleted yet.
-		edit.clear = edit.clear.Union(added)
+	edit, err := change.edit(e, next, mayBeInCopy)
+	if err != nil {
+		return nil, edit, err
 	}
-	moved := old.division.Moved(division, ranges.Subtract(added))
-	edit.scansMoved = edit.divided && (!change.ChangesOnly || len(moved) == 0)
-	if change.ChangesOnly {
-		edit.unscannedAdds = added
-	} else {
-		// A copy that was restored, or whose part was away, may have missed the removal of keys that now come back.
-		returning := added.Intersect(mayBeInCopy)
-		edit.scan, edit.clear = edit.scan.Union(added).Union(moved), edit.clear.Union(moved).Union(returning)
-		if edit.divided {
-			edit.passed = edit.clear.Intersect(added) // or fromStore would take them for keys that only changed parts
-		}
-	}
-	if edit.divided {
-		// A part may resume from a position that has heard of clears which the keys' former part had not.
-		edit.clear = edit.clear.Union(e.owedClears().clear)
-		again := e.clearedUnscanned().Intersect(ranges)
-		edit.scan, edit.rescan = edit.scan.Union(again), edit.rescan.Union(again)
-	}
-	edit.edition = math.MaxUint64 // It is later than every position, and has no timestamp yet.
 	next.editions = old.editions.with(edit)
+	if len(edit.scan) > 0 {
+		next.editions.changesOnly = sub.ChangesOnlyKeys().Subtract(edit.scan)
+	}
 	var owed keys.Set
 	for _, progress := range e.carryPositions(next, edit.divided) {
 		owed = owed.Union(progress.Owed)
+	}
+	if edit.divided && sub.hasConsumers() {
+		// A row that is still to come may be older than changes that a consumer has stored, so those cannot be left out of the replay.
+		unfinished := owed.Intersect(ranges).Subtract(edit.scan).Subtract(added)
+		edit.scan, edit.clear = edit.scan.Union(unfinished), edit.clear.Union(unfinished)
 	}
 	if len(owed) > 0 {
 		next.census, err = count(ctx, owed.Intersect(ranges))
 	}
 	return next, edit, err
+}
+
+// edit returns what the step from e's shape to next asks of consumers. It has no timestamp yet, and is later than every position.
+func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, error) {
+	old := e.sub.shape
+	added, rescan := change.Add.Subtract(old.ranges), change.Rescan.Intersect(next.ranges)
+	moved := old.division.Moved(next.division, next.ranges.Subtract(added))
+	unscanned, err := change.unscannedKeys(e, moved)
+	if err != nil {
+		return edit{}, err
+	}
+	// A copy that was restored, or whose part was away, may have missed the removal of keys that now come back.
+	returning := added.Intersect(mayBeInCopy)
+	edit := edit{
+		edition: math.MaxUint64, divided: change.Parts > 0, rescan: rescan, unscannedAdds: added.Intersect(unscanned),
+		scan:  added.Union(moved).Subtract(unscanned).Union(rescan),
+		clear: returning.Union(moved).Subtract(unscanned).Union(change.Remove.Intersect(old.ranges)),
+	}
+	if e.hasStrays() { // The added keys cease to be strays, and may not have been deleted yet.
+		edit.clear = edit.clear.Union(added)
+	}
+	if !edit.divided {
+		return edit, nil
+	}
+	edit.passed = edit.clear.Intersect(added).Subtract(unscanned) // or fromStore would take them for keys that only changed parts
+	edit.scansMoved = len(moved.Intersect(unscanned)) == 0
+	if e.sub.hasConsumers() {
+		edit.former = formerDivision{edition: old.editions.division, parts: old.division, unscanned: !edit.scansMoved}
+	}
+	// A part may resume from a position that has heard of clears which the keys' former part had not.
+	edit.clear = edit.clear.Union(e.owedClears().clear)
+	again := e.clearedUnscanned().Intersect(next.ranges)
+	edit.scan, edit.rescan = edit.scan.Union(again), edit.rescan.Union(again)
+	return edit, nil
 }
 
 func (change Change) divide(ctx context.Context, e entry, ranges, added keys.Set, count CountShards) (admission.Division, error) {

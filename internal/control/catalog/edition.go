@@ -26,6 +26,8 @@ type edit struct {
 	divided bool
 	// scansMoved says that every key which so changed parts is in scan.
 	scansMoved bool
+	// former is the division that it ended, if consumers had read that.
+	former formerDivision
 	// reassigns says that the parts are told which keys they have, although the division stays.
 	reassigns bool
 	// merged says that it stands for all the changes since the edit before it.
@@ -64,6 +66,8 @@ type editions struct {
 	division uint64
 	// former covers the keys that have left a part by edits that are forgotten, or under an earlier subscription.
 	former keys.Set
+	// changesOnly is Subscription.ChangesOnlyKeys, once some keys have been scanned.
+	changesOnly keys.Set
 }
 
 // with returns e with one more edit.
@@ -148,8 +152,9 @@ func (e edit) unheardBy(at position.Position) position.Position {
 func (e editions) keyBytes() (size int) {
 	for _, edit := range e.edits {
 		size += keyBytes(edit.scan) + keyBytes(edit.clear) + keyBytes(edit.rescan) + keyBytes(edit.unscannedAdds) + keyBytes(edit.passed)
+		size += keyBytes(slices.Concat(edit.former.parts...))
 	}
-	return size
+	return size + keyBytes(e.changesOnly)
 }
 
 func (e editions) proto() (edits []*fairfeedv1.Edit) {
@@ -157,7 +162,7 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 		edits = append(edits, &fairfeedv1.Edit{
 			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Divided: edit.divided,
 			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(), Passed: edit.passed.Proto(),
-			Reassigns: edit.reassigns, Merged: edit.merged, ScansMoved: edit.scansMoved,
+			Reassigns: edit.reassigns, Merged: edit.merged, ScansMoved: edit.scansMoved, FormerDivision: edit.former.proto(),
 		})
 	}
 	return edits
@@ -176,16 +181,19 @@ type storedEditions interface {
 	GetBaseEdition() uint64
 	GetForgottenDivision() uint64
 	GetFormerKeys() []*fairfeedv1.KeyRange
+	GetChangesOnlyKeys() []*fairfeedv1.KeyRange
 	GetEdits() []*fairfeedv1.Edit
 }
 
 func editionsFromProto(stored storedEditions) editions {
 	e := editions{base: stored.GetBaseEdition(), division: stored.GetForgottenDivision(), former: keys.SetFromProto(stored.GetFormerKeys())}
+	e.changesOnly = keys.SetFromProto(stored.GetChangesOnlyKeys())
 	for _, wire := range stored.GetEdits() {
 		e = e.with(edit{
 			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
 			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(), scansMoved: wire.GetScansMoved(),
+			former: formerDivisionFromProto(wire.GetFormerDivision()),
 		})
 	}
 	return e

@@ -101,6 +101,7 @@ func (e edit) mergedWith(next edit) edit {
 	merged := edit{
 		edition: next.edition, merged: true, clear: e.clear.Union(next.clear), rescan: e.rescan.Union(next.rescan),
 		reassigns: e.reassigns || next.reassigns || e.divided || next.divided, // editions.division keeps the time of a division
+		former:    formerDivision{unscanned: e.former.unscanned || next.former.unscanned},
 	}
 	// Clearing keys for a second time would lose the changes that came in between, so their rows come too.
 	added := e.unscannedAdds.Union(next.unscannedAdds)
@@ -113,7 +114,7 @@ func (e edit) mergedWith(next edit) edit {
 // forReplay returns what a new generation that begins at ts keeps of e: the keys whose older changes
 // would undo a scan, or bring back rows that a range delete has taken. A later seek may go further back.
 func (e editions) forReplay(ts uint64, h horizon) editions {
-	kept := editions{former: covering(e.everCleared())}
+	kept := editions{former: covering(e.everCleared()), changesOnly: e.changesOnly}
 	if ts < e.base {
 		kept.base = e.base
 	}

@@ -99,7 +99,7 @@ func putHeadOps(name string, head *catalogv1.Head) []clientv3.Op {
 
 func (s *shape) encode() []byte {
 	stored := &catalogv1.Shape{
-		Ranges: s.ranges.Proto(), FormerKeys: s.editions.former.Proto(),
+		Ranges: s.ranges.Proto(), FormerKeys: s.editions.former.Proto(), ChangesOnlyKeys: s.editions.changesOnly.Proto(),
 		Census: &catalogv1.Census{Shards: s.census.Shards, ShardsByNode: s.census.ByNode},
 	}
 	stored.BaseEdition, stored.ForgottenDivision, stored.Edits = s.editions.base, s.editions.forgottenDivision(), s.editions.proto()

@@ -64,7 +64,8 @@ func TestStoredFormat(t *testing.T) {
 	if !want.Subscriptions[1].SkippedRows {
 		t.Error("the export has forgotten the seek forward")
 	}
-	want.Subscriptions[0].UpdateUnixMs = 0 // nor did it record the time of the pause
+	want.Subscriptions[0].UpdateUnixMs = 0   // nor did it record the time of the pause
+	want.Subscriptions[0].SkippedRows = true // or whether rows were skipped
 	want.CatalogId = old.meta.CatalogId
 	if got := must(old.Export(w.ctx)); !proto.Equal(got, want) {
 		t.Errorf("the golden catalog exports as %v, want %v", got, want)

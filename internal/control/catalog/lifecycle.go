@@ -43,6 +43,9 @@ func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census
 }
 
 func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admission.Division, census admission.Census) (*Subscription, error) {
+	if spec.Options.Copy != copyUnsaid && spec.Options.Sink != "" {
+		return nil, errSinksCopy
+	}
 	if !spec.Snapshot() {
 		census = admission.Census{}
 	}
@@ -51,6 +54,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		Spec:              spec.Options,
 		StartTs:           spec.Options.StartTs,
 		Snapshot:          spec.Snapshot(),
+		HasStrays:         spec.Snapshot() && spec.Options.Copy != copyUnsaid,
 		Rolling:           spec.Rolling(),
 		SkippedRows:       new(!startsWithRows(spec.Options)),
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,

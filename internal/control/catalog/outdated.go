@@ -104,7 +104,8 @@ func (in *imported) mend(now uint64) {
 	if refills {
 		all := keys.Set{shape.ranges.Span()}
 		owed.scan, owed.rescan, owed.reassigns = all, all, shape.mayHoldOtherKeys(head)
-		head.Snapshot, head.Rolling, head.HasStrays, head.SkippedRows = true, true, hasDestination(head), new(false)
+		head.Snapshot, head.Rolling, head.HasStrays, head.SkippedRows = true, true, shape.rebuildLeavesStrays(head), new(false)
+		shape.editions.changesOnly = nil
 	} else if len(owed.clear) == 0 {
 		return
 	}

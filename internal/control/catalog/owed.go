@@ -32,12 +32,13 @@ func (s *shape) positionOwing(part int, at position.Position, edition uint64) Pa
 // owedRows returns the keys whose rows a part would still be owed if its stream began again somewhere else.
 func (e entry) owedRows(part int) keys.Set {
 	ranges, acked, editions := e.sub.Parts[part].Ranges, e.progress[part], e.sub.shape.editions
-	if e.sub.Lost && e.sub.WantsRows() {
-		return ranges
-	}
 	// A clear of followed keys may or may not have been applied. Either way a scan makes them right.
 	cleared, _ := editions.since(acked.edition)
-	return editions.advance(acked.position(ranges), acked.edition).Unscanned.Union(cleared).Intersect(ranges)
+	owed := editions.advance(acked.position(ranges), acked.edition).Unscanned.Union(cleared).Intersect(ranges)
+	if e.sub.Lost {
+		return owed.Union(ranges.Subtract(e.sub.ChangesOnlyKeys()))
+	}
+	return owed
 }
 
 // owedClears returns an edit, less its edition, with the removals and divisions that some part has yet to acknowledge.

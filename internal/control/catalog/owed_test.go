@@ -63,7 +63,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 
 			w.createSink("changed", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
 			w.settle("changed")
-			begin(w, w.change(Change{Name: "changed", Add: keys.Set{span("x", "z")}, Remove: keys.Set{span("a", "c")}}))
+			begin(w, w.change(Change{Name: "changed", Add: keys.Set{span("x", "z")}, Remove: keys.Set{span("a", "c")}, Snapshot: true}))
 			w.wantDuties("changed", keys.Set{span("x", "z")}, keys.Set{span("a", "c"), span("x", "z")})
 
 			begin(w, w.settle("scanning"))

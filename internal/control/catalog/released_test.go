@@ -66,7 +66,7 @@ func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported 
 	if r.export.FormatVersion < 3 { // which adds these
 		got.ScanCap = nil
 		for _, sub := range got.Subscriptions {
-			sub.Epoch, sub.CreatedScanRowsPerSecond, sub.PassedKeys = 0, nil, nil
+			sub.Epoch, sub.CreatedScanRowsPerSecond, sub.PassedKeys, sub.SkippedRows = 0, nil, nil, false
 		}
 	}
 	if imported {

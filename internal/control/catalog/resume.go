@@ -30,6 +30,8 @@ type Resumption struct {
 	// At is From under the current edition.
 	At    position.Position
 	Clear keys.Share
+	// ClearOwn is the keys of which only this subscription's rows go.
+	ClearOwn keys.Share
 	// ClearTS is the timestamp in Clear's version: rows of this epoch from before it are void too.
 	ClearTS uint64
 	// Reassigned says that the part's own copy may have keys that are not the part's.
@@ -74,7 +76,9 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	} else {
 		cleared, start.ClearTS = cleared.Union(stale), staleUntil
 	}
-	start.Clear, start.Reassigned = share.Territory.Intersect(cleared), reassigned
+	strays, ownStrays := c.consumersStrays(sub, part)
+	start.Clear, start.ClearOwn = share.Territory.Intersect(cleared.Union(strays)), share.Territory.Intersect(ownStrays)
+	start.Reassigned = reassigned
 	return start, nil
 }
 

@@ -86,6 +86,7 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		}
 		request.ts = staged.StartTs
 		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
+		shape.editions.changesOnly = shape.editions.changesOnly.Intersect(request.unscannedKeys(sub))
 		heard = shape.editions.current()
 		request.rolling = request.mustRoll(sub, shape.editions)
 		owed := e.owedClears()
@@ -153,6 +154,8 @@ func (c *Catalog) entryToSeek(ctx context.Context, checked *Subscription, reques
 		err = status.Errorf(codes.Aborted, "subscription %q was changed during the seek; try again", checked.Name)
 	case current.Lost && request.move != nil && !request.snapshot:
 		err = status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", checked.Name, current.Failure)
+	case !request.snapshot:
+		err = e.checkScansNothingUnasked()
 	}
 	return e, err
 }
@@ -164,6 +167,14 @@ func (e entry) wentBackFrom(earlier entry) bool {
 
 // rebuilds reports whether the copy is made anew, and so must also lose the keys that sub does not follow.
 func (s seek) rebuilds(sub *Subscription) bool { return s.snapshot || s.unmended && sub.WantsRows() }
+
+// unscannedKeys returns the keys that go on taking only changes. A move asks for no more rows than the last destination had.
+func (s seek) unscannedKeys(sub *Subscription) keys.Set {
+	if s.snapshot && s.move == nil {
+		return nil
+	}
+	return sub.ChangesOnlyKeys()
+}
 
 // mustRoll reports whether the generation's rows are read as it goes along. Rows as of its start would
 // lack what a bulk import has brought since, which only a scan finds.
@@ -181,7 +192,7 @@ func (s seek) mustRoll(sub *Subscription, kept editions) bool {
 func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 	positions := make(Progress, len(next.parts))
 	for part := range positions {
-		owed := next.parts[part].Ranges
+		owed := next.parts[part].Ranges.Subtract(s.unscannedKeys(e.sub))
 		if !s.snapshot {
 			owed = e.owedRows(part)
 		}
@@ -240,6 +251,6 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 			return nil, err
 		}
 	}
-	head.HasStrays = e.hasStrays() || s.rebuilds(e.sub) && hasDestination(head)
-	return head, nil
+	head.HasStrays = e.hasStrays() || s.rebuilds(e.sub) && next.rebuildLeavesStrays(head)
+	return head, checkCopyIsKnown(e.sub.Name, head)
 }

@@ -60,8 +60,7 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 	if head.Id != s.ID || head.SinkVersion != s.head.SinkVersion {
 		return status.Errorf(codes.Aborted, "the sink of subscription %q was changed meanwhile", s.Name)
 	}
-	// What is inferred of an earlier release goes by the sink that it had.
-	head.Spec.Sink, head.SkippedRows = uri, cmp.Or(head.SkippedRows, new(s.SkippedRows()))
+	head.Spec.Sink = uri
 	head.SinkVersion++
 	noteUpdate(head)
 	for part, session := range head.Sessions {

@@ -60,6 +60,9 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	if err := CheckPriority(spec.Priority); err != nil {
 		return Spec{}, err
 	}
+	if err := checkCopy(spec.Copy); err != nil {
+		return Spec{}, err
+	}
 	ranges, err := parseKeys(spec.Ranges, spec.Prefixes)
 	if err != nil {
 		return Spec{}, err
@@ -71,6 +74,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		Start:             spec.Start,
 		StartTs:           spec.StartTs,
 		PreviousValues:    spec.PreviousValues,
+		Copy:              spec.Copy,
 		Parts:             max(spec.Parts, 1),
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
 		Sink:              spec.Sink,
@@ -157,6 +161,8 @@ func (s Spec) conflict(sub *Subscription) error {
 		setting = "start"
 	case ours.PreviousValues != theirs.PreviousValues:
 		setting = "previous_values"
+	case ours.Copy != copyUnsaid && ours.Copy != theirs.Copy:
+		setting = "copy"
 	case !asCreated && ours.Parts != theirs.Parts:
 		setting = "parts"
 	case ours.Sink != theirs.Sink:

@@ -39,6 +39,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
 	out.SinkReceipts = e.exportedReceipts()
+	out.ChangesOnlyKeys = editions.changesOnly.Proto()
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs = sub.head.UpdateUnixMs
@@ -353,7 +354,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, err
 	}
 	in.shape.summarizeIn(in.head)
-	in.head.SkippedRows = new(exported.SkippedRows || in.epoch == 0 && in.shape.mayLackRows(in.head))
+	in.head.SkippedRows = new(exported.SkippedRows || in.epoch == 0) // Formats 1 and 2 do not say.
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
 	for i, part := range exported.Parts {

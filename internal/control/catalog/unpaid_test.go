@@ -8,7 +8,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
-	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -24,34 +23,6 @@ func (w *world) uncleared(key string) error {
 		}
 	}
 	return fmt.Errorf("no part clears %q", key)
-}
-
-// Such a copy cannot act on Reassigned, so only a clear takes a key out of it.
-func TestACopyThatPartsShareLosesTheKeysThatAreNotFollowed(t *testing.T) {
-	other := keys.Set{span("x", "z")}
-	t.Run("the copy is restored", func(t *testing.T) {
-		w := newWorld(t)
-		w.create("orders", 2, span("a", "z"))
-		w.settle("orders")
-		w.change(Change{Name: "orders", Remove: other})
-		check(t, w.uncleared("y"))
-		must(w.Seek(w.ctx, w.settle("orders"), 0, true, admission.Census{}))
-		check(t, w.uncleared("b"))
-		testtool.KnownIssue(t, "shared-copy-keeps-unfollowed-keys", w.uncleared("y"))
-	})
-	t.Run("etcd is lost", func(t *testing.T) {
-		w := newWorld(t)
-		w.create("orders", 2, span("a", "m"))
-		w.settle("orders")
-		export := must(w.Export(w.ctx))
-		w.change(Change{Name: "orders", Add: other})
-		w.settle("orders")
-		lost := w.withNewEtcd()
-		if sub := must(lost.Import(w.ctx, export, noCensus))[0]; !must(lost.Resume(sub, 0, nil, 0)).Reassigned {
-			t.Error("a part with a copy of its own is not told which keys to keep")
-		}
-		testtool.KnownIssue(t, "shared-copy-keeps-unfollowed-keys", lost.uncleared("y"))
-	})
 }
 
 func TestTheLossOfEtcdAndOfEveryWitnessIsNoticed(t *testing.T) {

@@ -128,6 +128,9 @@ func (s *Service) resume(ctx context.Context, reader *pullerv1.Reader, from *pos
 	if from == nil && sub.Failure != "" {
 		return nil, catalog.Resumption{}, status.Error(codes.OutOfRange, sub.Failure)
 	}
+	if err := sub.CheckCopyIsKnown(); err != nil {
+		return nil, catalog.Resumption{}, err
+	}
 	start, err := s.config.Catalog.Resume(sub, reader.Part, from, reader.Edition)
 	return sub, start, err
 }
@@ -209,6 +212,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: ranges.Outline(at.Unscanned).Proto(),
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
+		FormerParts:    sub.FormerParts(tso.Add(at.TS, -lease.Grace)),
 		WatermarkFloor: floor, Layout: s.config.Layout(),
 		Rolling: start.Rolling, MinPageTs: start.MinPageTS,
 		Established: s.config.Starts.Established(sub, at), ProbeRestMs: s.probeRestMS(),
@@ -225,14 +229,23 @@ func preface(start catalog.Resumption, part catalog.Part) (events []*fairfeedv1.
 			events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Reassigned{Reassigned: kept}})
 		}
 	}
-	if bounds := start.Clear.Bounds(); len(bounds) > 0 {
-		for _, some := range bounds.EventSized() {
-			cleared := start.Clear.Intersect(some).Proto()
-			cleared.BeforeTs = start.ClearTS
-			events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Clear{Clear: cleared}})
-		}
+	for _, cleared := range eventSized(start.Clear) {
+		cleared.BeforeTs = start.ClearTS
+		events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Clear{Clear: cleared}})
+	}
+	for _, cleared := range eventSized(start.ClearOwn) {
+		events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_ClearOwn{ClearOwn: cleared}})
 	}
 	return events
+}
+
+func eventSized(share keys.Share) (pieces []*fairfeedv1.PartKeys) {
+	if bounds := share.Bounds(); len(bounds) > 0 {
+		for _, some := range bounds.EventSized() {
+			pieces = append(pieces, share.Intersect(some).Proto())
+		}
+	}
+	return pieces
 }
 
 // admit returns reader's subscription, or why it may not read.

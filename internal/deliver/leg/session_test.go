@@ -95,12 +95,31 @@ func TestASecondChangeOfPartsWithinAReplayKeepsWhatWasStored(t *testing.T) {
 	}
 }
 
-func TestKeysThatStayAndStillOweTheirRowsKeepWhatWasStoredUpToTheChange(t *testing.T) {
+// Their rows may be older than the changes that were stored, which therefore come again.
+func TestKeysThatStayAndStillOweTheirRowsAreClearedLikeThoseThatMove(t *testing.T) {
+	f := newFixture(t)
+	ctx, old := t.Context(), f.open(new(fairfeedv1.SubscribeRequest)).Reader
+	if err := f.catalog.Ack(ctx, "orders", token(old, catalogtest.Must(f.catalog.Now(ctx)), subscribed...)); err != nil {
+		t.Fatal(err)
+	}
+	catalogtest.Must(f.catalog.Change(ctx, catalog.Change{Name: "orders", Parts: 2}, manyShards))
+	plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(old, catalogtest.Must(f.catalog.Now(ctx)), subscribed...)})
+	uncleared := keys.SetFromProto(plan.Ranges)
+	for _, event := range plan.Preface {
+		uncleared = uncleared.Subtract(keys.ShareFromProto(event.GetClear()).Bounds())
+	}
+	if len(uncleared) > 0 || plan.Ahead != nil {
+		t.Errorf("%v are not cleared, and %v are dropped", uncleared, plan.Ahead)
+	}
+}
+
+// A position that was widened owes rows that its part has acknowledged.
+func TestKeysThatOnlyTheStoredPositionOwesKeepWhatWasStoredUpToTheChange(t *testing.T) {
 	for name, storedFirst := range map[string]bool{"stored before the change": true, "after it": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			ctx, old := t.Context(), f.open(new(fairfeedv1.SubscribeRequest)).Reader
-			if err := f.catalog.Ack(ctx, "orders", token(old, catalogtest.Must(f.catalog.Now(ctx)), subscribed...)); err != nil {
+			if err := f.catalog.Ack(ctx, "orders", token(old, catalogtest.Must(f.catalog.Now(ctx)))); err != nil {
 				t.Fatal(err)
 			}
 			storedTS := catalogtest.Must(f.catalog.Now(ctx))

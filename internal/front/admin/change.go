@@ -31,7 +31,7 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 	if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
 		return nil, err
 	}
-	if change.ChangesOnly && len(change.Add) > 0 {
+	if change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(sub.ChangesOnlyKeys())) > 0 {
 		if err := s.awaitAdd(ctx, sub); err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
@@ -155,6 +156,8 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, sub.Failure
 	case sub.Paused:
 		out.State, out.StateReason = fairfeedv1.Subscription_PAUSED, "paused; waiting to be resumed"
+	case sub.CheckCopyIsKnown() != nil:
+		out.State, out.StateReason = o.activeState(out.Scan), status.Convert(sub.CheckCopyIsKnown()).Message()
 	case o.etcdError != "":
 		out.State, out.StateReason = o.activeState(out.Scan), "waiting for etcd, without which no position is stored and no stream lasts: "+o.etcdError
 	case out.Scan == nil:

@@ -122,7 +122,11 @@ func (s *subscription) create(ctx, faults context.Context) error {
 		default:
 			spec.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP
 		}
-		return api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+		created, err := api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+		if err == nil && (spec.Parts > 1 || s.extra == extras.Edits) {
+			_, err = api.UpdateSubscription(ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
+		}
+		return created, err
 	})
 	if err != nil {
 		return fmt.Errorf("create: %w", err)

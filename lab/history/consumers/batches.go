@@ -25,7 +25,7 @@ func openBatches(ctx context.Context, c *client.Client, random *rand.Rand, r *fa
 		return nil, err
 	}
 	// The lower limit sends most changes through the disk.
-	batches := f.stream.Batches(client.BatchOptions{MemoryBytes: chance.Pick[int64](random, 0, 16<<10)})
+	batches := f.stream.Batches(client.BatchOptions{MemoryBytes: chance.Pick[int64](random, 0, 16<<10), AllowRepeats: true})
 	return &batchFeed{clientFeed: f, batches: batches, opened: []event{{Event: opened}}}, nil
 }
 

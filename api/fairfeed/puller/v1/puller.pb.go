@@ -332,7 +332,7 @@ func (x *Plan) GetFormerParts() []*FormerPart {
 type FormerPart struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Division uint64                 `protobuf:"varint,1,opt,name=division,proto3" json:"division,omitempty"`
-	// Those of the stream's keys whose changes its last position covers. Unset if that is forgotten.
+	// The keys whose changes its last position covers. Unset if that is forgotten.
 	Keys          *v1.PartKeys `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
