@@ -28,15 +28,14 @@ type knowledge struct {
 	cutOff map[string]bool
 	// witnesses is the peers to ask without etcd. It has all that its own entry in etcd may name.
 	witnesses []string
+	// spares is how many of them may be silent. It is no more than its entry may say.
+	spares int
 
 	// grantors was read no earlier than listedAt.
 	grantors map[string]grantor
 	listedAt time.Time
 
-	// excuses counts its answers that it had lost etcd. After one, a peer may do without
-	// it, so it is no witness until it has a new id. It got witnessID at excusesAtID of them.
-	excuses, excusesAtID int
-	witnessID            clientv3.LeaseID
+	excuses excuses
 }
 
 // settling is a revision up to which the catalog's cache has been whole since a time.
@@ -52,7 +51,7 @@ type hearsay struct {
 }
 
 func newKnowledge() knowledge {
-	return knowledge{heard: map[string]hearsay{}, cutOff: map[string]bool{}}
+	return knowledge{heard: map[string]hearsay{}, cutOff: map[string]bool{}, excuses: newExcuses()}
 }
 
 func (k *knowledge) hear(fence *pullerv1.Fence) {
@@ -116,8 +115,7 @@ func (s *Service) askEtcd(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.term)
 	defer cancel()
 	s.mu.Lock()
-	asked, excuses, id := time.Now(), s.mu.excuses, s.registry.id
-	excused := excuses != s.mu.excusesAtID
+	asked, excused, id := time.Now(), s.mu.excuses.needNewID(), s.registry.id
 	s.mu.Unlock()
 
 	grantors, err := s.registry.renew(ctx)
@@ -127,14 +125,14 @@ func (s *Service) askEtcd(ctx context.Context) {
 		if excused && s.registry.id == id {
 			own.id = 0
 		}
-		if own.id == 0 || own.Settled != stored.Settled || !maps.Equal(own.Witnesses, stored.Witnesses) {
+		if own.id == 0 || own.Settled != stored.Settled || own.Spares != stored.Spares || !maps.Equal(own.Witnesses, stored.Witnesses) {
 			_ = s.registry.write(ctx, own) // What is stored still holds, and the next round tries again.
 		}
 	}
-	if s.registry.id != id {
+	if s.registry.id != id && s.registry.id != 0 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.mu.witnessID, s.mu.excusesAtID = s.registry.id, excuses
+		s.mu.excuses.take(s.registry.id, asked, s.config.term)
 	}
 }
 
@@ -159,6 +157,7 @@ func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor 
 		s.mu.formerLeasesLapse = time.Time{}
 	}
 	s.mu.witnesses = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(members), maps.Keys(own.Witnesses)))))
+	storedSpares := own.Spares
 	if time.Since(s.mu.isolatedAt) >= s.config.term { // or else it has leases that no witness could have stopped
 		own.Witnesses = map[string]clientv3.LeaseID{}
 		for _, member := range members {
@@ -166,66 +165,10 @@ func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor 
 				own.Witnesses[member] = g.id
 			}
 		}
+		own.Spares = spares(len(own.Witnesses))
 	}
+	s.mu.spares = min(own.Spares, cmp.Or(storedSpares, own.Spares))
 	return own
-}
-
-// askPeers stands in for etcd. One witness that still has etcd will do. Otherwise each must
-// say that it has lost etcd too, and the last word of one that has fallen silent stands.
-func (s *Service) askPeers(ctx context.Context) {
-	s.mu.Lock()
-	confirmedAt, witnesses := s.mu.confirmedAt, s.mu.witnesses
-	s.mu.Unlock()
-	if confirmedAt.IsZero() || !s.lostEtcd(time.Since(confirmedAt)) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.period())
-	defer cancel()
-	asked, request := time.Now(), &pullerv1.WitnessRequest{Revision: s.config.Catalog.Revision()}
-	answers := make([]*pullerv1.WitnessResponse, len(witnesses))
-	var group sync.WaitGroup
-	for i, witness := range witnesses {
-		group.Go(func() { answers[i], _ = s.peer(witness).Witness(ctx, request) })
-	}
-	group.Wait()
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.mu.confirmedAt.Equal(confirmedAt) {
-		return // etcd is back, and the witnesses may have new ids
-	}
-	isolated := true
-	for i, answer := range answers {
-		if answer != nil {
-			for _, fence := range answer.Fences {
-				s.mu.hear(fence)
-			}
-			ago := time.Duration(answer.ConfirmedAgoMs) * time.Millisecond
-			s.mu.completeUpTo(asked.Add(-ago))
-			s.mu.cutOff[witnesses[i]] = s.lostEtcd(ago)
-		}
-		isolated = isolated && s.mu.cutOff[witnesses[i]]
-	}
-	if isolated {
-		s.mu.completeUpTo(asked)
-		s.mu.isolatedAt = asked
-	}
-}
-
-// Witness tells a peer of the takeovers that it may have missed.
-func (s *Service) Witness(_ context.Context, request *pullerv1.WitnessRequest) (*pullerv1.WitnessResponse, error) {
-	s.mu.Lock()
-	ago := min(time.Since(s.mu.confirmedAt), s.config.term).Truncate(time.Millisecond) + time.Millisecond
-	if s.lostEtcd(ago) {
-		s.mu.excuses++
-	}
-	response := &pullerv1.WitnessResponse{ConfirmedAgoMs: uint64(ago.Milliseconds())}
-	for _, h := range s.mu.heard {
-		response.Fences = append(response.Fences, h.fence)
-	}
-	s.mu.Unlock()
-	response.Fences = append(response.Fences, s.config.Catalog.FencesAfter(request.Revision)...)
-	return response, nil
 }
 
 func (s *Service) peer(address string) pullerv1.LeasesClient {

@@ -5,7 +5,7 @@
 // Every puller that may grant leases is listed in etcd, and a successor asks them all. Its turn comes:
 //
 //  1. at once, if each says that the predecessors have let go;
-//  2. after Term, if each that is silent cannot go on without a witness that has answered;
+//  2. after Term, if each that is silent cannot go on without the witnesses that have answered;
 //  3. after Grace otherwise.
 //
 // journal/takeover-lease.md has the reasons.
@@ -66,6 +66,8 @@ type Service struct {
 		sync.Mutex
 		leases     map[string]map[*lease]struct{} // by subscription
 		departures map[seat]*departure
+		// unvouched is the silent pullers that a part's successor has lately had to wait for.
+		unvouched map[seat]*[]string
 		// peers is the other members when it last looked, and peerLeftAt when it last missed one.
 		peers      []string
 		peerLeftAt time.Time
@@ -93,6 +95,7 @@ func New(config Config) *Service {
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
 	s.mu.departures = map[seat]*departure{}
+	s.mu.unvouched = map[seat]*[]string{}
 	s.mu.knowledge = newKnowledge()
 	return s
 }
@@ -257,11 +260,11 @@ func displaces(fence *pullerv1.Fence, reader *pullerv1.Reader) bool {
 func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (*pullerv1.VacateResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
-	leases, witnessID := s.inTheWay(request)
+	leases, excuses := s.inTheWay(request)
 	occupied := !awaitEnd(ctx, leases)
 	left := s.lastDeparture(request)
 	return &pullerv1.VacateResponse{
-		Occupied: occupied, WitnessId: int64(witnessID), LeftSession: left.session, Handed: left.handed, MayReturn: time.Now().Before(left.returnsBy),
+		Occupied: occupied, Excuses: excuses, LeftSession: left.session, Handed: left.handed, MayReturn: time.Now().Before(left.returnsBy),
 	}, nil
 }
 
@@ -303,13 +306,10 @@ func awaitEnd(ctx context.Context, leases []lease) bool {
 }
 
 // inTheWay returns copies of the leases to wait for. From then on no displaced one is granted or renewed.
-func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, witnessID clientv3.LeaseID) {
+func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, _ *pullerv1.Excuses) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.hear(request.Fence)
-	if s.mu.excuses == s.mu.excusesAtID {
-		witnessID = s.mu.witnessID
-	}
 	if !request.Current && time.Now().Before(s.mu.formerLeasesLapse) {
 		leases = append(leases, lease{lapses: s.mu.formerLeasesLapse})
 	}
@@ -331,5 +331,5 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, wit
 			leases = append(leases, lease{released: l.left})
 		}
 	}
-	return leases, witnessID
+	return leases, s.mu.excuses.proto()
 }

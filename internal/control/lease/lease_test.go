@@ -268,7 +268,7 @@ func TestWitnessCountsAgainOnceItsPeerHasRegainedEtcd(t *testing.T) {
 	time.Sleep(w.term) // for the leases that b granted meanwhile
 	for witnesses := 0; witnesses == 0; {
 		w.round(w.a, w.b)
-		if catalogtest.Must(w.a.registry.list(t.Context()))[w.b.address].Witnesses[w.a.address] == w.a.mu.witnessID {
+		if catalogtest.Must(w.a.registry.list(t.Context()))[w.b.address].Witnesses[w.a.address] == w.a.registry.id && !w.a.mu.excuses.needNewID() {
 			witnesses++
 		}
 	}

@@ -20,6 +20,8 @@ type grantor struct {
 	// Without etcd it grants leases only while each of Witnesses answers, or has said that it lost etcd too.
 	// They are given as addresses and ids.
 	Witnesses map[string]clientv3.LeaseID `json:"witnesses"`
+	// Nor does it while more than Spares of them are silent. 0 promises nothing.
+	Spares int `json:"spares,omitempty"`
 
 	// id is the etcd lease that the entry is on.
 	id clientv3.LeaseID

@@ -91,23 +91,48 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 	}
 	lapsed := takeover.Learned.Add(s.config.term)
 	answers := s.vacateAll(ctx, slices.Collect(maps.Keys(grantors)), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part}, max(time.Until(lapsed), 0))
+	var silent []string
+	occupied := false
 	for _, address := range unsettled(grantors, takeover.Revision) {
-		answer := answers[address]
-		if answer.GetOccupied() || answer == nil && (time.Now().Before(lapsed) || !witnessed(grantors[address], answers)) {
-			return nil, false
+		occupied = occupied || answers[address].GetOccupied()
+		if answers[address] == nil && (time.Now().Before(lapsed) || !witnessed(address, grantors[address], answers, s.config.term)) {
+			silent = append(silent, address)
 		}
 	}
-	return answers, true
+	s.noteUnvouched(seat{sub.ID, part}, silent)
+	return answers, !occupied && len(silent) == 0
 }
 
-// witnessed reports whether one of those that answered would have told g of the takeover, had g gone on granting.
-func witnessed(g grantor, answers map[string]*pullerv1.VacateResponse) bool {
-	for witness, id := range g.Witnesses {
-		if answers[witness].GetWitnessId() == int64(id) {
-			return true
+// noteUnvouched remembers the pullers for long enough to bridge a client's calls of AwaitTurn.
+func (s *Service) noteUnvouched(at seat, pullers []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(pullers) == 0 {
+		delete(s.mu.unvouched, at)
+		return
+	}
+	slices.Sort(pullers)
+	s.mu.unvouched[at] = &pullers
+	time.AfterFunc(s.config.term, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.mu.unvouched[at] == &pullers {
+			delete(s.mu.unvouched, at)
+		}
+	})
+}
+
+// Awaited returns the silent pullers for which the new consumers of sub wait here, by part.
+func (s *Service) Awaited(sub *catalog.Subscription) map[uint32][]string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	awaited := map[uint32][]string{}
+	for part := range uint32(len(sub.Parts)) {
+		if pullers := s.mu.unvouched[seat{sub.ID, part}]; pullers != nil {
+			awaited[part] = *pullers
 		}
 	}
-	return false
+	return awaited
 }
 
 // Connected reports whether any puller has a consumer of that part. It waits for one that has only just taken

@@ -578,8 +578,7 @@ func (x *VacateRequest) GetWaitMs() uint32 {
 type VacateResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Occupied bool                   `protobuf:"varint,1,opt,name=occupied,proto3" json:"occupied,omitempty"`
-	// This puller's id as a grantor, or 0 if it has told a peer under that id that it had lost etcd.
-	WitnessId int64 `protobuf:"varint,2,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	Excuses  *Excuses               `protobuf:"bytes,6,opt,name=excuses,proto3" json:"excuses,omitempty"`
 	// The part's latest consumer that has lately left this puller, and how far that said it came.
 	LeftSession uint64  `protobuf:"varint,3,opt,name=left_session,json=leftSession,proto3" json:"left_session,omitempty"`
 	Handed      *Handed `protobuf:"bytes,4,opt,name=handed,proto3" json:"handed,omitempty"`
@@ -626,11 +625,11 @@ func (x *VacateResponse) GetOccupied() bool {
 	return false
 }
 
-func (x *VacateResponse) GetWitnessId() int64 {
+func (x *VacateResponse) GetExcuses() *Excuses {
 	if x != nil {
-		return x.WitnessId
+		return x.Excuses
 	}
-	return 0
+	return nil
 }
 
 func (x *VacateResponse) GetLeftSession() uint64 {
@@ -654,17 +653,73 @@ func (x *VacateResponse) GetMayReturn() bool {
 	return false
 }
 
+// A puller excuses a peer by telling it that it has lost etcd. The peer may then grant leases without it.
+type Excuses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ids that this process has had as a grantor, and at most how long ago it took each.
+	IdAgeNs map[int64]int64 `protobuf:"bytes,1,rep,name=id_age_ns,json=idAgeNs,proto3" json:"id_age_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// How long ago it last excused the peer at each address. The empty address stands for any.
+	ExcuseAgeNs   map[string]int64 `protobuf:"bytes,2,rep,name=excuse_age_ns,json=excuseAgeNs,proto3" json:"excuse_age_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Excuses) Reset() {
+	*x = Excuses{}
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Excuses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Excuses) ProtoMessage() {}
+
+func (x *Excuses) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Excuses.ProtoReflect.Descriptor instead.
+func (*Excuses) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Excuses) GetIdAgeNs() map[int64]int64 {
+	if x != nil {
+		return x.IdAgeNs
+	}
+	return nil
+}
+
+func (x *Excuses) GetExcuseAgeNs() map[string]int64 {
+	if x != nil {
+		return x.ExcuseAgeNs
+	}
+	return nil
+}
+
 type WitnessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller knows the catalog up to this revision.
-	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision      int64  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Caller        string `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +731,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +744,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WitnessRequest) GetRevision() int64 {
@@ -697,6 +752,13 @@ func (x *WitnessRequest) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *WitnessRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type WitnessResponse struct {
@@ -710,7 +772,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +784,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +797,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessResponse) GetFences() []*Fence {
@@ -761,7 +823,7 @@ type HearRequest struct {
 
 func (x *HearRequest) Reset() {
 	*x = HearRequest{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +835,7 @@ func (x *HearRequest) String() string {
 func (*HearRequest) ProtoMessage() {}
 
 func (x *HearRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +848,7 @@ func (x *HearRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HearRequest.ProtoReflect.Descriptor instead.
 func (*HearRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HearRequest) GetRevision() int64 {
@@ -804,7 +866,7 @@ type HearResponse struct {
 
 func (x *HearResponse) Reset() {
 	*x = HearResponse{}
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +878,7 @@ func (x *HearResponse) String() string {
 func (*HearResponse) ProtoMessage() {}
 
 func (x *HearResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +891,7 @@ func (x *HearResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HearResponse.ProtoReflect.Descriptor instead.
 func (*HearResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_puller_v1_lease_proto_rawDescGZIP(), []int{12}
 }
 
 var File_fairfeed_puller_v1_lease_proto protoreflect.FileDescriptor
@@ -885,17 +947,26 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xc1\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xdf\x01\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
-	"\boccupied\x18\x01 \x01(\bR\boccupied\x12\x1d\n" +
-	"\n" +
-	"witness_id\x18\x02 \x01(\x03R\twitnessId\x12!\n" +
+	"\boccupied\x18\x01 \x01(\bR\boccupied\x125\n" +
+	"\aexcuses\x18\x06 \x01(\v2\x1b.fairfeed.puller.v1.ExcusesR\aexcuses\x12!\n" +
 	"\fleft_session\x18\x03 \x01(\x04R\vleftSession\x122\n" +
 	"\x06handed\x18\x04 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x05 \x01(\bR\tmayReturn\",\n" +
+	"may_return\x18\x05 \x01(\bR\tmayReturnJ\x04\b\x02\x10\x03\"\x9d\x02\n" +
+	"\aExcuses\x12D\n" +
+	"\tid_age_ns\x18\x01 \x03(\v2(.fairfeed.puller.v1.Excuses.IdAgeNsEntryR\aidAgeNs\x12P\n" +
+	"\rexcuse_age_ns\x18\x02 \x03(\v2,.fairfeed.puller.v1.Excuses.ExcuseAgeNsEntryR\vexcuseAgeNs\x1a:\n" +
+	"\fIdAgeNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
+	"\x10ExcuseAgeNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"D\n" +
 	"\x0eWitnessRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"n\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06caller\"n\n" +
 	"\x0fWitnessResponse\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.fairfeed.puller.v1.FenceR\x06fences\x12(\n" +
 	"\x10confirmed_ago_ms\x18\x02 \x01(\x04R\x0econfirmedAgoMs\")\n" +
@@ -926,7 +997,7 @@ func file_fairfeed_puller_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_puller_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairfeed.puller.v1.Ending
 	(*HoldRequest)(nil),       // 1: fairfeed.puller.v1.HoldRequest
@@ -937,42 +1008,48 @@ var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(*EndedSessions)(nil),     // 6: fairfeed.puller.v1.EndedSessions
 	(*VacateRequest)(nil),     // 7: fairfeed.puller.v1.VacateRequest
 	(*VacateResponse)(nil),    // 8: fairfeed.puller.v1.VacateResponse
-	(*WitnessRequest)(nil),    // 9: fairfeed.puller.v1.WitnessRequest
-	(*WitnessResponse)(nil),   // 10: fairfeed.puller.v1.WitnessResponse
-	(*HearRequest)(nil),       // 11: fairfeed.puller.v1.HearRequest
-	(*HearResponse)(nil),      // 12: fairfeed.puller.v1.HearResponse
-	nil,                       // 13: fairfeed.puller.v1.HoldRequest.TakeEntry
-	nil,                       // 14: fairfeed.puller.v1.HoldRequest.HandedEntry
-	nil,                       // 15: fairfeed.puller.v1.HoldResponse.EndingsEntry
-	(*Reader)(nil),            // 16: fairfeed.puller.v1.Reader
+	(*Excuses)(nil),           // 9: fairfeed.puller.v1.Excuses
+	(*WitnessRequest)(nil),    // 10: fairfeed.puller.v1.WitnessRequest
+	(*WitnessResponse)(nil),   // 11: fairfeed.puller.v1.WitnessResponse
+	(*HearRequest)(nil),       // 12: fairfeed.puller.v1.HearRequest
+	(*HearResponse)(nil),      // 13: fairfeed.puller.v1.HearResponse
+	nil,                       // 14: fairfeed.puller.v1.HoldRequest.TakeEntry
+	nil,                       // 15: fairfeed.puller.v1.HoldRequest.HandedEntry
+	nil,                       // 16: fairfeed.puller.v1.HoldResponse.EndingsEntry
+	nil,                       // 17: fairfeed.puller.v1.Excuses.IdAgeNsEntry
+	nil,                       // 18: fairfeed.puller.v1.Excuses.ExcuseAgeNsEntry
+	(*Reader)(nil),            // 19: fairfeed.puller.v1.Reader
 }
 var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
-	13, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
-	14, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
-	15, // 2: fairfeed.puller.v1.HoldResponse.endings:type_name -> fairfeed.puller.v1.HoldResponse.EndingsEntry
+	14, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
+	15, // 1: fairfeed.puller.v1.HoldRequest.handed:type_name -> fairfeed.puller.v1.HoldRequest.HandedEntry
+	16, // 2: fairfeed.puller.v1.HoldResponse.endings:type_name -> fairfeed.puller.v1.HoldResponse.EndingsEntry
 	2,  // 3: fairfeed.puller.v1.AwaitTurnResponse.handed:type_name -> fairfeed.puller.v1.Handed
 	6,  // 4: fairfeed.puller.v1.Fence.ended:type_name -> fairfeed.puller.v1.EndedSessions
 	5,  // 5: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
-	2,  // 6: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
-	5,  // 7: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
-	16, // 8: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
-	2,  // 9: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
-	0,  // 10: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
-	1,  // 11: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
-	16, // 12: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
-	7,  // 13: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
-	9,  // 14: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
-	11, // 15: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
-	3,  // 16: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
-	4,  // 17: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
-	8,  // 18: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
-	10, // 19: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
-	12, // 20: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 6: fairfeed.puller.v1.VacateResponse.excuses:type_name -> fairfeed.puller.v1.Excuses
+	2,  // 7: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	17, // 8: fairfeed.puller.v1.Excuses.id_age_ns:type_name -> fairfeed.puller.v1.Excuses.IdAgeNsEntry
+	18, // 9: fairfeed.puller.v1.Excuses.excuse_age_ns:type_name -> fairfeed.puller.v1.Excuses.ExcuseAgeNsEntry
+	5,  // 10: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
+	19, // 11: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
+	2,  // 12: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
+	0,  // 13: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
+	1,  // 14: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
+	19, // 15: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
+	7,  // 16: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
+	10, // 17: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
+	12, // 18: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
+	3,  // 19: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
+	4,  // 20: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
+	8,  // 21: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
+	11, // 22: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
+	13, // 23: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_lease_proto_init() }
@@ -987,7 +1064,7 @@ func file_fairfeed_puller_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_lease_proto_rawDesc), len(file_fairfeed_puller_v1_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
