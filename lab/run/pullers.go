@@ -173,6 +173,9 @@ func (r *pullerRole) add(index int) error {
 		"--scan-cap", strconv.Itoa(r.scenario.Store.ScanSlotsPerNode),
 		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fKiB", limits.DiskGiB*(1<<20)),
 	)...)
+	if limits.Zones > 0 {
+		args = append(args, "--zone", fmt.Sprint("zone-", index%limits.Zones))
+	}
 	if !isLoopback(r.Host) {
 		args = append(args, "--insecure", "--allow-host", r.Host)
 	}

@@ -98,6 +98,7 @@ type Data struct {
 // Pullers describes the fairfeed processes.
 type Pullers struct {
 	Count     int      `yaml:"count"`
+	Zones     int      `yaml:"zones"`
 	Cores     int      `yaml:"cores"`
 	MemoryGiB float64  `yaml:"memory_gib"`
 	DiskGiB   float64  `yaml:"disk_gib"`

@@ -57,6 +57,7 @@ func (s *Scenario) validate() error {
 	v.require(s.Duration > 0, "duration_s must be positive")
 	v.place = "pullers"
 	v.require(s.Pullers.Count >= 1 && s.MaxPullers() <= maxPullers, "count must be from 1 to %d", maxPullers)
+	v.require(s.Pullers.Zones <= s.MaxPullers(), "zones is more than there are pullers")
 	v.require(s.Pullers.MemoryGiB > 0 && s.Pullers.DiskGiB > 0, "memory_gib and disk_gib must be positive")
 	v.limits()
 	v.store()
