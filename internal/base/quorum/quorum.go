@@ -48,13 +48,7 @@ func NewClient(config clientv3.Config, listed []string, dial Dialer) (*clientv3.
 	m.use(client, listed)
 	var latest atomic.Pointer[[]string]
 	latest.Store(&listed)
-	go func() { // apart, so that a member which hangs does not delay its own check
-		for wait.Sleep(client.Ctx(), checkInterval) {
-			if urls := list(client); len(urls) > 0 {
-				latest.Store(&urls)
-			}
-		}
-	}()
+	go follow(client, config.Endpoints, &latest) // apart, so that a member which hangs does not delay its own check
 	go func() {
 		for wait.Sleep(client.Ctx(), checkInterval) {
 			m.use(client, *latest.Load())
@@ -62,6 +56,23 @@ func NewClient(config clientv3.Config, listed []string, dial Dialer) (*clientv3.
 		m.keepProbes(nil)
 	}()
 	return client, nil
+}
+
+// follow keeps latest at the members that the client may use. If none was among the first
+// endpoints, those lead to a proxy, and the members that stood behind it then are still reached through it.
+func follow(client *clientv3.Client, first []string, latest *atomic.Pointer[[]string]) {
+	var proxied []string
+	for listedBefore := false; wait.Sleep(client.Ctx(), checkInterval); {
+		urls := list(client)
+		if len(urls) == 0 {
+			continue
+		}
+		if !listedBefore && len(vet.Union(first, urls)) == len(first)+len(vet.Union(urls)) {
+			proxied = slices.Clone(urls)
+		}
+		listedBefore = true
+		latest.Store(new(slices.DeleteFunc(urls, func(url string) bool { return slices.Contains(proxied, url) })))
+	}
 }
 
 // list returns the URLs of the members that serve clients, or none if it gets no answer.
