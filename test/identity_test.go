@@ -71,11 +71,11 @@ func (m *etcdMember) replace(t *testing.T, meanwhile func(successor *etcdMember)
 }
 
 // bareStore starts a store with no puller. In its shell, $serve is a puller's command.
-func bareStore(t *testing.T) (*storetest.Store, shell) {
+func bareStore(t *testing.T) shell {
 	store := storetest.Start(t)
 	sh := (&lab{bin: demo.bin, pd: store.Placement.Address, server: proc.NewAddress()}).shell(t)
 	sh.env = append(sh.env, "serve=fairfeed serve --pd "+store.Placement.Address)
-	return store, sh
+	return sh
 }
 
 func names(t *testing.T, c *client.Client) (string, error) {
@@ -96,7 +96,7 @@ func clientOf(t *testing.T, address string) *client.Client {
 
 func TestNobodyBelievesAnotherClustersPuller(t *testing.T) {
 	t.Parallel()
-	_, sh := bareStore(t)
+	sh := bareStore(t)
 	const own = `$serve --listen $FAIRFEED_SERVER --data-dir own`
 	puller, address := startServer(sh, own)
 	sh.ok(`put a/1 v; fairfeed subscription create ours --prefix a/`)
@@ -131,7 +131,7 @@ func TestNobodyBelievesAnotherClustersPuller(t *testing.T) {
 
 func TestPullersDoNotTakeAStrangerForTheirPeer(t *testing.T) {
 	t.Parallel()
-	_, sh := bareStore(t)
+	sh := bareStore(t)
 	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir first`)
 	_, stranger := startServer(sh, `$serve --listen 127.0.0.1:0 --data-dir other --etcd `+newEtcdMember().start(t).address)
 	// A member that is still listed at an address which another cluster's puller has taken.
@@ -141,7 +141,7 @@ func TestPullersDoNotTakeAStrangerForTheirPeer(t *testing.T) {
 
 func TestClientsFollowTheirClusterToANewEtcd(t *testing.T) {
 	t.Parallel()
-	_, sh := bareStore(t)
+	sh := bareStore(t)
 	const serve = `$serve --listen $FAIRFEED_SERVER --data-dir data --etcd `
 	puller, address := startServer(sh, serve+newEtcdMember().start(t).address)
 	sh.ok(`fairfeed subscription create before --prefix a/`)
@@ -164,7 +164,7 @@ func TestClientsFollowTheirClusterToANewEtcd(t *testing.T) {
 
 func TestPullerFollowsTheMembersOfItsEtcd(t *testing.T) {
 	t.Parallel()
-	_, sh := bareStore(t)
+	sh := bareStore(t)
 	first := newEtcdMember().start(t)
 	serve := fmt.Sprintf(`$serve --listen $FAIRFEED_SERVER --data-dir data --etcd %s`, first.address)
 	puller, _ := startServer(sh, serve)

@@ -80,10 +80,18 @@ func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []
 		return nil, rest, &writeInFlightError{response.Error.Locked.LockVersion}
 	case response.Error != nil:
 		return nil, rest, fmt.Errorf("the store refused a scan for locks: %v", response.Error)
-	case len(response.Locks) >= recordsPerScan:
+	case countHolders(response.Locks) >= recordsPerScan:
 		rest = keys.Range{Start: keys.Next(string(response.Locks[len(response.Locks)-1].Key)), End: route.Range.End}
 	}
 	return slices.DeleteFunc(response.Locks, func(l *Lock) bool { return l.LockType != kvrpcpb.Op_Put && l.LockType != kvrpcpb.Op_Del }), rest, nil
+}
+
+// countHolders counts locks as a scan's limit does. A shared lock has one entry for all of its holders, none of which writes its key.
+func countHolders(locks []*Lock) (count int) {
+	for _, l := range locks {
+		count += max(len(l.SharedLockInfos), 1)
+	}
+	return count
 }
 
 // writeInFlightError means that a one-phase or async commit has its timestamp, and is not on disk yet.

@@ -85,6 +85,7 @@ func (v *validator) quirks() {
 	for _, w := range v.Writes {
 		v.place = where(w.Line)
 		v.require(w.Flushes == 0 || w.Clients > 0 && w.TxnRows > 1, "flushes needs clients, and txn_rows of 2 or more")
+		v.require(!w.Pessimistic || w.Clients > 0 && w.Flushes == 0, "pessimistic needs clients, and no flushes")
 	}
 	needsOldPorts := slices.ContainsFunc(v.Timeline, func(e Event) bool {
 		return e.Do == KillPlacement || e.Do == RandomFaults || slices.Contains(e.From, "placement")

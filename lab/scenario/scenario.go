@@ -121,6 +121,7 @@ type Write struct {
 	RollbackShare float64 `yaml:"rollback_share"`
 	Clients       int     `yaml:"clients"`
 	Flushes       int     `yaml:"flushes"`
+	Pessimistic   bool    `yaml:"pessimistic"`
 	Line          int     `yaml:"-"`
 }
 

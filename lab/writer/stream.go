@@ -192,6 +192,13 @@ func (s *Stream) transact(ctx context.Context, client *txnkv.Client, p plan) {
 	if err != nil || write(txn, p.rows) != nil {
 		return
 	}
+	if s.spec.Pessimistic {
+		if err := s.lockAsTiDB(ctx, client, txn, p); err != nil {
+			_ = txn.Rollback() // whatever it leaves, other writers resolve
+			s.tell(ctx, txn, p, 0, errRolledBack)
+			return
+		}
+	}
 	txn.SetEnable1PC(p.onePhase)
 	// This check comes after the prewrite, so refusing it rolls back real locks.
 	txn.SetCommitTSUpperBoundCheck(func(uint64) bool { return !p.rollBack })

@@ -8,7 +8,7 @@ import (
 // Verdict says what is to be done with a finished row.
 type Verdict uint8
 
-// After any of the last three, the changes that were passed on have a gap.
+// After any of the last four, the changes that were passed on have a gap.
 const (
 	Nothing     Verdict = iota // a rollback, or a change that comes another way
 	Fresh                      // the row now has its values, and is to be passed on
@@ -16,11 +16,20 @@ const (
 	Inverted                   // a later change of its key was passed on
 	Unannounced                // it had no prewrite
 	Ambiguous                  // its prewrites do not say which value it has
+	Overtaken                  // another commit of its key may have come after its previous value was read
 )
 
-// Finish judges a commit or a rollback. Changes at or below checkpoint are not wanted. wasHeld says that the row
+// Wanted says which of a shard's changes are to be passed on, and with what.
+type Wanted struct {
+	// The shard has been followed since Start. Changes at or below Checkpoint are wanted no longer.
+	Start, Checkpoint uint64
+	// Previous is nil unless previous values are wanted.
+	Previous *LastValues
+}
+
+// Finish judges a commit or a rollback. wasHeld says that the row
 // came during a catch-up. The values that a Fresh row is given are valid until the next Prewrite.
-func (t *Locks) Finish(s *Shard, row *tikv.Row, checkpoint uint64, wasHeld bool) Verdict {
+func (t *Locks) Finish(s *Shard, row *tikv.Row, wanted Wanted, wasHeld bool) Verdict {
 	hash, ifNew := seen.Hash(row.Key), Fresh
 	if row.Kind != tikv.Committed {
 		switch l := t.take(s, hash, row); {
@@ -34,6 +43,9 @@ func (t *Locks) Finish(s *Shard, row *tikv.Row, checkpoint uint64, wasHeld bool)
 			ifNew = Ambiguous
 		}
 	}
+	if !s.recency.note(wanted.Previous, hash, row, ifNew == Fresh, wanted.Start) && ifNew == Fresh {
+		ifNew = Overtaken
+	}
 	if r := s.rare; r != nil {
 		if r.shedding {
 			r.shedCommitTS = max(r.shedCommitTS, row.CommitTS)
@@ -43,7 +55,7 @@ func (t *Locks) Finish(s *Shard, row *tikv.Row, checkpoint uint64, wasHeld bool)
 			return Nothing
 		}
 	}
-	if row.CommitTS <= checkpoint {
+	if row.CommitTS <= wanted.Checkpoint {
 		return Repeat
 	}
 	switch order := s.seen.Check(hash, row.CommitTS); {

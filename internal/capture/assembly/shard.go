@@ -49,6 +49,7 @@ type Shard struct {
 	locks *lock
 	// rowBytes is the memory of its locks and held rows. counted is all of its memory at the last Recount.
 	rowBytes, counted int64
+	recency           recency
 }
 
 // rarities is what only a few shards carry, for a short time.
@@ -136,9 +137,13 @@ func (s *Shard) TakeHeld(use func([]tikv.Row)) {
 // Skip drops the changes of r at or below ts from now on: they are in a gap, or in the further half of a merge.
 func (s *Shard) Skip(r keys.Range, ts uint64) { s.needRare().floors.Raise(r, ts) }
 
+// Miss says that Finish may never be given some changes at or below ts.
+func (s *Shard) Miss(ts uint64) { s.recency.missedTS = max(s.recency.missedTS, ts) }
+
 // Inherit takes over, for the keys of span, what from knows of the changes that were passed on.
 func (s *Shard) Inherit(from *Shard, span keys.Range) {
 	s.seen.AddAll(&from.seen)
+	s.recency.inherit(from.recency)
 	if from.rare == nil {
 		return
 	}

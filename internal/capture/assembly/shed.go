@@ -41,6 +41,7 @@ func (s *Shard) Shedding() bool { return s.rare != nil && s.rare.shedding }
 func (t *Locks) Resolve(s *Shard, ts uint64) (gapTS uint64) {
 	r := s.rare
 	gapTS, r.shedCommitTS = r.shedCommitTS, 0
+	s.Miss(gapTS)
 	r.firstShedTS = max(r.firstShedTS, ts)
 	if ts > r.shedLockTS {
 		t.shedTS = max(t.shedTS, r.shedLockTS)

@@ -42,7 +42,7 @@ func (n *node) eventsLocked(events []tikv.Event) error {
 			n.warmth += shards[i].rows.Warm()
 		}
 	}
-	n.warmth += n.locks.Warm(events)
+	n.warmth += n.locks.Warm(events) + n.feed.output.previousValues.Load().Warm(events)
 	for i := range events {
 		if err := n.eventLocked(shards[i], &events[i]); err != nil {
 			return err
@@ -112,7 +112,7 @@ func (n *node) endCatchUpLocked(s *shard) {
 	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)
 	n.awaitListingLocked(s)
-	a.awaitsSafepoint = n.feed.output.previousValues.Load() && s.rows.HoldsInsert()
+	a.awaitsSafepoint = n.feed.output.previousValues.Load() != nil && s.rows.HoldsInsert()
 	if !a.awaitsSafepoint {
 		n.initializeLocked(s)
 	}
@@ -136,10 +136,11 @@ func (n *node) finishCatchUpLocked(s *shard, rows []tikv.Row) {
 
 // finishLocked applies a commit or a rollback.
 func (n *node) finishLocked(s *shard, row *tikv.Row, catchUp bool) {
-	switch n.locks.Finish(&s.rows, row, s.checkpoint(), catchUp) {
+	wanted := assembly.Wanted{Start: s.start, Checkpoint: s.checkpoint(), Previous: n.feed.output.previousValues.Load()}
+	switch n.locks.Finish(&s.rows, row, wanted, catchUp) {
 	case assembly.Nothing:
 	case assembly.Fresh:
-		n.logLocked(s, row)
+		n.logLocked(s, row, wanted.Previous != nil)
 	case assembly.Repeat:
 		if !catchUp {
 			n.feed.metrics.repeats.Inc()
@@ -150,11 +151,13 @@ func (n *node) finishLocked(s *shard, row *tikv.Row, catchUp bool) {
 		n.gapLocked(s, row.CommitTS, "commit_without_prewrite")
 	case assembly.Ambiguous:
 		n.gapLocked(s, row.CommitTS, "ambiguous_prewrites")
+	case assembly.Overtaken:
+		n.gapLocked(s, row.CommitTS, "uncertain_previous_value")
 	}
 }
 
-func (n *node) logLocked(s *shard, row *tikv.Row) {
-	e, previousValues := &n.effects, n.feed.output.previousValues.Load()
+func (n *node) logLocked(s *shard, row *tikv.Row, previousValues bool) {
+	e := &n.effects
 	c := row.Change(previousValues)
 	if !previousValues {
 		e.bareTS = max(e.bareTS, row.CommitTS)

@@ -220,16 +220,30 @@ func TestCollectedPreviousValueIsNotLoggedAsNone(t *testing.T) {
 func TestPreviousValuesAreCoveredOnlyOnceWanted(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
-		update := prewrite("b", "new", 105)
+		update := prewrite("b", "new", 115)
 		update.OldValue = []byte("old")
 		r.send(left, update, committed("c", "1", 110))
 		watch := r.Watch(set("a", "m"), 100, true)
-		r.send(left, commit("b", 105, 120))
+		r.send(left, commit("b", 115, 120))
 		if logged := r.published(); string(logged[1].PreviousValue) != "old" {
 			r.t.Fatalf("logged %+v", logged[1])
 		}
 		if missing, upTo := r.Missing(watch.ranges, true, keys.Progress{TS: 100}); len(missing) == 0 || upTo != 110 {
 			r.t.Fatalf("%v is missing up to %d, want everything up to 110", missing, upTo)
+		}
+	})
+}
+
+// Transactions overlap all the time in a busy shard, so one gap must not cast doubt on the next commit.
+func TestAStalePreviousValueLeavesOneGap(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		watch := r.Watch(set("a", "m"), 100, true)
+		stale, right := prewrite("b", "2", 105), prewrite("b", "3", 106)
+		right.OldValue = []byte("2")
+		r.send(left, committed("b", "1", 110), stale, commit("b", 105, 120), right, commit("b", 106, 130))
+		if logged := r.published(); len(logged) != 2 || logged[1].CommitTS != 130 || watch.gapTS.Load() != 120 {
+			r.t.Fatalf("logged %+v, with a gap at %d", logged, watch.gapTS.Load())
 		}
 	})
 }

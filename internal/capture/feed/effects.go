@@ -53,7 +53,7 @@ func (n *node) publishLocked() {
 		o.changes, o.bytes, o.highTS = o.changes+e.changes, o.bytes+size, max(o.highTS, e.highTS)
 	}
 	o.previousSince = max(o.previousSince, e.bareTS)
-	if e.bareTS != 0 && o.previousValues.Load() { // a watch began to want previous values after these were encoded
+	if e.bareTS != 0 && o.previousValues.Load() != nil { // a watch began to want previous values after these were encoded
 		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
 	}
 	f.memoryBytes += e.memoryBytes

@@ -86,6 +86,7 @@ func (n *node) logPollLocked(s *shard, result poll.Result, safepoint uint64) {
 	}
 	n.noteSafepointLocked(s, safepoint)
 	if result.GapTS > s.checkpoint() {
+		s.rows.Miss(result.GapTS)
 		n.gapLocked(s, result.GapTS, "out_of_memory")
 	}
 	n.finishCatchUpLocked(s, result.Rows)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/capture/assembly"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -48,8 +49,9 @@ type output struct {
 	ticks        int
 	watches      watchIndex
 	drained      sync.Cond
-	// previousValues says whether to log them. Changes above previousSince have them.
-	previousValues atomic.Bool
+	// previousValues is nil unless they are logged, and otherwise checks them. Changes above previousSince have them.
+	previousValues atomic.Pointer[assembly.LastValues]
+	lastValues     *assembly.LastValues
 	previousSince  uint64
 }
 
@@ -67,7 +69,20 @@ func (f *Feed) LogPreviousValues(wanted bool) {
 	for w := range f.watches {
 		wanted = wanted || w.previousValues
 	}
-	f.output.previousValues.Store(wanted)
+	f.logPreviousValuesLocked(wanted)
+}
+
+func (f *Feed) logPreviousValuesLocked(wanted bool) {
+	const maxLastValueBytes = 64 << 20
+	if values := &f.output.previousValues; !wanted {
+		values.Store(nil)
+	} else if values.Load() == nil {
+		// The table outlasts a time without previous values, since its shards still count on what it has.
+		if f.output.lastValues == nil {
+			f.output.lastValues = assembly.NewLastValues(min(f.memoryLimit/8, maxLastValueBytes))
+		}
+		values.Store(f.output.lastValues)
+	}
 }
 
 // release is what one tick of the publisher hands to the log and to the watches.

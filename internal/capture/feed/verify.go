@@ -66,6 +66,7 @@ func (n *node) verifyLocked(s *shard) bool {
 
 func (n *node) noteSafepointLocked(s *shard, collectedTS uint64) {
 	if s.checkpoint() < collectedTS {
+		s.rows.Miss(collectedTS)
 		n.gapLocked(s, collectedTS, "history_collected")
 	}
 }

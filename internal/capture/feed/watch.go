@@ -49,7 +49,7 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	w.touchedBefore.Store(f.output.blocks)
 	f.output.watches.opened(w)
 	if previousValues {
-		f.output.previousValues.Store(true)
+		f.logPreviousValuesLocked(true)
 	}
 	f.promoteLocked(w)
 	f.followLocked(ranges, ts)
@@ -105,7 +105,7 @@ func (f *Feed) Missing(set keys.Set, previousValues bool, progress keys.Progress
 
 // previousValuesSinceLocked returns the timestamp above which logged changes have their previous values.
 func (f *Feed) previousValuesSinceLocked() uint64 {
-	if !f.output.previousValues.Load() {
+	if f.output.previousValues.Load() == nil {
 		return never
 	}
 	return f.output.previousSince

@@ -13,25 +13,26 @@ type Name string
 
 // The extras.
 const (
-	RKeys     Name = "r-keys"
-	Takeovers Name = "takeovers"
-	Imports   Name = "imports"
-	Positions Name = "positions"
-	Merges    Name = "merges"
-	Pipelined Name = "pipelined"
-	Rolling   Name = "rolling"
-	Flapping  Name = "flapping"
-	Edits     Name = "edits"
-	Batches   Name = "batches"
-	Sinks     Name = "sinks"
-	Postgres  Name = "postgres"
-	Gateway   Name = "gateway"
-	HTTP      Name = "http"
-	Backups   Name = "backups"
-	Moves     Name = "moves"
-	Skips     Name = "skips"
-	Restores  Name = "restores"
-	Etcd      Name = "etcd"
+	RKeys       Name = "r-keys"
+	Takeovers   Name = "takeovers"
+	Imports     Name = "imports"
+	Positions   Name = "positions"
+	Merges      Name = "merges"
+	Pipelined   Name = "pipelined"
+	Pessimistic Name = "pessimistic"
+	Rolling     Name = "rolling"
+	Flapping    Name = "flapping"
+	Edits       Name = "edits"
+	Batches     Name = "batches"
+	Sinks       Name = "sinks"
+	Postgres    Name = "postgres"
+	Gateway     Name = "gateway"
+	HTTP        Name = "http"
+	Backups     Name = "backups"
+	Moves       Name = "moves"
+	Skips       Name = "skips"
+	Restores    Name = "restores"
+	Etcd        Name = "etcd"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -39,7 +40,7 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd}
 }
 
 // Default leaves out the extras that cost most.

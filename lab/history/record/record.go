@@ -69,6 +69,8 @@ type Transaction struct {
 	CommitTS uint64
 	// Writes has "" for a delete.
 	Writes map[string]Value
+	// Unlocked is the keys that a pessimistic transaction wrote without locking them, and so with no check for conflicts.
+	Unlocked []string
 }
 
 // Range is the keys from Start up to End. An empty End is unbounded.

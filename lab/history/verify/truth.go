@@ -84,7 +84,7 @@ func (t *truth) commit(txn record.Transaction, result *Result) {
 			t.versions[key] = []version{{}}
 		}
 		before := t.at(key, txn.CommitTS)
-		if before.ts > txn.StartTS {
+		if before.ts > txn.StartTS && !slices.Contains(txn.Unlocked, key) {
 			result.add(Store, "the store", "two transactions overlapped on %q, committing at %d and %d", key, before.ts, txn.CommitTS)
 		}
 		if t.accounts[key] {

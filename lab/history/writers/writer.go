@@ -30,6 +30,8 @@ const (
 	// A pipelined transaction locks its keys with drafts of their values before it ends.
 	pipelined         = "pipelined"
 	pipelinedRollback = "pipelined rollback"
+	// A pessimistic transaction locks only some of its keys, and then ends in one of the first four ways.
+	pessimistic = "pessimistic"
 )
 
 // Write runs count quick writers and a slow one until ctx ends.
@@ -54,6 +56,11 @@ func (s *Store) Write(ctx context.Context, seed uint64, count, heavyBytes int) {
 			loop("pipelined writer", 400*time.Millisecond, pipelined, pipelined, pipelined, pipelinedRollback)
 		})
 	}
+	if s.extras.Has(extras.Pessimistic) {
+		for i := range 2 {
+			running.Go(func() { loop(fmt.Sprint("pessimistic writer ", i), 200*time.Millisecond, pessimistic) })
+		}
+	}
 }
 
 type writer struct {
@@ -73,12 +80,18 @@ func (w *writer) transact(ctx context.Context, ending string) {
 		return
 	}
 	writes, err := w.compose(ctx, txn)
+	if err == nil && ending == pessimistic {
+		writes[chance.Pick(w.random, w.hot[1:]...)] = w.value() // likely to change while it waits
+	}
 	attempt := record.Transaction{Ending: ending, StartTS: txn.StartTS(), Writes: map[string]record.Value{}}
 	for key, value := range writes {
 		attempt.Writes[key] = record.ValueOf(value)
 		if err == nil {
 			err = write(txn, key, value)
 		}
+	}
+	if err == nil && ending == pessimistic {
+		err, ending = w.lockSome(ctx, txn, &attempt), chance.Pick(w.random, twoPhase, twoPhase, twoPhase, onePhase, async, rollback)
 	}
 	if err != nil {
 		_ = txn.Rollback()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -248,21 +247,19 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 	for _, w := range slices.Backward(writes) {
 		before := n.data.Get(w.Key)
 		n.data.Apply(w)
-		if w.Bypass != 0 {
+		if w.Bypass != 0 || w.Lock.Pessimistic() { // TiKV keeps those in the leader's memory.
 			continue
 		}
 		if looksRaw(w.Key) {
 			n.rawWriteLocked(s, w.Kind, w.Lock.StartTS)
 			continue
 		}
-		if w.Lock.Op == kvrpcpb.Op_Lock {
+		if !w.Lock.Writes() {
 			continue
 		}
 		r := row{kind: logTypes[w.Kind], key: w.Key, change: storedChange(w.Lock.Version)}
-		if len(before.Versions) > 0 {
-			r.old.stored = before.Versions[len(before.Versions)-1].Value
-		}
-		if w.Kind == workload.Prewrite && before.Lock != nil && before.Lock.Generation == w.Lock.Generation && r.value.size() > maxShortValue {
+		r.old.stored, _ = before.ValueAt(max(w.Lock.OldValueTS(), w.Lock.CommitTS))
+		if w.Kind == workload.Prewrite && before.Lock.Writes() && before.Lock.Generation == w.Lock.Generation && r.value.size() > maxShortValue {
 			r.value = value{} // a heartbeat rewrites only the lock
 		}
 		n.emitLocked(&r)

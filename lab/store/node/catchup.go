@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 )
@@ -75,7 +74,7 @@ func (c *catchUp) run(ctx context.Context, snap *snapshot, keys keyRange) {
 			}
 			return c.add(ctx, &r)
 		}
-		if lock != nil && lock.Op != kvrpcpb.Op_Lock && !add(cdcpb.Event_PREWRITE, locked, latest) {
+		if lock.Writes() && !add(cdcpb.Event_PREWRITE, locked, min(latest, h.at(lock.OldValueTS()))) {
 			return
 		}
 		for n := latest; n >= max(from, oldest); n-- {

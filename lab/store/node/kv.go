@@ -5,6 +5,7 @@ import (
 	"context"
 	"reflect"
 	"sync"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -84,6 +85,21 @@ func keysOf(mutations []*kvrpcpb.Mutation) [][]byte {
 func (k *kv) KvPrewrite(ctx context.Context, r *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
 	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: r}}, keysOf(r.Mutations)...)
 	return cmp.Or(a.GetPrewrite(), &kvrpcpb.PrewriteResponse{RegionError: regionErr}), err
+}
+
+// KvPessimisticLock waits a moment before it reports another's lock, since the client asks again at once.
+func (k *kv) KvPessimisticLock(ctx context.Context, r *kvrpcpb.PessimisticLockRequest) (*kvrpcpb.PessimisticLockResponse, error) {
+	const lockWait = 10 * time.Millisecond
+	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_PessimisticLock{PessimisticLock: r}}, keysOf(r.Mutations)...)
+	if errs := a.GetPessimisticLock().GetErrors(); len(errs) > 0 && errs[0].Locked != nil && r.WaitTimeout >= 0 {
+		sleep(ctx, lockWait)
+	}
+	return cmp.Or(a.GetPessimisticLock(), &kvrpcpb.PessimisticLockResponse{RegionError: regionErr}), err
+}
+
+func (k *kv) KVPessimisticRollback(ctx context.Context, r *kvrpcpb.PessimisticRollbackRequest) (*kvrpcpb.PessimisticRollbackResponse, error) {
+	a, regionErr, err := k.forward(ctx, r.Context, &command{Cmd: &tikvpb.BatchCommandsRequest_Request_PessimisticRollback{PessimisticRollback: r}}, r.Keys...)
+	return cmp.Or(a.GetPessimisticRollback(), &kvrpcpb.PessimisticRollbackResponse{RegionError: regionErr}), err
 }
 
 func (k *kv) KvFlush(ctx context.Context, r *kvrpcpb.FlushRequest) (*kvrpcpb.FlushResponse, error) {
@@ -187,6 +203,12 @@ func (k *kv) dispatch(ctx context.Context, cmd *command) (*answer, error) {
 	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
 		reply, err := k.KvPrewrite(ctx, c.Prewrite)
 		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_Prewrite{Prewrite: reply}}, err
+	case *tikvpb.BatchCommandsRequest_Request_PessimisticLock:
+		reply, err := k.KvPessimisticLock(ctx, c.PessimisticLock)
+		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_PessimisticLock{PessimisticLock: reply}}, err
+	case *tikvpb.BatchCommandsRequest_Request_PessimisticRollback:
+		reply, err := k.KVPessimisticRollback(ctx, c.PessimisticRollback)
+		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_PessimisticRollback{PessimisticRollback: reply}}, err
 	case *tikvpb.BatchCommandsRequest_Request_Flush:
 		reply, err := k.KvFlush(ctx, c.Flush)
 		return &answer{Cmd: &tikvpb.BatchCommandsResponse_Response_Flush{Flush: reply}}, err

@@ -3,8 +3,6 @@ package node
 import (
 	"slices"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -40,7 +38,7 @@ func (n *node) pinLocked(s *shard, snap *snapshot, keys keyRange) {
 		return
 	}
 	for h := range snap.histories(raw) {
-		if lock, _, _ := h.state(); lock != nil && lock.Op != kvrpcpb.Op_Lock {
+		if lock, _, _ := h.state(); lock.Writes() {
 			n.pinned[s] = append(n.pinned[s], storedLock{slices.Clone(h.key()), lock.StartTS})
 		}
 	}

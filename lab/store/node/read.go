@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
+	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 )
 
@@ -63,7 +65,7 @@ func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...
 func (r *reader) read(h history) (change, *kvrpcpb.KeyError) {
 	lock, locked, latest := h.state()
 	switch {
-	case lock == nil || lock.Op == kvrpcpb.Op_Lock || lock.StartTS > r.ts || lock.MinCommitTS > r.ts:
+	case !lock.Writes() || lock.StartTS > r.ts || lock.MinCommitTS > r.ts:
 	case slices.Contains(r.request.ResolvedLocks, lock.StartTS):
 	case slices.Contains(r.request.CommittedLocks, lock.StartTS):
 		return locked, nil
@@ -143,7 +145,7 @@ func (k *kv) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchG
 		return reply, nil
 	}
 	for _, key := range request.Keys {
-		if e := r.data.Get(key); e.LockedBy(request.Version) && e.Lock.Op != kvrpcpb.Op_Lock {
+		if e := r.data.Get(key); e.LockedBy(request.Version) && e.Lock.Writes() {
 			reply.Pairs = append(reply.Pairs, &kvrpcpb.KvPair{Key: key, Value: e.Lock.Value})
 		}
 	}
@@ -174,10 +176,17 @@ func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (
 		return reply, nil
 	}
 	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
+	wanted := func(l *mvcc.Lock) bool { return l != nil && l.StartTS <= request.MaxVersion }
+	// As in TiKV, each holder of a shared lock counts towards the limit, though the key has one entry.
+	room := int(cmp.Or(request.Limit, math.MaxInt32))
 	for h := range r.histories(keys) {
-		if lock, _, _ := h.state(); lock != nil && lock.StartTS <= request.MaxVersion {
+		lock, _, _ := h.state()
+		if lock != nil && len(lock.Holders) > 0 {
+			lock = lock.Among(wanted, room)
+		}
+		if wanted(lock) {
 			reply.Locks = append(reply.Locks, lock.Info(h.key()))
-			if len(reply.Locks) == int(request.Limit) {
+			if room -= max(len(lock.Holders), 1); room == 0 {
 				break
 			}
 		}

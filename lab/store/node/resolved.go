@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -63,7 +62,7 @@ type storedLock struct {
 func (n *node) holdsLocked(start, end []byte) holds {
 	h := holds{node: n}
 	for key, lock := range n.data.Locks(start, end) {
-		if lock.Op != kvrpcpb.Op_Lock && !looksRaw(key) {
+		if lock.Writes() && !looksRaw(key) {
 			if h.stored == nil {
 				h.stored = map[*shard][]storedLock{}
 			}

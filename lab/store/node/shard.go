@@ -187,7 +187,8 @@ func (n *node) reconcileLocked(update *link.Update) {
 	}
 	for _, e := range update.Entries {
 		mine := n.data.Get([]byte(e.Key))
-		sameLock := e.Lock == nil && mine.Lock == nil || e.Lock != nil && mine.LockedBy(e.Lock.StartTS) && mine.Lock.Generation == e.Lock.Generation
+		sameLock := !e.Lock.Writes() && !mine.Lock.Writes() ||
+			e.Lock.Writes() && mine.Lock.Writes() && mine.LockedBy(e.Lock.StartTS) && mine.Lock.Generation == e.Lock.Generation
 		if s := n.shardAtLocked(n.layout.Floor([]byte(e.Key))); s != nil && (!sameLock || len(mine.Versions) != len(e.Versions)) {
 			n.removeLocked(s, regionNotFound(s.ID))
 		}

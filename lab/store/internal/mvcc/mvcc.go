@@ -4,6 +4,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -14,14 +15,14 @@ import (
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
-// Version is a transaction's write to a key. Op is Put, Del or Lock.
+// Version is a transaction's write to a key. Op is Put or Del, or a kind of lock that changes nothing.
 type Version struct {
 	StartTS, CommitTS uint64
 	Op                kvrpcpb.Op
 	Value             []byte
 }
 
-// Lock is a prewritten Version.
+// Lock is a prewritten Version, or a pessimistic transaction's claim to a key.
 type Lock struct {
 	Version
 	Primary     []byte
@@ -32,14 +33,41 @@ type Lock struct {
 	Secondaries [][]byte
 	// Generation counts a pipelined transaction's flushes. The feed never carries it.
 	Generation uint64
+	// ForUpdateTS is when a pessimistic transaction last locked something, or 0.
+	ForUpdateTS uint64
+	// A Shared lock is one of the Holders of its key's Lock, which has only those and its Op.
+	Shared  bool
+	Holders []Lock
+}
+
+// Writes reports whether l, which may be nil, is for a put or a delete. Readers and feeds heed no other.
+func (l *Lock) Writes() bool { return l != nil && (l.Op == kvrpcpb.Op_Put || l.Op == kvrpcpb.Op_Del) }
+
+// Pessimistic reports whether l, which may be nil, is yet to be prewritten.
+func (l *Lock) Pessimistic() bool { return l != nil && l.Op == kvrpcpb.Op_PessimisticLock }
+
+// OldValueTS returns the time as of which TiKV's feed reads the value that l replaces. There may have been commits since.
+func (l *Lock) OldValueTS() uint64 { return max(l.StartTS, l.ForUpdateTS) }
+
+// Among returns a shared lock with at most limit of the holders that keep, or nil if that leaves none.
+func (l *Lock) Among(keep func(*Lock) bool, limit int) *Lock {
+	holders := slices.DeleteFunc(slices.Clone(l.Holders), func(h Lock) bool { return !keep(&h) })
+	if len(holders) == 0 {
+		return nil
+	}
+	return &Lock{Version: l.Version, Holders: holders[:min(len(holders), limit)]}
 }
 
 // Info returns the lock in TiKV's protocol.
 func (l *Lock) Info(key []byte) *kvrpcpb.LockInfo {
-	return &kvrpcpb.LockInfo{
+	info := &kvrpcpb.LockInfo{
 		Key: slices.Clone(key), PrimaryLock: l.Primary, LockVersion: l.StartTS, LockTtl: l.TTLMillis, LockType: l.Op,
-		MinCommitTs: l.MinCommitTS, TxnSize: l.TxnSize, UseAsyncCommit: l.Async, Secondaries: l.Secondaries,
+		MinCommitTs: l.MinCommitTS, TxnSize: l.TxnSize, UseAsyncCommit: l.Async, Secondaries: l.Secondaries, LockForUpdateTs: l.ForUpdateTS,
 	}
+	for i := range l.Holders {
+		info.SharedLockInfos = append(info.SharedLockInfos, l.Holders[i].Info(key))
+	}
+	return info
 }
 
 // Entry is all that is known of a key. What it points to never changes.
@@ -69,7 +97,27 @@ func (e *Entry) Outcome(startTS uint64) (commitTS uint64, ended bool) {
 }
 
 // LockedBy reports whether a transaction holds the key's lock.
-func (e *Entry) LockedBy(startTS uint64) bool { return e.Lock != nil && e.Lock.StartTS == startTS }
+func (e *Entry) LockedBy(startTS uint64) bool { return e.LockOf(startTS) != nil }
+
+// LockOf returns a transaction's lock on the key, or nil.
+func (e *Entry) LockOf(startTS uint64) *Lock {
+	if e.Lock == nil || e.Lock.StartTS == startTS {
+		return e.Lock
+	}
+	if i := slices.IndexFunc(e.Lock.Holders, func(l Lock) bool { return l.StartTS == startTS }); i >= 0 {
+		return &e.Lock.Holders[i]
+	}
+	return nil
+}
+
+// ValueAt returns the key's value as of ts.
+func (e *Entry) ValueAt(ts uint64) (value []byte, exists bool) {
+	n := e.At(ts)
+	if n == 0 {
+		return nil, false
+	}
+	return e.Versions[n-1].Value, e.Versions[n-1].Op == kvrpcpb.Op_Put
+}
 
 // Write is one step of a client's transaction. A Prewrite uses all of Lock; the others use its Version.
 type Write struct {
@@ -87,6 +135,8 @@ const (
 	Ingested Bypass = iota + 1
 	// Destroyed is a range delete, which leaves nothing of the key: no version, lock or tombstone.
 	Destroyed
+	// Unlocked is the release of a pessimistic lock, which leaves no trace.
+	Unlocked
 )
 
 // Store is not safe for concurrent use, but its Snapshot is independent.
@@ -150,12 +200,16 @@ func (s *Store) Apply(w Write) {
 	e := s.Get(w.Key)
 	e.Key = string(w.Key)
 	if e.LockedBy(w.Lock.StartTS) {
-		e.Lock = nil
+		e.Lock = e.Lock.Among(func(l *Lock) bool { return l.StartTS != w.Lock.StartTS }, len(e.Lock.Holders))
 	}
 	switch {
+	case w.Bypass == Unlocked:
 	case w.Bypass == Destroyed:
 		// The empty entry tells a leader that missed this that it is out of date.
 		e = Entry{Key: e.Key}
+	case w.Kind == workload.Prewrite && w.Lock.Shared:
+		others := cmp.Or(e.Lock, new(Lock)).Holders
+		e.Lock = &Lock{Version: Version{Op: kvrpcpb.Op_SharedLock}, Holders: append(slices.Clip(others), w.Lock)}
 	case w.Kind == workload.Prewrite:
 		e.Lock = &w.Lock
 	case w.Changes():
@@ -168,5 +222,5 @@ func (s *Store) Apply(w Write) {
 
 // Changes reports whether w commits a put or a delete.
 func (w *Write) Changes() bool {
-	return (w.Kind == workload.Commit || w.Kind == workload.OnePhase) && w.Lock.Op != kvrpcpb.Op_Lock
+	return (w.Kind == workload.Commit || w.Kind == workload.OnePhase) && w.Lock.Writes()
 }

@@ -23,9 +23,8 @@ func (d *Decision) flush(r *kvrpcpb.FlushRequest) (errs []*kvrpcpb.KeyError) {
 			continue
 		}
 		if e.LockedBy(r.StartTs) {
-			// Readers may have pushed the commit, and heartbeats the lifetime.
-			next.MinCommitTS, next.TTLMillis = e.Lock.MinCommitTS, max(e.Lock.TTLMillis, r.LockTtl)
-		} else if err := d.conflict(r.StartTs, r.PrimaryKey, m, &e); err != nil {
+			next = succeed(e.Lock, next)
+		} else if err := d.conflictSince(r.StartTs, r.StartTs, r.PrimaryKey, m, &e); err != nil {
 			errs = append(errs, err)
 			continue
 		}

@@ -45,6 +45,9 @@ func (d *Decision) checkStatus(r *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.CheckT
 		if !r.RollbackIfNotExist {
 			return &kvrpcpb.CheckTxnStatusResponse{Error: notFound(r.PrimaryKey, r.LockTs)}
 		}
+		if r.ResolvingPessimisticLock {
+			return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_LockNotExistDoNothing}
+		}
 		d.rollBack(r.PrimaryKey, r.LockTs)
 		return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_LockNotExistRollback}
 	}
@@ -54,6 +57,9 @@ func (d *Decision) checkStatus(r *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.CheckT
 		return &kvrpcpb.CheckTxnStatusResponse{Error: &kvrpcpb.KeyError{PrimaryMismatch: &kvrpcpb.PrimaryMismatch{LockInfo: lock.Info(r.PrimaryKey)}}}
 	case lock.Async && !r.ForceSyncCommit:
 		// Only its secondaries can tell the fate of an async commit.
+	case expired(&lock, r.CurrentTs) && lock.Pessimistic() && r.ResolvingPessimisticLock:
+		d.unlock(r.PrimaryKey, r.LockTs)
+		return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpirePessimisticRollback}
 	case expired(&lock, r.CurrentTs):
 		d.rollBack(r.PrimaryKey, r.LockTs)
 		return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}
@@ -92,7 +98,7 @@ func (d *Decision) checkSecondaries(r *kvrpcpb.CheckSecondaryLocksRequest) *kvrp
 	reply := &kvrpcpb.CheckSecondaryLocksResponse{}
 	for _, key := range r.Keys {
 		e := d.Data.Get(key)
-		if !e.LockedBy(r.StartVersion) {
+		if !e.LockedBy(r.StartVersion) || e.Lock.Pessimistic() {
 			commitTS, _ := e.Outcome(r.StartVersion)
 			// A key that was never locked is rolled back, so that it never will be.
 			return &kvrpcpb.CheckSecondaryLocksResponse{CommitTs: commitTS, Error: d.finish(key, r.StartVersion, commitTS)}
@@ -112,13 +118,7 @@ func (d *Decision) resolve(r *kvrpcpb.ResolveLockRequest) *kvrpcpb.KeyError {
 	}
 	start, end := d.Workload.Bounds(d.Span)
 	for _, outcome := range outcomes {
-		var keys [][]byte
-		for key, lock := range d.Data.Locks(start, end) {
-			if lock.StartTS == outcome.Txn {
-				keys = append(keys, key)
-			}
-		}
-		if err := d.finishAll(keys, outcome.Txn, outcome.Status); err != nil {
+		if err := d.finishAll(d.lockedBy(outcome.Txn), outcome.Txn, outcome.Status); err != nil {
 			return err
 		}
 		if err := d.resolveComputed(start, end, outcome.Txn, outcome.Status); err != nil {

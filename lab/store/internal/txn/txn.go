@@ -1,4 +1,4 @@
-// Package txn holds the rules of TiKV's optimistic transactions: two-phase,
+// Package txn holds the rules of TiKV's optimistic and pessimistic transactions: two-phase,
 // one-phase and async commit, pipelining, and the resolution of locks. It does no I/O and
 // changes nothing; it says what to write and what to answer.
 package txn
@@ -33,6 +33,11 @@ func (d *Decision) Decide(request *tikvpb.BatchCommandsRequest_Request) *tikvpb.
 	switch r := request.Cmd.(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Prewrite{Prewrite: d.prewrite(r.Prewrite)}
+	case *tikvpb.BatchCommandsRequest_Request_PessimisticLock:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_PessimisticLock{PessimisticLock: d.lockKeys(r.PessimisticLock)}
+	case *tikvpb.BatchCommandsRequest_Request_PessimisticRollback:
+		d.unlockKeys(r.PessimisticRollback)
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_PessimisticRollback{PessimisticRollback: &kvrpcpb.PessimisticRollbackResponse{}}
 	case *tikvpb.BatchCommandsRequest_Request_Flush:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Flush{Flush: &kvrpcpb.FlushResponse{Errors: d.flush(r.Flush)}}
 	case *tikvpb.BatchCommandsRequest_Request_Commit:
@@ -79,26 +84,27 @@ func (d *Decision) rollBack(key []byte, startTS uint64) {
 
 func (d *Decision) prewrite(r *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteResponse {
 	reply := &kvrpcpb.PrewriteResponse{}
-	lock := mvcc.Lock{Primary: r.PrimaryLock, TTLMillis: r.LockTtl, MinCommitTS: r.MinCommitTs, TxnSize: r.TxnSize}
+	lock := mvcc.Lock{Primary: r.PrimaryLock, TTLMillis: r.LockTtl, MinCommitTS: r.MinCommitTs, TxnSize: r.TxnSize, ForUpdateTS: r.ForUpdateTs}
 	// Past the client's limit, a fast commit falls back to two phases.
 	fastTS := max(d.Now, r.MinCommitTs, r.StartVersion+1)
 	if (r.UseAsyncCommit || r.TryOnePc) && (r.MaxCommitTs == 0 || fastTS <= r.MaxCommitTs) {
 		lock.Async, lock.MinCommitTS = true, fastTS
 	}
-	for _, m := range r.Mutations {
+	for i, m := range r.Mutations {
 		e := d.Data.Get(m.Key)
-		if commitTS, _ := e.Outcome(r.StartVersion); commitTS != 0 || e.LockedBy(r.StartVersion) {
+		own := e.LockOf(r.StartVersion)
+		if commitTS, _ := e.Outcome(r.StartVersion); commitTS != 0 || own != nil && !own.Pessimistic() {
 			d.Writes = nil
 			return repeatedPrewrite(r, &e, commitTS)
 		}
-		if err := d.conflict(r.StartVersion, r.PrimaryLock, m, &e); err != nil {
+		if err := d.checkPrewrite(r, i, &e); err != nil {
 			reply.Errors = append(reply.Errors, err)
 		} else if m.Op != kvrpcpb.Op_CheckNotExists {
 			lock.Version, lock.Secondaries = versionOf(m, r.StartVersion), nil
 			if lock.Async && slices.Equal(m.Key, r.PrimaryLock) {
 				lock.Secondaries = r.Secondaries
 			}
-			d.write(workload.Prewrite, m.Key, lock)
+			d.write(workload.Prewrite, m.Key, succeed(own, lock))
 		}
 	}
 	switch {
@@ -117,8 +123,12 @@ func (d *Decision) prewrite(r *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteRespons
 
 func versionOf(m *kvrpcpb.Mutation, startTS uint64) mvcc.Version {
 	v := mvcc.Version{StartTS: startTS, Op: m.Op, Value: m.Value}
-	if m.Op == kvrpcpb.Op_Insert {
+	switch m.Op {
+	case kvrpcpb.Op_Insert:
 		v.Op = kvrpcpb.Op_Put
+	case kvrpcpb.Op_SharedLock:
+		v.Op = kvrpcpb.Op_Lock
+	default:
 	}
 	return v
 }
@@ -137,7 +147,8 @@ func repeatedPrewrite(r *kvrpcpb.PrewriteRequest, e *mvcc.Entry, commitTS uint64
 	return &kvrpcpb.PrewriteResponse{}
 }
 
-func (d *Decision) conflict(startTS uint64, primary []byte, m *kvrpcpb.Mutation, e *mvcc.Entry) *kvrpcpb.KeyError {
+// conflictSince says why a transaction may not write a key: it is locked, or has been written after since.
+func (d *Decision) conflictSince(since, startTS uint64, primary []byte, m *kvrpcpb.Mutation, e *mvcc.Entry) *kvrpcpb.KeyError {
 	if _, computed := d.Workload.Find(m.Key); computed {
 		return abort("key %q belongs to the lab's computed data; write any other key", m.Key)
 	}
@@ -150,7 +161,7 @@ func (d *Decision) conflict(startTS uint64, primary []byte, m *kvrpcpb.Mutation,
 		return &kvrpcpb.KeyError{Conflict: conflict}
 	}
 	for _, list := range [][]mvcc.Version{e.Versions[e.At(startTS):], e.Traces} {
-		if i := slices.IndexFunc(list, func(v mvcc.Version) bool { return v.CommitTS > startTS }); i >= 0 {
+		if i := slices.IndexFunc(list, func(v mvcc.Version) bool { return v.CommitTS > since }); i >= 0 {
 			conflict.ConflictTs, conflict.ConflictCommitTs = list[i].StartTS, list[i].CommitTS
 			return &kvrpcpb.KeyError{Conflict: conflict}
 		}
@@ -180,19 +191,22 @@ func (d *Decision) finish(key []byte, startTS, commitTS uint64) *kvrpcpb.KeyErro
 	}
 	e := d.Data.Get(key)
 	outcome, ended := e.Outcome(startTS)
+	own := e.LockOf(startTS)
 	switch {
 	case commitTS == 0 && outcome != 0:
 		return abort("transaction %d has committed at %d", startTS, outcome)
 	case commitTS == 0 && !ended:
 		d.rollBack(key, startTS)
 	case commitTS == 0 || outcome != 0:
-	case !e.LockedBy(startTS):
+	case own.Pessimistic():
+		d.unlock(key, startTS)
+	case own == nil:
 		return &kvrpcpb.KeyError{Retryable: fmt.Sprintf("TxnLockNotFound: transaction %d, key %q", startTS, key)}
-	case commitTS < max(e.Lock.MinCommitTS, startTS+1):
-		expired := &kvrpcpb.CommitTsExpired{StartTs: startTS, AttemptedCommitTs: commitTS, Key: key, MinCommitTs: e.Lock.MinCommitTS}
+	case commitTS < max(own.MinCommitTS, startTS+1):
+		expired := &kvrpcpb.CommitTsExpired{StartTs: startTS, AttemptedCommitTs: commitTS, Key: key, MinCommitTs: own.MinCommitTS}
 		return &kvrpcpb.KeyError{CommitTsExpired: expired}
 	default:
-		version := e.Lock.Version
+		version := own.Version
 		version.CommitTS = commitTS
 		d.write(workload.Commit, key, mvcc.Lock{Version: version})
 	}
