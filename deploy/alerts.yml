@@ -1,6 +1,7 @@
 # Prometheus alert rules. They expect each cluster to be scraped as one job whose
 # name starts with "fairfeed". Every puller reports the whole cluster's
 # subscriptions, so those rules drop the instance label and fire once.
+# No rule compares a timestamp with Prometheus's clock, which may differ from the store's.
 groups:
   - name: fairfeed-subscriptions
     rules:
@@ -33,13 +34,15 @@ groups:
         annotations:
           summary: "The consumer of {{ $labels.subscription }} is over 30 seconds behind the pullers. It is slow or blocked, keeps restarting, or does not acknowledge."
 
-      # By Prometheus's clock, so it fires even if the store's stands still. A scan has no watermark,
-      # so there it goes by what the pullers have received.
+      # A lag is by the store's clock. In case that stands still, a watermark that has all but stopped counts too.
+      # A scan has no watermark, so there it goes by what the pullers have received.
       - alert: FairfeedWatermarkStuck
         expr: >
-          time() - max without (instance) (
-            fairfeed_watermark_timestamp_seconds and ignoring (state) fairfeed_subscription_state{state=~"running|scanning"} unless fairfeed_scan_rolling == 0
-          ) > 300
+          (
+            min without (instance) (fairfeed_watermark_lag_seconds) > 300
+            or max without (instance) (abs(fairfeed_watermark_timestamp_seconds - fairfeed_watermark_timestamp_seconds offset 5m)) < 1
+          )
+          and ignoring (instance, state) fairfeed_subscription_state{state=~"running|scanning"} unless ignoring (instance) fairfeed_scan_rolling == 0
           or min without (instance) (fairfeed_resolved_lag_seconds and ignoring (state) fairfeed_subscription_state{state="scanning"}) > 300
         for: 1m
         labels: { severity: critical }
@@ -77,7 +80,7 @@ groups:
 
       # A stopped sink counts as failed too, but still has history to lose.
       - alert: FairfeedHoldExpiring
-        expr: max without (instance) (fairfeed_hold_expiry_timestamp_seconds unless (fairfeed_hold_expiry_timestamp_seconds == 0 and ignoring (state) fairfeed_subscription_state{state="failed"})) - time() < 4 * 3600
+        expr: max without (instance) (fairfeed_hold_left_seconds unless (fairfeed_hold_expiry_timestamp_seconds == 0 and ignoring (state) fairfeed_subscription_state{state="failed"})) < 4 * 3600
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -168,7 +171,7 @@ groups:
           summary: "{{ $labels.instance }} cannot read all of its certificate or access file, so an edit may not be in force; or other pullers would refuse its certificate. The log says which."
 
       - alert: FairfeedCertificateExpiring
-        expr: fairfeed_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        expr: fairfeed_certificate_left_seconds < 7 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within a week."

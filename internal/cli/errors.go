@@ -77,7 +77,7 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 		if cmd.Name() == "import" {
 			return "a later export, or remove that entry from the file and create the subscription afresh"
 		}
-		return "a later time; `fairfeed cluster status` shows the GC safepoint, below which history is gone"
+		return "a later time, since the store keeps only so much history"
 	case codes.Aborted:
 		return "the same command with --take-over, if no other consumer should be reading"
 	case codes.ResourceExhausted:

@@ -214,7 +214,7 @@ func (p *Puller) assemble(now uint64) {
 		Self: config.Advertise, Memory: p.bufferShare(backfillShare), Echo: p.store.Echo,
 		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: p.alarm, LinkQueue: p.setWires,
 	})
-	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}
+	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Registered: p.feed.Registered, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}
 	p.refills = refill.NewShelf(refill.Config{
 		Backfill: p.backfill, Log: p.log, Disk: p.backfill.Disk.Part(config.DiskLimit / 16 * refillDiskShare), Metrics: config.Metrics,
 	})

@@ -1,6 +1,10 @@
 package tikv
 
 import (
+	"reflect"
+	"regexp"
+	"strings"
+
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -9,11 +13,12 @@ import (
 // Reason is why a storage node refused or ended work on a shard.
 type Reason string
 
-// The reasons, named as in the protocol.
+// Reasons are named as in the protocol. These are the ones that callers tell apart.
 const (
 	NotLeader       Reason = "not_leader"
 	EpochNotMatch   Reason = "epoch_not_match"
 	ShardNotFound   Reason = "region_not_found"
+	PeerMismatch    Reason = "mismatch_peer_id"
 	Busy            Reason = "server_is_busy"
 	Congested       Reason = "congested"
 	Duplicate       Reason = "duplicate_request"
@@ -50,6 +55,8 @@ func (e *ShardError) Error() string { return string(e.Reason) }
 
 func feedError(e *cdcpb.Error) *ShardError {
 	switch {
+	case e.RegionNotFound != nil:
+		return &ShardError{Reason: ShardNotFound}
 	case e.Congested != nil:
 		return &ShardError{Reason: Congested}
 	case e.DuplicateRequest != nil:
@@ -72,5 +79,13 @@ func regionError(e *errorpb.Error) *ShardError {
 	case e.ServerIsBusy != nil:
 		return &ShardError{Reason: Busy}
 	}
-	return &ShardError{Reason: ShardNotFound}
+	for field, value := range reflect.ValueOf(e).Elem().Fields() {
+		if name := fieldName.FindStringSubmatch(field.Tag.Get("protobuf")); name != nil && value.Kind() == reflect.Pointer && !value.IsNil() {
+			return &ShardError{Reason: Reason(strings.ToLower(wordStart.ReplaceAllString(name[1], "${1}_$2")))}
+		}
+	}
+	return &ShardError{Reason: "unknown_region_error"}
 }
+
+// Each kind of error is a field, most in snake case and some in camel case.
+var fieldName, wordStart = regexp.MustCompile(`name=(\w+)`), regexp.MustCompile(`([a-z])([A-Z])`)

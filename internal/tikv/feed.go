@@ -66,7 +66,8 @@ type feedStream struct {
 
 // OpenStream connects afresh, so success means that the node is answering, and is this store's.
 // The stream and its connection end with ctx.
-func (s *Store) OpenStream(ctx context.Context, node uint64) (Stream, error) {
+func (s *Store) OpenStream(ctx context.Context, node uint64) (_ Stream, err error) {
+	defer func() { s.sleepers.doubt(node, err != nil) }()
 	stream, err := s.dialStream(ctx, node)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,9 @@ type HistoryRequest struct {
 	// Long gives the read a connection of its own. A key's history is of no use until it is
 	// whole, and in the window that a node's reads share it could outlast every calm spell.
 	Long bool
+	// Anchored first registers one key of the shard, for as long as the read lasts. It is for a read that may stop early, unless the
+	// shard is registered anyway: a node ends all of a shard's registrations, for every client, if the first is withdrawn during its catch-up.
+	Anchored bool
 	// Heard is called for each message, as a sign of life.
 	Heard func()
 	// Messages, if set, bounds what a read that is not Long receives.
@@ -121,9 +124,19 @@ func (s *Store) readHistory(ctx context.Context, read *historyRead, open func(co
 
 // resume registers for the rows that have not been visited yet, and visits them.
 func (r *historyRead) resume() error {
+	start := max(r.Span.Start, string(r.lastKey))
+	if r.Anchored {
+		if err := r.catchUp(keys.Range{Start: start, End: keys.Next(start)}, r.To); err != nil {
+			return err
+		}
+	}
+	return r.catchUp(keys.Range{Start: start, End: r.Span.End}, r.From)
+}
+
+func (r *historyRead) catchUp(span keys.Range, from uint64) error {
 	r.group++
-	request := Request{Group: r.group, Route: r.Route, Checkpoint: r.From}
-	request.Route.Range = keys.Range{Start: max(r.Span.Start, string(r.lastKey)), End: r.Span.End}
+	request := Request{Group: r.group, Route: r.Route, Checkpoint: from}
+	request.Route.Range = span
 	if err := r.stream.Send(request); err != nil {
 		return fmt.Errorf("registering shard %d: %w", r.Route.Shard, err)
 	}
@@ -132,11 +145,11 @@ func (r *historyRead) resume() error {
 		if err != nil {
 			return err
 		}
-		r.Heard()
 		for _, event := range batch.Events {
 			if event.Group != r.group {
 				continue
 			}
+			r.Heard()
 			if event.Err != nil {
 				return event.Err
 			}

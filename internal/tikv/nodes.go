@@ -78,6 +78,7 @@ func (s *Store) Address(node uint64) string {
 
 // Disconnect fails the reads in flight on a node that has stopped answering, unless they end within readGrace.
 func (s *Store) Disconnect(node uint64) {
+	s.sleepers.doubt(node, true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := s.mu.nodes[node]; n != nil && n.reads != nil {

@@ -49,6 +49,7 @@ func (s *Store) Lookup(ctx context.Context, set keys.Set, limit int) (routes []R
 	if err != nil {
 		return nil, set, fmt.Errorf("looking up shards at the placement server: %w", err)
 	}
+	s.sleepers.note(regions)
 	routes = make([]Route, 0, len(regions))
 	var previous Route
 	for _, region := range regions {

@@ -80,6 +80,7 @@ type Store struct {
 	clusterID   uint64
 	credentials credentials.TransportCredentials
 	safepoints  safepointReader
+	sleepers    *sleepers
 	pacer       duplex.Pacer
 	stop        context.CancelFunc
 	// hasKeyspaces is nil until a node has said whether it runs API v2.
@@ -101,7 +102,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = dialTCP
 	}
-	s := &Store{config: cfg, credentials: insecure.NewCredentials()}
+	s := &Store{config: cfg, credentials: insecure.NewCredentials(), sleepers: newSleepers()}
 	tlsConfig, err := cfg.TLS.Load()
 	if err != nil {
 		return nil, fmt.Errorf("loading the store's TLS files: %w", err)
@@ -149,6 +150,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 		s.Close()
 		return nil, err
 	}
+	go s.keepWaking(life)
 	return s, nil
 }
 

@@ -83,7 +83,7 @@ func (r *placementRole) plan(e scenario.Event) {
 	r.placement.planSignals(&r.schedule, e, 0, 1, scenario.KillPlacement, scenario.PausePlacement)
 	switch e.Do {
 	case scenario.ChangeLeaders, scenario.Move, scenario.Split, scenario.Merge, scenario.SilenceShards, scenario.RepeatCommit, scenario.InvertCommits,
-		scenario.Ingest, scenario.DeleteRange, scenario.LoseShards:
+		scenario.Ingest, scenario.DeleteRange, scenario.LoseShards, scenario.Flashback:
 		r.schedule.add(e, e.At, "", func(ctx context.Context) error {
 			_, err := r.store.Change(ctx, control.Change{Do: e.Do, Range: e.Range, Shards: e.Shards, Parts: e.Parts, Rows: e.Rows, For: e.For.Duration()}, e.Over.Duration())
 			return r.unlessCutShort(e, err)

@@ -106,6 +106,7 @@ var eventFields = map[string]fields{
 	Ingest:             {"range shards rows", ""},
 	DeleteRange:        {"range shards", ""},
 	LoseShards:         {"range shards", ""},
+	Flashback:          {"range shards for_s", ""},
 	ReplacePlacement:   {"for_s", ""},
 	RollingRestart:     {"nodes step_s down_s", ""},
 	KillNode:           {"nodes", "for_s"},

@@ -14,6 +14,8 @@ type Quirks struct {
 
 	LateFirstListing   bool    `yaml:"late_first_listing"`
 	LeaderCheckTimeout Seconds `yaml:"leader_check_timeout_s"`
+	// Hibernation is how long an idle shard takes to miss its dead leader, unless a follower is asked for it.
+	Hibernation Seconds `yaml:"hibernation_s"`
 
 	// CatchupWaitsForBacklog makes a catch-up wait, in its slot, until all that its stream had queued is sent.
 	CatchupWaitsForBacklog bool `yaml:"catchup_waits_for_backlog"`
@@ -26,6 +28,8 @@ type Quirks struct {
 	EtcdQuotaMiB float64 `yaml:"etcd_quota_mib"`
 	// HoldCost is what an update of a GC hold takes for each hold that exists.
 	HoldCost Millis `yaml:"hold_cost_ms"`
+	// GCInterval is the time between collections, or 0 if they follow each other closely.
+	GCInterval Seconds `yaml:"gc_interval_s"`
 	// CollectorIgnoresHolds stands for an application that sets the GC safepoint itself, with no TiDB.
 	CollectorIgnoresHolds bool `yaml:"collector_ignores_holds"`
 
@@ -50,6 +54,7 @@ const (
 	Ingest           = "ingest"
 	DeleteRange      = "delete_range"
 	LoseShards       = "lose_shards"
+	Flashback        = "flashback"
 	ReplacePlacement = "replace_placement"
 )
 

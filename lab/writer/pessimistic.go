@@ -23,10 +23,13 @@ func Lock(ctx context.Context, client *txnkv.Client, txn *txnkv.KVTxn, shared bo
 	return txn.LockKeys(ctx, options, keys...)
 }
 
-// lockAsTiDB locks only a transaction's first key, as TiDB locks a row and not its indexes,
-// and takes a shared lock on one that all the stream's transactions have, as for a foreign key.
-func (s *Stream) lockAsTiDB(ctx context.Context, client *txnkv.Client, txn *txnkv.KVTxn, p plan) error {
-	if err := Lock(ctx, client, txn, false, p.rows[0].key); err != nil || p.onePhase { // A shared lock would rule out one phase.
+// lock takes a transaction's keys, and a shared lock on one that all the stream's transactions have, as for a foreign key.
+func (s *Stream) lock(ctx context.Context, client *txnkv.Client, txn *txnkv.KVTxn, p plan) error {
+	keys := make([][]byte, len(p.rows))
+	for i, r := range p.rows {
+		keys[i] = r.key
+	}
+	if err := Lock(ctx, client, txn, false, keys...); err != nil || p.onePhase { // A shared lock would rule out one phase.
 		return err
 	}
 	return Lock(ctx, client, txn, true, s.layout.ClientKey(s.layout.Span(s.spec.Range).Lo, s.spec.ID+".parent"))

@@ -193,7 +193,7 @@ func (s *Stream) transact(ctx context.Context, client *txnkv.Client, p plan) {
 		return
 	}
 	if s.spec.Pessimistic {
-		if err := s.lockAsTiDB(ctx, client, txn, p); err != nil {
+		if err := s.lock(ctx, client, txn, p); err != nil {
 			_ = txn.Rollback() // whatever it leaves, other writers resolve
 			s.tell(ctx, txn, p, 0, errRolledBack)
 			return

@@ -1,4 +1,4 @@
-# Pessimistic transactions that lock one key each, share a lock, and write hot keys that they never locked, among leader changes and faults.
+# Pessimistic transactions that wait for each other's locks and share one, among leader changes and faults.
 # Faults leave locks behind for up to 20 s, so lag is not judged, but every commit must arrive in the end.
 name: pessimistic-in-faults
 seed: 84

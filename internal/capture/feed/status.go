@@ -14,6 +14,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
+// Registered reports whether route's shard is live on route's node.
+func (f *Feed) Registered(route tikv.Route) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := f.table.At(route.Range.Start)
+	return s.State() == live && s.route.Shard == route.Shard && s.route.Node == route.Node
+}
+
 // Count counts the followed shards that overlap set. A range with no route yet counts as one.
 func (f *Feed) Count(set keys.Set) *fairfeedv1.ShardCounts {
 	f.mu.Lock()

@@ -193,7 +193,7 @@ func (r *Resolver) nextLocks(ctx context.Context, route *tikv.Route, ts uint64) 
 // renewPeer reports whether err came of a peer that has left its node and returned under another id, and mends route if so.
 // A registration names no peer, so the feed never learns of that.
 func (r *Resolver) renewPeer(ctx context.Context, route *tikv.Route, err error) bool {
-	if refusal, ok := errors.AsType[*tikv.ShardError](err); !ok || refusal.Reason != tikv.ShardNotFound {
+	if refusal, ok := errors.AsType[*tikv.ShardError](err); !ok || refusal.Reason != tikv.PeerMismatch {
 		return false
 	}
 	routes, _, err := r.config.Store.Lookup(ctx, keys.Set{route.Range}, 1)

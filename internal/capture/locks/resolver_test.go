@@ -46,7 +46,7 @@ func (s *lockedStore) ScanLocks(ctx context.Context, route tikv.Route, _ uint64)
 		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.NotLeader}
 	}
 	if route.Peer != s.peer {
-		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.ShardNotFound}
+		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.PeerMismatch}
 	}
 	return []*tikv.Lock{{TxnSize: route.Shard}}, keys.Range{}, nil
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,9 +37,18 @@ func (c *Catalog) LongestHold() time.Duration { return c.holds.Longest(holdLedge
 func (c *Catalog) placeHold(ctx context.Context, a *acceptance, ts uint64) error {
 	oldest, err := c.markAndHold(ctx, a, ts)
 	if err == nil && ts < oldest {
-		return status.Error(codes.OutOfRange, historyGone(ts, oldest))
+		return status.Error(codes.OutOfRange, c.whyNotHeld(ctx, ts, oldest))
 	}
 	return err
+}
+
+// whyNotHeld explains a hold that came too late. History that the store still has is refused all the same, since it could go at any moment.
+func (c *Catalog) whyNotHeld(ctx context.Context, ts, oldest uint64) string {
+	if safepoint, err := c.safepoint(ctx); err == nil && ts < safepoint {
+		return historyGone(ts, oldest)
+	}
+	return fmt.Sprintf("history at %s can no longer be held: the store's next garbage collection takes it, and the oldest usable timestamp is %s",
+		describeTS(ts), describeTS(oldest))
 }
 
 // markAndHold returns the oldest usable timestamp. The hold lasts as long as the reply

@@ -163,6 +163,7 @@ func readTogether(ticket *slots.Ticket, readers []*historyReader) {
 	request, maxBytes := historyRequest(readers)
 	pages := newHistoryPages(first.job.pool, request, maxBytes)
 	pool, full := first.job.pool, false
+	request.Anchored = pool.Registered != nil && !pool.Registered(request.Route)
 	bounded := pool.unbounded.Add(1) > unboundedReads
 	if bounded {
 		pool.unbounded.Add(-1)

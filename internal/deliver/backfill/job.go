@@ -43,6 +43,8 @@ type Pool struct {
 	Slots *slots.Broker
 	Disk  *scratch.Disk
 	Costs Costs
+	// Registered, if set, reports whether the feed has a live registration of a route's shard.
+	Registered func(tikv.Route) bool
 
 	// slotWaits counts the reads that have their memory, and wait for a slot.
 	jobs, slotWaits atomic.Int64

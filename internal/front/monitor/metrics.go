@@ -38,6 +38,7 @@ var (
 	resolvedLag        = describe("resolved_lag_seconds", "How far the pullers are behind on its shards.", "subscription")
 	checkpointLag      = describe("checkpoint_lag_seconds", "Its lag: the age of the lowest position that its consumers or its sink have acknowledged.", "subscription")
 	holdExpiry         = describe("hold_expiry_timestamp_seconds", "When its history stops being held, unless it acknowledges. 0 once it is no longer held.", "subscription")
+	holdLeft           = describe("hold_left_seconds", "The time until then, by the store's clock.", "subscription")
 	shards             = describe("shards", "The shards that it follows.", "subscription", "state")
 	scanShards         = describe("scan_shards", "The shards of its unfinished snapshot.", "subscription", "state")
 	scanRolling        = describe("scan_rolling", "1 if its unfinished snapshot is a rolling one, beside which its position should keep up.", "subscription")
@@ -159,6 +160,7 @@ func (g gauges) subscription(s Subscription) {
 		g.set(watermarkTimestamp, float64(tso.Time(ts).UnixMilli())/1000, name)
 	}
 	g.set(holdExpiry, float64(s.GetHoldExpireTime().GetSeconds()), name)
+	g.set(holdLeft, max(s.GetHoldExpireTime().AsTime().Sub(tso.Time(s.GetNowTs())).Seconds(), 0), name)
 	g.set(shards, float64(s.GetShards().GetLive()), name, "live")
 	g.set(shards, float64(s.GetShards().GetQueued()), name, "queued")
 	g.set(shards, float64(s.GetShards().GetCatchingUp()), name, "catching_up")

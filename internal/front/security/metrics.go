@@ -2,6 +2,7 @@ package security
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,5 +25,9 @@ func (g *Guard) RegisterMetrics(registry prometheus.Registerer) {
 			Name: "fairfeed_certificate_expiry_timestamp_seconds",
 			Help: "When the certificate that this puller presents expires.",
 		}, func() float64 { return float64(g.presented.Load().Leaf.NotAfter.Unix()) })
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "fairfeed_certificate_left_seconds",
+			Help: "The time until that certificate expires, by this puller's clock.",
+		}, func() float64 { return time.Until(g.presented.Load().Leaf.NotAfter).Seconds() })
 	}
 }

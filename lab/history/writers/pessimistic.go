@@ -16,7 +16,7 @@ import (
 // lockWaitMS is short, since the store detects no deadlocks.
 const lockWaitMS = 200
 
-// lockSome makes txn pessimistic. It locks the lowest key, which is thus the primary, any accounts, and a key that others share.
+// lockSome makes txn pessimistic. It locks at least the lowest key, which is thus the primary, any accounts, and a key that others share.
 // Then it waits, so that other transactions may change the keys that it has not locked.
 func (w *writer) lockSome(ctx context.Context, txn *transaction.KVTxn, attempt *record.Transaction) error {
 	txn.SetPessimistic(true)
@@ -26,7 +26,7 @@ func (w *writer) lockSome(ctx context.Context, txn *transaction.KVTxn, attempt *
 		return txn.LockKeys(ctx, options, []byte(key))
 	}
 	for i, key := range slices.Sorted(maps.Keys(attempt.Writes)) {
-		if i > 0 && !slices.Contains(w.accounts, key) {
+		if attempt.Ending == partlyLocked && i > 0 && !slices.Contains(w.accounts, key) {
 			attempt.Unlocked = append(attempt.Unlocked, key)
 		} else if err := lock(key, false); err != nil {
 			return err

@@ -30,8 +30,9 @@ const (
 	// A pipelined transaction locks its keys with drafts of their values before it ends.
 	pipelined         = "pipelined"
 	pipelinedRollback = "pipelined rollback"
-	// A pessimistic transaction locks only some of its keys, and then ends in one of the first four ways.
-	pessimistic = "pessimistic"
+	// A pessimistic transaction locks all or some of its keys, and then ends in one of the first four ways.
+	pessimistic  = "pessimistic"
+	partlyLocked = "partly locked"
 )
 
 // Write runs count quick writers and a slow one until ctx ends.
@@ -57,8 +58,9 @@ func (s *Store) Write(ctx context.Context, seed uint64, count, heavyBytes int) {
 		})
 	}
 	if s.extras.Has(extras.Pessimistic) {
-		for i := range 2 {
-			running.Go(func() { loop(fmt.Sprint("pessimistic writer ", i), 200*time.Millisecond, pessimistic) })
+		// Only one leaves keys unlocked, since two could wait for each other with no time limit.
+		for _, ending := range []string{pessimistic, partlyLocked} {
+			running.Go(func() { loop(ending+" writer", 200*time.Millisecond, ending) })
 		}
 	}
 }
@@ -80,7 +82,7 @@ func (w *writer) transact(ctx context.Context, ending string) {
 		return
 	}
 	writes, err := w.compose(ctx, txn)
-	if err == nil && ending == pessimistic {
+	if err == nil && ending == partlyLocked {
 		writes[chance.Pick(w.random, w.hot[1:]...)] = w.value() // likely to change while it waits
 	}
 	attempt := record.Transaction{Ending: ending, StartTS: txn.StartTS(), Writes: map[string]record.Value{}}
@@ -90,7 +92,7 @@ func (w *writer) transact(ctx context.Context, ending string) {
 			err = write(txn, key, value)
 		}
 	}
-	if err == nil && ending == pessimistic {
+	if err == nil && (ending == pessimistic || ending == partlyLocked) {
 		err, ending = w.lockSome(ctx, txn, &attempt), chance.Pick(w.random, twoPhase, twoPhase, twoPhase, onePhase, async, rollback)
 	}
 	if err != nil {

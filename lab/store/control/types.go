@@ -29,7 +29,7 @@ type Status struct {
 // Change is an event on randomly picked shards.
 type Change struct {
 	// Do is scenario.ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit,
-	// InvertCommits, Ingest, DeleteRange or LoseShards.
+	// InvertCommits, Ingest, DeleteRange, LoseShards or Flashback.
 	Do     string
 	Range  scenario.Range
 	Shards int

@@ -17,6 +17,7 @@ func (n *node) startCatchUpLocked(reg *registration) {
 	snap := n.snapshotLocked(reg.shard)
 	keys, _ := n.keysOf(reg.shard, nil, nil)
 	n.pinLocked(reg.shard, snap, keys)
+	reg.first = !reg.shard.observed()
 	reg.phase, reg.cancelScan = scanning, cancel
 	if reg.keys != nil {
 		keys = *reg.keys

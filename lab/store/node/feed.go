@@ -50,6 +50,8 @@ type registration struct {
 	checkpoint uint64
 	ticket     ticket
 	cancelScan context.CancelFunc
+	// first says that its catch-up also builds the shard's table of locks.
+	first bool
 }
 
 // keyRange is half-open. An empty end is unbounded.
@@ -219,7 +221,7 @@ func (n *node) deregisterLocked(st *stream, id identity) {
 	}
 }
 
-// withdrawLocked ends a registration at its client's wish.
+// withdrawLocked ends a registration at its client's wish. As in TiKV, one that was building the table of locks takes all the others with it.
 func (n *node) withdrawLocked(reg *registration) {
 	s := reg.shard
 	n.endLocked(reg)
@@ -227,6 +229,9 @@ func (n *node) withdrawLocked(reg *registration) {
 	if len(s.registrations) == 0 {
 		delete(n.pinned, s)
 		n.noteLocked(link.Unwatched, s, reg.stream.endpoint)
+	} else if reg.first && reg.phase == scanning {
+		n.noteLocked(link.Failed, s, 0)
+		n.failAllLocked(s, feedError(regionNotFound(s.ID)))
 	}
 }
 

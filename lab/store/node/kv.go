@@ -59,6 +59,9 @@ func (n *node) submit(c *kvrpcpb.Context, body []byte, keys [][]byte) (<-chan []
 	n.mu.Lock()
 	defer n.unlock()
 	s, err := n.leadForLocked(c, keys...)
+	if err == nil {
+		err = n.checkFlashbackLocked(s, 0)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -66,6 +66,8 @@ type node struct {
 	byID   map[uint64]*shard
 	// successors holds the next leader of shards that keep a peer here.
 	successors map[uint64]topology.Node
+	// askedFor is the next beat's Asked.
+	askedFor []uint64
 	// pinned holds the locks on raw-looking keys that a shard's first registration
 	// found. No live write removes one, so they last as long as any registration does.
 	pinned map[*shard][]storedLock

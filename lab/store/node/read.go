@@ -40,6 +40,9 @@ func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...
 	for ticks := 0; ; ticks++ {
 		n.mu.Lock()
 		s, err := n.leadForLocked(c, keys...)
+		if err == nil {
+			err = n.checkFlashbackLocked(s, ts)
+		}
 		var r *reader
 		if err == nil && (n.tick.TS >= ts || ticks == 2) {
 			r = &reader{n.snapshotLocked(s), s, ts, c}

@@ -35,6 +35,8 @@ type shard struct {
 	nextRound uint64
 	// paged lists the latest snapshots that have had a page here.
 	paged []uint64
+	// Until flashbackUntil it refuses writes, and reads but for those of before flashbackTS.
+	flashbackTS, flashbackUntil uint64
 	// blocked lists the recent registrations made while a transaction blocked the shard.
 	blocked []attempt
 }
@@ -59,6 +61,9 @@ func (n *node) shardAtLocked(row workload.Row) *shard {
 // leadLocked returns the shard that a request names, or why it cannot be served here.
 func (n *node) leadLocked(id uint64, version uint64) (*shard, *errorpb.Error) {
 	s := n.byID[id]
+	if s == nil && n.config.Hibernation > 0 {
+		n.askedFor = append(n.askedFor, id)
+	}
 	switch next, wasLeader := n.successors[id]; {
 	case s == nil && wasLeader:
 		return nil, notLeader(id, next)
@@ -89,6 +94,14 @@ func (n *node) leadForLocked(c *kvrpcpb.Context, keys ...[]byte) (*shard, *error
 		}
 	}
 	return s, err
+}
+
+// checkFlashbackLocked takes the timestamp of a read, or 0 for a write.
+func (n *node) checkFlashbackLocked(s *shard, ts uint64) *errorpb.Error {
+	if s.flashbackUntil == 0 || n.clock.now() >= s.flashbackUntil || ts != 0 && ts < s.flashbackTS {
+		return nil
+	}
+	return &errorpb.Error{Message: "flashback in progress", FlashbackInProgress: &errorpb.FlashbackInProgress{RegionId: s.ID, FlashbackStartTs: s.flashbackTS}}
 }
 
 func notLeader(id uint64, hint topology.Node) *errorpb.Error {

@@ -136,7 +136,9 @@ func (u *uplink) beat(reports, publishes bool) *link.Beat {
 	}
 	u.recorder.Usage.Add(control.Usage{FeedBytes: u.feedBytes.Swap(0), CatchupBytes: u.catchupBytes.Swap(0)})
 	u.reportRetriesLocked()
-	return u.recorder.beat()
+	beat := u.recorder.beat()
+	beat.Asked, u.askedFor = u.askedFor, nil
+	return beat
 }
 
 func (u *uplink) receive() error {

@@ -18,7 +18,7 @@ type inversion struct {
 	version workload.Version
 }
 
-// upsetLocked makes a shard's live feed misbehave. The truth is unchanged.
+// upsetLocked makes a shard misbehave. The truth is unchanged.
 func (n *node) upsetLocked(upset link.Upset) {
 	s := n.shardAtLocked(upset.Row)
 	if s == nil {
@@ -29,6 +29,8 @@ func (n *node) upsetLocked(upset link.Upset) {
 	switch upset.Do {
 	case scenario.SilenceShards:
 		n.silenceLocked(s, upset.For)
+	case scenario.Flashback:
+		s.flashbackTS, s.flashbackUntil = n.clock.now(), n.clock.now()+workload.Ticks(upset.For)
 	case scenario.RepeatCommit:
 		// The latest may have committed without being applied yet.
 		n.emitTransactionLocked(s, &h, h.Version(max(latest-2, 1)))

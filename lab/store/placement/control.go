@@ -104,7 +104,7 @@ func (s *server) change(c control.Change) (int, error) {
 	case scenario.LoseShards:
 		s.loseLocked(shards)
 		return len(shards), nil
-	case scenario.SilenceShards:
+	case scenario.SilenceShards, scenario.Flashback:
 		rows := make([]workload.Row, len(shards))
 		for i, shard := range shards {
 			rows[i] = shard.Span.Lo

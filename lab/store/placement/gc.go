@@ -24,6 +24,8 @@ type collector struct {
 	// oldest is the lowest hold at the last collection, or 0.
 	oldest        uint64
 	slowestUpdate time.Duration
+	// own is the collector's own hold, which is where it meant to collect to at collectedAt.
+	own, collectedAt uint64
 	// updating is held for the whole of an update, outside the server's lock.
 	updating sync.Mutex
 }
@@ -48,6 +50,7 @@ func (s *server) collectLocked() {
 	if s.config.CollectorIgnoresHolds {
 		floor = target
 	}
+	wanted := target
 	s.gc.oldest = 0
 	for service, h := range s.gc.holds {
 		if h.Expires < now {
@@ -57,9 +60,28 @@ func (s *server) collectLocked() {
 			s.gc.oldest = min(cmp.Or(s.gc.oldest, h.TS), h.TS)
 		}
 	}
+	if now < s.gc.collectedAt+workload.Ticks(s.config.GCInterval.Duration()) {
+		return
+	}
+	s.gc.own, s.gc.collectedAt = wanted, now
 	if target > s.gc.safePoint.Load() {
 		s.commitLocked(&entry{SafePoint: target})
 	}
+}
+
+// lowestHoldLocked returns the timestamp below which no hold is taken. Between collections that can be above the safepoint, as in PD 8.5.
+func (s *server) lowestHoldLocked() uint64 {
+	switch {
+	case s.config.CollectorIgnoresHolds:
+		return 0
+	case s.config.GCInterval == 0:
+		return s.gc.safePoint.Load()
+	}
+	lowest := s.gc.own
+	for _, h := range s.gc.holds {
+		lowest = min(lowest, h.TS)
+	}
+	return max(lowest, s.gc.safePoint.Load())
 }
 
 // readEveryHold is what an update costs in PD 8.5: one at a time, and even if the caller has given up.
@@ -76,7 +98,6 @@ func (s *server) readEveryHold() error {
 }
 
 // UpdateServiceGCSafePoint ignores a hold that comes too late, with no error.
-// The lowest hold that it reports is always the collector's own, which stays at 0 if that ignores holds.
 func (p *pd) UpdateServiceGCSafePoint(_ context.Context, r *pdpb.UpdateServiceGCSafePointRequest) (*pdpb.UpdateServiceGCSafePointResponse, error) {
 	if err := p.checkCluster(r.Header); err != nil {
 		return nil, err
@@ -89,17 +110,14 @@ func (p *pd) UpdateServiceGCSafePoint(_ context.Context, r *pdpb.UpdateServiceGC
 	defer p.mu.Unlock()
 	p.gc.slowestUpdate = max(p.gc.slowestUpdate, time.Since(arrived))
 	const forEverS = 1 << 32
-	h, safePoint := &hold{Service: string(r.ServiceId), TS: r.SafePoint}, p.gc.safePoint.Load()
-	if p.config.CollectorIgnoresHolds {
-		safePoint = 0
-	}
+	h := &hold{Service: string(r.ServiceId), TS: r.SafePoint}
 	if r.TTL > 0 {
 		h.Expires = p.oracle.now() + uint64(min(r.TTL, forEverS))*workload.Second
 	}
-	if r.TTL <= 0 || r.SafePoint >= safePoint {
+	if r.TTL <= 0 || r.SafePoint >= p.lowestHoldLocked() {
 		p.commitLocked(&entry{Hold: h})
 	}
-	return &pdpb.UpdateServiceGCSafePointResponse{Header: p.header(), ServiceId: []byte("gc_worker"), TTL: math.MaxInt64, MinSafePoint: safePoint}, nil
+	return &pdpb.UpdateServiceGCSafePointResponse{Header: p.header(), ServiceId: []byte("gc_worker"), TTL: math.MaxInt64, MinSafePoint: p.lowestHoldLocked()}, nil
 }
 
 // UpdateGCSafePoint takes no notice of holds, as in PD. With 0 it is a read.

@@ -206,6 +206,7 @@ func (s *server) handle(m *member, from *session, r *link.Request) {
 	case r.Beat != nil:
 		tick := s.tickLocked()
 		m.lastSeen, m.frozen, from.synced = tick.TS, false, true
+		s.wakeLocked(m, r.Beat.Asked)
 		if r.Beat.Report != nil && r.Beat.Number > m.LastReport {
 			s.commitLocked(&entry{Report: &report{Node: m.Node, Number: r.Beat.Number, Report: *r.Beat.Report}})
 		}
@@ -244,9 +245,12 @@ func (s *server) failOverLocked(now uint64) {
 			s.deposeLocked(m, now)
 		}
 	}
+	if s.config.Hibernation > 0 {
+		s.adoptStrandedLocked(now)
+	}
 }
 
-// adoptStrandedLocked finds leaders for shards whose whole group was down.
+// adoptStrandedLocked finds leaders for shards whose whole group was down, or that were hibernating.
 func (s *server) adoptStrandedLocked(now uint64) {
 	for _, m := range s.members {
 		if m.Down && len(m.starts) > 0 {

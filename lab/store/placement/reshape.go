@@ -124,7 +124,7 @@ func (s *server) reassignLocked(cause string, shards []topology.Shard, readyAt u
 
 func (s *server) deposeLocked(m *member, readyAt uint64) {
 	m.registrations = 0
-	s.reassignLocked(scenario.ChangeLeaders, s.ledByLocked(m), readyAt)
+	s.reassignLocked(scenario.ChangeLeaders, slices.DeleteFunc(s.ledByLocked(m), s.hibernatesLocked), readyAt)
 }
 
 // pickLocked returns up to count random, disjoint runs of neighbouring shards

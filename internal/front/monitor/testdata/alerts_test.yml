@@ -11,6 +11,7 @@ tests:
       - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="healthy"}', values: 0+60x20 }
       - { series: 'fairfeed_connected_consumers{instance="a",subscription="healthy"}', values: 1x20 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="healthy"}', values: 86400+60x20 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="healthy"}', values: 86400x20 }
 
       - { series: 'fairfeed_subscription_state{instance="a",subscription="held",state="running"}', values: 1x20 }
       - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="held"}', values: 0+60x20 }
@@ -36,6 +37,7 @@ tests:
       - { series: 'fairfeed_subscription_state{instance="a",subscription="forgotten",state="running"}', values: 1x20 }
       - { series: 'fairfeed_connected_consumers{instance="a",subscription="forgotten"}', values: 0x20 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="forgotten"}', values: 3600x20 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="forgotten"}', values: 3600-60x20 }
 
       - { series: 'fairfeed_parts{instance="a",subscription="forgotten"}', values: 1x20 }
       - { series: 'fairfeed_parts{instance="a",subscription="paused"}', values: 1x20 }
@@ -50,6 +52,7 @@ tests:
 
       - { series: 'fairfeed_subscription_state{instance="a",subscription="lost",state="failed"}', values: 1x20 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="lost"}', values: 0x20 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="lost"}', values: 0x20 }
     promql_expr_test:
       - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -74,7 +77,7 @@ tests:
       - { series: 'fairfeed_oldest_task_age_seconds{instance="well",class="page"}', values: 400x10 }
       - { series: 'fairfeed_scheduler_invariant_violations_total{instance="well"}', values: 0x10 }
       - { series: 'fairfeed_credentials_stale{instance="well"}', values: 0x9 1 }
-      - { series: 'fairfeed_certificate_expiry_timestamp_seconds{instance="well"}', values: 9000000x10 }
+      - { series: 'fairfeed_certificate_left_seconds{instance="well"}', values: 9000000x10 }
 
       - { series: 'up{job="fairfeed",instance="ill"}', values: 0x10 }
       - { series: 'fairfeed_status_up{instance="ill"}', values: 0x10 }
@@ -83,7 +86,7 @@ tests:
       - { series: 'fairfeed_oldest_task_age_seconds{instance="ill",class="recovery"}', values: 45x10 }
       - { series: 'fairfeed_scheduler_invariant_violations_total{instance="ill"}', values: 0x8 1 1 }
       - { series: 'fairfeed_credentials_stale{instance="ill"}', values: 1x10 }
-      - { series: 'fairfeed_certificate_expiry_timestamp_seconds{instance="ill"}', values: 86400x10 }
+      - { series: 'fairfeed_certificate_left_seconds{instance="ill"}', values: 86400x10 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -149,6 +152,7 @@ tests:
     input_series:
       - { series: 'fairfeed_subscription_state{instance="a",subscription="stopped",state="failed"}', values: 1x10 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="stopped"}', values: 3600x10 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="stopped"}', values: 3600-60x10 }
 
       - { series: 'fairfeed_subscription_state{instance="a",subscription="held",state="scanning"}', values: 1x10 }
       - { series: 'fairfeed_resolved_lag_seconds{instance="a",subscription="held"}', values: 0+60x10 }
@@ -253,3 +257,29 @@ tests:
           - { labels: '{alertname="FairfeedPullersLag",subscription="held"}', value: 1 }
           - { labels: '{alertname="FairfeedSinkLags",subscription="sink"}', value: 1 }
           - { labels: '{alertname="FairfeedEtcdFailing"}', value: 1 }
+
+  - name: the store's clock is a day off, or stands still
+    interval: 1m
+    input_series:
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="behind",state="running"}', values: 1x10 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="behind"}', values: -86400+60x10 }
+      - { series: 'fairfeed_watermark_lag_seconds{instance="a",subscription="behind"}', values: 1x10 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="behind"}', values: 1+60x10 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="behind"}', values: 86400x10 }
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="ahead-and-late",state="running"}', values: 1x10 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="ahead-and-late"}', values: 86400+60x10 }
+      - { series: 'fairfeed_watermark_lag_seconds{instance="a",subscription="ahead-and-late"}', values: 400x10 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="ahead-and-late"}', values: 90000x10 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="ahead-and-late"}', values: 3600-60x10 }
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="still",state="running"}', values: 1x10 }
+      - { series: 'fairfeed_watermark_timestamp_seconds{instance="a",subscription="still"}', values: 86400x10 }
+      - { series: 'fairfeed_watermark_lag_seconds{instance="a",subscription="still"}', values: 0x10 }
+      - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="still"}', values: 172800x10 }
+      - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="still"}', values: 86400x10 }
+    promql_expr_test:
+      - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FairfeedWatermarkStuck",subscription="ahead-and-late"}', value: 1 }
+          - { labels: '{alertname="FairfeedHoldExpiring",subscription="ahead-and-late"}', value: 1 }
+          - { labels: '{alertname="FairfeedWatermarkStuck",subscription="still"}', value: 1 }

@@ -45,6 +45,8 @@ type Beat struct {
 	// Report is sent again until a Tick answers it. Number, from 1, identifies the repeats.
 	Number uint64
 	Report *Report
+	// Asked lists the shards that the node was asked for and does not lead, if shards hibernate.
+	Asked []uint64
 }
 
 // Command is a client's request that may write, or the answer to it. Body is a
@@ -81,7 +83,7 @@ type Drop struct {
 	Successors []topology.Shard
 }
 
-// Upset is scenario.SilenceShards for the shard that holds Row, or RepeatCommit or InvertCommits for Row itself.
+// Upset is scenario.SilenceShards or Flashback for the shard that holds Row, or RepeatCommit or InvertCommits for Row itself.
 type Upset struct {
 	Do  string
 	Row workload.Row
