@@ -4,11 +4,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Following the store
 
-- Idle shards hibernate, and fairfeed never asks a follower. A node whose loss its peers do not notice could leave them leaderless for 10 to 15 minutes.
-- In a pessimistic transaction, the live previous value of a key that was never locked can be older than a catch-up's.
-- PD 8.5 refuses a hold below the lowest of all holds, so a create, seek or import may be refused although its history exists.
-- Cancelling a shard's first catch-up ends TiKV's other registrations of it, other clients' too.
-- `KvScanLock` fails on in-memory locks, and counts pessimistic ones. The stand-in has neither, so no run meets them.
+- `KvScanLock` fails on the in-memory locks of commits in flight. The stand-in has none, so only a unit test meets them.
+- The feed's own cancelling of a stalled or crowded catch-up, and a poll's for want of memory, can still end other clients' registrations if it was the shard's first.
 - On real TiKV, a late lock that was shed may escape regrouping.
 - A hung node that answers pings and leads only polled shards may go unnoticed.
 - Seen twice, and not traced: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed.

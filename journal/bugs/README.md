@@ -71,6 +71,12 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [Ending a read of history could end other registrations](first-catch-up-ends-others.md)
+- [Hibernating shards of a dead node stayed leaderless](hibernating-shards-stay-leaderless.md)
+- [A flashback was taken for a missing shard](flashback-taken-for-missing-shard.md)
+- [Previous values could be stale in pessimistic transactions](stale-previous-value.md)
+- [A page that shared locks had filled passed for the last](shared-locks-fill-a-page.md)
+- [A snapshot read rows from another store's node](another-stores-node.md)
 - [Long transactions that roll back still delayed other shards' subscriptions](rolled-back-transactions-hold-other-shards.md)
 - [When one recovery replaced several shards, a merge still hid some of them](several-lost-shards-hidden-by-merge.md)
 - [A poll or a read of history that the node lost was awaited for up to eight minutes](lost-catch-up-after-refusals.md)
@@ -115,6 +121,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The cluster
 
+- [Replacing the members of `--etcd` stopped every stream](etcd-members-replaced.md)
 - [A hand-over never completes while a transaction is open that locked its key late](hand-over-waits-for-late-lock.md)
 - [A stream tried a dead puller for ever after a change in place](change-while-owner-is-lost.md)
 - [A crash during a rolling restart stopped streams for 30 s](crash-in-rolling-restart-has-no-substitute.md)
@@ -163,6 +170,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### GC holds
 
+- [History above the safepoint was refused as gone](hold-below-the-lowest.md)
 - [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
 - [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)
 - [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md) (left as it is)
@@ -453,6 +461,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [Alerts depended on Prometheus's clock](alerts-trust-prometheus-clock.md)
 - [A late snapshot blamed its rate limit or its consumer, or nothing](late-snapshot-names-wrong-cause.md)
 - [An etcd that came back empty looked healthy](emptied-etcd-looks-healthy.md)
 - [Among over 500 subscriptions, a paused one lost its history with no alert](paused-hold-expires-with-no-alert.md)

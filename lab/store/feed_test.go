@@ -137,7 +137,7 @@ func TestRegistrationErrors(t *testing.T) {
 	refused("busy", func(e *cdcpb.Error) bool { return e.ServerIsBusy != nil }, func(r request) { r.RequestId = 3 })
 	for id := range uint64(2) {
 		refused("an answer to Deregister", notFound, func(r request) {
-			r.RequestId, r.RegionId = id+1, id*r.RegionId
+			r.RequestId, r.RegionId = 2-id, id*r.RegionId // The first would take the second with it.
 			r.Request = &cdcpb.ChangeDataRequest_Deregister_{Deregister: &cdcpb.ChangeDataRequest_Deregister{}}
 		})
 	}

@@ -70,6 +70,8 @@ func TestAPreviousValueFromBeforeWhatWasSeenIsDoubted(t *testing.T) {
 	}
 }
 
+var warmth uint64
+
 // 100,000 changes a second to uniform keys of 20,000 shards, by transactions of one age.
 func BenchmarkPreviousValues(b *testing.B) {
 	for _, c := range []struct{ mebibytes, ageMS uint64 }{{0, 20}, {28, 20}, {28, 1000}, {28, 5000}, {28, 30_000}} {
@@ -80,13 +82,17 @@ func BenchmarkPreviousValues(b *testing.B) {
 				values = NewLastValues(int64(c.mebibytes << 20))
 			}
 			shards, random, doubted := make([]Shard, 20_000), rand.New(rand.NewPCG(1, 0)), 0
-			put := tikv.Row{Key: make([]byte, 19), Value: make([]byte, 200), OldValue: make([]byte, 200), CommitTS: 1 << 40}
-			for b.Loop() {
-				key := random.Uint64N(1 << 30)
-				binary.BigEndian.PutUint64(put.Key, key)
-				put.CommitTS++
+			put, batch := tikv.Row{Value: make([]byte, 200), OldValue: make([]byte, 200), CommitTS: 1 << 40}, make([]tikv.Row, 32)
+			for next := 0; b.Loop(); next = (next + 1) % len(batch) {
+				if next == 0 {
+					for i := range batch {
+						batch[i] = tikv.Row{Key: binary.BigEndian.AppendUint64(batch[i].Key[:0], random.Uint64N(1<<30)), CommitTS: 1}
+					}
+					warmth += values.Warm([]tikv.Event{{Rows: batch}})
+				}
+				put.Key, put.CommitTS = batch[next].Key, put.CommitTS+1
 				put.StartTS = put.CommitTS - 100*c.ageMS
-				s := &shards[key%uint64(len(shards))]
+				s := &shards[binary.BigEndian.Uint64(put.Key)%uint64(len(shards))]
 				if commit(&locks, s, values, put) == Overtaken {
 					doubted++
 				}
