@@ -80,7 +80,7 @@ type Store struct {
 	clusterID   uint64
 	credentials credentials.TransportCredentials
 	safepoints  safepointReader
-	sleepers    *sleepers
+	sleepers    sleepers
 	pacer       duplex.Pacer
 	stop        context.CancelFunc
 	// hasKeyspaces is nil until a node has said whether it runs API v2.
@@ -102,7 +102,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = dialTCP
 	}
-	s := &Store{config: cfg, credentials: insecure.NewCredentials(), sleepers: newSleepers()}
+	s := &Store{config: cfg, credentials: insecure.NewCredentials()}
 	tlsConfig, err := cfg.TLS.Load()
 	if err != nil {
 		return nil, fmt.Errorf("loading the store's TLS files: %w", err)

@@ -34,12 +34,14 @@ type sleepers struct {
 	wokenAt map[uint64]time.Time
 }
 
-func newSleepers() *sleepers {
-	return &sleepers{doubted: map[uint64]bool{}, shards: map[uint64]*router.Region{}, wokenAt: map[uint64]time.Time{}}
+func (s *sleepers) lock() {
+	if s.mu.Lock(); s.doubted == nil {
+		s.doubted, s.shards, s.wokenAt = map[uint64]bool{}, map[uint64]*router.Region{}, map[uint64]time.Time{}
+	}
 }
 
 func (s *sleepers) doubt(node uint64, doubted bool) {
-	s.mu.Lock()
+	s.lock()
 	defer s.mu.Unlock()
 	if delete(s.doubted, node); doubted {
 		s.doubted[node] = true
@@ -48,7 +50,7 @@ func (s *sleepers) doubt(node uint64, doubted bool) {
 
 // note takes the answer to a look-up.
 func (s *sleepers) note(regions []*router.Region) {
-	s.mu.Lock()
+	s.lock()
 	defer s.mu.Unlock()
 	for _, region := range regions {
 		id, leader := region.Meta.GetId(), region.Leader.GetStoreId()
@@ -59,14 +61,14 @@ func (s *sleepers) note(regions []*router.Region) {
 }
 
 func (s *sleepers) doubts(node uint64) bool {
-	s.mu.Lock()
+	s.lock()
 	defer s.mu.Unlock()
 	return s.doubted[node]
 }
 
 // take returns a round's shards, and the nodes that may be away.
 func (s *sleepers) take() (shards map[uint64]*router.Region, doubted []uint64) {
-	s.mu.Lock()
+	s.lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.wokenAt, func(_ uint64, at time.Time) bool { return time.Since(at) > wakeAgainAfter })
 	shards, s.shards = s.shards, map[uint64]*router.Region{}

@@ -133,7 +133,7 @@ func TestChangeIsRefusedOnlyIfThePresentPositionsHistoryIsGone(t *testing.T) {
 
 	w.fake.Refuse(ts + 1)
 	_, err := w.Change(w.ctx, Change{Name: "orders", Remove: keys.Set{span("0", "9")}}, noCensus)
-	wantError(t, err, codes.OutOfRange, "is gone")
+	wantError(t, err, codes.OutOfRange, "can no longer be held")
 }
 
 func TestPositionOfAnEditionThatAnImportUndidIsRefused(t *testing.T) {
