@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// patience is how long a call to the file system may take. None moves more than a block of the log, or a row.
+// patience is how long a call to the file system may take. None moves more than a few megabytes, or a row.
 const patience = 10 * time.Second
 
 // ErrHung means that the file system has left a call unanswered. Callers treat it as any other failure of the disk.
@@ -19,6 +19,21 @@ type device struct {
 	hung atomic.Int32
 	// removing is held for a removal, since each call that hangs keeps a thread.
 	removing sync.Mutex
+	// waited sums the nanoseconds by which reads and writes were slower than a sound disk's.
+	waited atomic.Int64
+	hook   atomic.Pointer[func(bytes int)]
+}
+
+// move is call for a read or a write.
+func (d *device) move(bytes int, do func() error) error {
+	return d.call(func() error {
+		due := time.Now().Add(time.Duration(bytes) * time.Second / soundBytesPerSecond)
+		defer func() { d.waited.Add(int64(max(time.Since(due), 0))) }()
+		if hook := d.hook.Load(); hook != nil {
+			(*hook)(bytes)
+		}
+		return do()
+	})
 }
 
 // call fails at once while an earlier call hangs. After ErrHung, do may still be running.

@@ -5,14 +5,12 @@ package scratch
 
 import (
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
-	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 )
 
 const (
@@ -151,31 +149,10 @@ func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
 		start = end
 	}
 	f.length += int64(len(data))
-	return extents, f.disk.device.call(func() error {
+	return extents, f.disk.device.move(len(data), func() error {
 		_, err := f.file.WriteAt(data, offset)
 		return err
 	})
-}
-
-// Read appends what was written to dst.
-func (f *File) Read(dst []byte, extent Extent) ([]byte, error) {
-	// A read that is left behind must not write to the caller's memory later.
-	data := bufpool.Get(int(extent.size))[:extent.size]
-	err := f.disk.device.call(func() error {
-		_, err := f.file.ReadAt(data, extent.offset)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if crc32.Checksum(data, castagnoli) != extent.checksum {
-		return nil, fmt.Errorf("%w: %s at %d", ErrCorrupt, f.file.Name(), extent.offset)
-	}
-	if dst == nil {
-		return data, nil
-	}
-	defer bufpool.Put(data)
-	return append(dst, data...), nil
 }
 
 // Remove deletes the file. Reads still under way fail.

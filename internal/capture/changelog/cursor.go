@@ -1,11 +1,13 @@
 package changelog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -20,19 +22,25 @@ const blocksPerLock = 8
 
 // Cursor reads some key ranges of the log. The log keeps what it has yet to read, as far as its limits allow.
 type Cursor struct {
-	// AwaitTurn must wait until granted is closed, or fail. A read calls it when other cursors are using the disk.
-	AwaitTurn func(granted <-chan struct{}) error
+	// AwaitDisk must wait until done is closed, or fail. A read calls it to wait for the disk, or for its turn there.
+	AwaitDisk func(done <-chan struct{}) error
+	// Pace judges its reads of the disk. A reader may pass it from one cursor to the next.
+	Pace *scratch.Pace
 	// MayHold says whether a batch may grow to so many bytes. It is asked before they are copied.
 	MayHold func(bytes int) bool
 
 	log    *Log
 	ranges keys.Set
 	next   atomic.Uint64
+	// highTS is that of the last block read, and turnBytes how much of the disk its last turn passed.
+	highTS    uint64
+	turnBytes int
 	// These are work space.
+	span     scratch.Span
 	chunk    rows
 	runs     [][]byte
 	runBytes int
-	// fromDisk is the changes that follow runs. Chunks are read onto its end, and sifted in place.
+	// fromDisk is the changes that follow runs.
 	fromDisk []byte
 	// buffers were made for the batch that is being read, and borrowed is the counts of the blocks that it has peeked at.
 	buffers  [][]byte
@@ -87,7 +95,8 @@ func (l *Log) Pin(ts uint64) *Cursor {
 }
 
 func (l *Log) seekLocked(ranges keys.Set, ts uint64) *Cursor {
-	c := &Cursor{log: l, ranges: ranges, AwaitTurn: func(granted <-chan struct{}) error { <-granted; return nil }}
+	c := &Cursor{log: l, ranges: ranges, highTS: ts, turnBytes: BatchBytes, Pace: new(scratch.Pace)}
+	c.AwaitDisk = func(done <-chan struct{}) error { <-done; return nil }
 	c.MayHold = func(int) bool { return true }
 	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
 	l.mu.cursors[c] = struct{}{}
@@ -107,11 +116,11 @@ func (c *Cursor) Passed() uint64 { return c.next.Load() }
 // SkipTo passes the first blocks unread. The caller knows that they have nothing more for the cursor.
 func (c *Cursor) SkipTo(blocks uint64) { c.next.Store(blocks) }
 
-// Read returns the next changes without waiting for any. After an error, which is ErrTruncated or that of AwaitTurn, the cursor is of no use.
+// Read returns the next changes without waiting for any. After an error, which is ErrTruncated, scratch.ErrSlow or that of AwaitDisk, the cursor is of no use.
 func (c *Cursor) Read() (Batch, error) { return c.ReadTo(math.MaxUint64) }
 
 // ReadTo is Read for a log that ends after so many blocks.
-func (c *Cursor) ReadTo(end uint64) (batch Batch, _ error) {
+func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 	defer func() {
 		batch.Changes = c.join()
 		batch.buffers, batch.borrowed, c.buffers, c.borrowed = c.buffers, c.borrowed, nil, nil
@@ -119,19 +128,13 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, _ error) {
 	batch.LowTS = math.MaxUint64
 	var space [blocksPerLock]block
 	var ahead []block
-	// turnBytes is the size of the blocks that it has passed on disk.
-	turnBytes, hasTurn := 0, false
-	defer func() {
-		if hasTurn {
-			c.log.endTurn()
-		}
-	}()
-	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks && turnBytes < maxTurnBytes; blocks++ {
+	var turn diskTurn
+	defer func(fromTS uint64) { err = cmp.Or(err, c.finish(turn, fromTS)) }(c.highTS)
+	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks && turn.bytes < maxTurnBytes; blocks++ {
 		if c.next.Load() >= end {
 			return batch, nil
 		}
 		if len(ahead) == 0 {
-			var err error
 			ahead, err = c.peek(space[:0])
 			if len(ahead) == 0 {
 				return batch, err
@@ -147,17 +150,13 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, _ error) {
 			return batch, nil
 		}
 		if b.file != nil {
-			if !hasTurn {
-				if err := c.takeTurn(); err != nil {
-					return batch, err
-				}
+			if err := c.readInTurn(&turn, b); err != nil {
+				return batch, err
 			}
-			turnBytes, hasTurn = turnBytes+b.size, true
-			if err := c.readChunks(b); err != nil {
-				c.log.lose(c.next.Load(), "disk_error", err) // unless its file has just been freed
-				return batch, ErrTruncated
-			}
+		} else {
+			*c.Pace = scratch.Pace{} // it has left the disk behind
 		}
+		c.highTS = b.highTS
 		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
 		c.next.Add(1)

@@ -4,17 +4,23 @@ import (
 	"bytes"
 	"runtime"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-// maxTurnBytes is how much of the log one turn may pass, whether or not it finds any of the cursor's keys.
-const maxTurnBytes = 16 << 20
+const (
+	// maxTurnBytes is how much of the log one turn may pass, whether or not it finds any of the cursor's keys.
+	maxTurnBytes = 16 << 20
+	// One call to the disk reads up to maxSpanBytes, and goes on past unwanted chunks of up to maxSkippedBytes.
+	maxSpanBytes, maxSkippedBytes = 2 << 20, 4 * chunkBytes
+)
 
 // newDiskTurns returns a gate that keeps reads of the disk to half of the processors. A cursor with few keys reads much
 // and sends little, so no limit on sending holds it back, and thousands of them would leave the feeds no time to run.
@@ -23,7 +29,47 @@ func newDiskTurns() *headroom.Gate {
 	return headroom.NewGate(1, int64(max(runtime.GOMAXPROCS(0)/2, 1))*maxTurnBytes)
 }
 
-// takeTurn returns when c may read the disk, or with the error of AwaitTurn. The cursor that is furthest behind goes
+// diskTurn is one batch's use of the disk.
+type diskTurn struct {
+	// waited is nil until it begins.
+	waited func() time.Duration
+	// The blocks that it has passed take so many bytes, and reach highTS.
+	bytes  int
+	highTS uint64
+}
+
+// readInTurn begins the turn if need be, and reads b.
+func (c *Cursor) readInTurn(turn *diskTurn, b *block) error {
+	if turn.waited == nil {
+		if err := c.Pace.Err(); err != nil {
+			return err
+		}
+		waited := c.log.config.Disk.Stopwatch()
+		if err := c.takeTurn(); err != nil {
+			return err
+		}
+		turn.waited = waited
+	}
+	aheadBytes := c.turnBytes + 2*chunkBytes - turn.bytes
+	if aheadBytes < chunkBytes { // This batch is sparser than the last.
+		aheadBytes = turn.bytes
+	}
+	turn.bytes, turn.highTS = turn.bytes+b.size, b.highTS
+	return c.readChunks(b, max(aheadBytes, b.size))
+}
+
+// finish ends a turn, and returns scratch.ErrSlow if the cursor is not catching up.
+func (c *Cursor) finish(turn diskTurn, fromTS uint64) error {
+	if turn.waited == nil {
+		return nil
+	}
+	c.span.Recycle()
+	c.log.endTurn()
+	c.turnBytes = turn.bytes
+	return c.Pace.Note(turn.waited(), tso.Sub(max(turn.highTS, fromTS), fromTS))
+}
+
+// takeTurn returns when c may read the disk, or with the error of AwaitDisk. The cursor that is furthest behind goes
 // first, so a crowd gathers at one place in the log and shares what is read there. See journal/many-consumers.md.
 func (c *Cursor) takeTurn() error {
 	pass := c.log.turns.Ask(headroom.Request{Rank: c.Passed(), Cost: queue.Cost{Memory: maxTurnBytes}})
@@ -32,7 +78,7 @@ func (c *Cursor) takeTurn() error {
 		return nil
 	default:
 	}
-	err := c.AwaitTurn(pass.Granted())
+	err := c.AwaitDisk(pass.Granted())
 	if err != nil && !pass.Withdraw() {
 		c.log.endTurn()
 	}
@@ -57,7 +103,6 @@ func (k *chunk) sharedRows() *rows {
 	return nil
 }
 
-// readChunks adds the cursor's changes in b to fromDisk.
 // chunkSpan includes the next chunk's first key, which may have earlier changes in this one.
 func (b *block) chunkSpan(i int) keys.Range {
 	span := keys.Range{Start: b.chunks[i].firstKey, End: keys.Infinity}
@@ -67,7 +112,8 @@ func (b *block) chunkSpan(i int) keys.Range {
 	return span
 }
 
-func (c *Cursor) readChunks(b *block) error {
+// readChunks adds the cursor's changes in b to fromDisk.
+func (c *Cursor) readChunks(b *block, aheadBytes int) error {
 	for i := range b.chunks {
 		chunk, span := &b.chunks[i], b.chunkSpan(i)
 		wanted := c.ranges.Meeting(span)
@@ -82,15 +128,20 @@ func (c *Cursor) readChunks(b *block) error {
 			shared.pick(wanted, keep)
 			continue
 		}
-		read, err := b.file.Read(c.fromDisk, chunk.extent)
+		if !c.span.Holds(b.file, chunk.extent) {
+			if err := c.readSpan(b.file, chunk.extent, aheadBytes); err != nil {
+				return err
+			}
+		}
+		read, err := c.span.Piece(chunk.extent)
 		if err != nil {
-			return err
+			return c.unreadable(err)
 		}
 		if wanted[0].Intersect(span) == span {
-			c.fromDisk = read
+			keep(read)
 			continue
 		}
-		c.fromDisk, c.chunk.data = read[:len(c.fromDisk)], read[len(c.fromDisk):]
+		c.chunk.data = read
 		if _, othersWait := c.log.turns.Shortage(); othersWait {
 			shared := &rows{data: bytes.Clone(c.chunk.data)}
 			shared.index()
@@ -103,6 +154,57 @@ func (c *Cursor) readChunks(b *block) error {
 		c.chunk.data = nil
 	}
 	return nil
+}
+
+// readSpan reads a chunk of the cursor's next block, and with it those that the cursor wants within aheadBytes.
+func (c *Cursor) readSpan(file *scratch.File, first scratch.Extent, aheadBytes int) error {
+	c.span.Recycle()
+	var (
+		span scratch.Span
+		err  error
+	)
+	last, read := c.lastOfSpan(file, first, aheadBytes), make(chan struct{})
+	go func() {
+		defer close(read)
+		span, err = file.ReadSpan(first, last)
+	}()
+	if err := c.AwaitDisk(read); err != nil {
+		return err
+	}
+	if c.span = span; err != nil {
+		return c.unreadable(err)
+	}
+	return nil
+}
+
+func (c *Cursor) lastOfSpan(file *scratch.File, first scratch.Extent, aheadBytes int) scratch.Extent {
+	l := c.log
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	turns := l.turns.Memory() / maxTurnBytes
+	last, mostBytes := first, min(aheadBytes, maxSpanBytes, int(l.config.MemoryBytes/4/turns))
+	ahead := l.mu.blocks[max(c.next.Load(), l.mu.first)-l.mu.first:]
+	for _, b := range ahead[:min(len(ahead), batchBlocks)] {
+		if b.file != file {
+			break
+		}
+		for i := range b.chunks {
+			switch extent := b.chunks[i].extent; {
+			case first.Through(extent) <= first.Size():
+			case first.Through(extent) > mostBytes || last.Through(extent)-last.Size()-extent.Size() > maxSkippedBytes:
+				return last
+			case c.ranges.Overlaps(b.chunkSpan(i)) && b.chunks[i].sharedRows() == nil:
+				last = extent
+			}
+		}
+	}
+	return last
+}
+
+// unreadable gives up the cursor's next block, unless its file has just been freed.
+func (c *Cursor) unreadable(err error) error {
+	c.log.lose(c.next.Load(), "disk_error", err)
+	return ErrTruncated
 }
 
 func (c *Cursor) takeFromDisk() {

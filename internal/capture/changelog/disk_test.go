@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -24,7 +25,7 @@ func newSpilledFixture(t *testing.T) *fixture {
 
 // takeAllTurns leaves every cursor to wait for the disk.
 func (f *fixture) takeAllTurns() {
-	for (&Cursor{log: f.Log, AwaitTurn: giveUp}).takeTurn() == nil {
+	for (&Cursor{log: f.Log, AwaitDisk: giveUp}).takeTurn() == nil {
 	}
 }
 
@@ -46,7 +47,7 @@ func TestDiskIsReadOnlyInATurnAndMemoryWithout(t *testing.T) {
 		f := newSpilledFixture(t)
 		f.takeAllTurns()
 		recent, behind := f.seek(everything, uint64(len(f.all))), f.seek(everything, 0)
-		recent.AwaitTurn, behind.AwaitTurn = giveUp, giveUp
+		recent.AwaitDisk, behind.AwaitDisk = giveUp, giveUp
 		if err := f.finish(recent); err != nil {
 			t.Errorf("reading memory: %v", err)
 		}
@@ -66,7 +67,7 @@ func TestFurthestBehindGoesFirstAndNoTurnIsLost(t *testing.T) {
 		for _, passed := range []uint64{30, 10, 40, 20} {
 			go func() {
 				// The second gives up at the very moment at which it is granted.
-				c := &Cursor{log: f.Log, AwaitTurn: func(granted <-chan struct{}) error {
+				c := &Cursor{log: f.Log, AwaitDisk: func(granted <-chan struct{}) error {
 					<-granted
 					order = append(order, passed)
 					return map[uint64]error{20: context.Canceled}[passed]
@@ -121,6 +122,27 @@ func TestSharedChunksMatchModel(t *testing.T) {
 		f.contend()
 		if outcomes := f.churn(); outcomes[nil] == 0 || len(outcomes) > 1 {
 			t.Errorf("the cursors ended with %v", outcomes)
+		}
+	})
+}
+
+// A block is 10 ms of changes, so a call for each would lose ground on any disk that takes longer.
+func TestSmallBlocksAreReadManyToACall(t *testing.T) {
+	const blocks = 4000
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, t.TempDir(), plenty)
+		for i := range blocks {
+			c := change.Change{Key: []byte(key(i % keyCount)), CommitTS: uint64(i + 1), Value: make([]byte, 2000)}
+			f.all = append(f.all, c)
+			f.Append(change.Append(nil, &c))
+			synctest.Wait()
+		}
+		for _, ranges := range []keys.Set{everything, oneKey(20)} {
+			calls, read := 0, int64(0)
+			f.config.Disk.Intercept(func(bytes int) { calls, read = calls+1, read+int64(bytes) })
+			if err := f.finish(f.seek(ranges, 0)); err != nil || calls > blocks/40 || read > f.Stats().DiskBytes*4/3 {
+				t.Errorf("%v took %d calls for %d bytes, of the %d on disk: %v", ranges, calls, read, f.Stats().DiskBytes, err)
+			}
 		}
 	})
 }

@@ -361,7 +361,7 @@ func TestALegUsesItsTurnAtTheDiskThoughItsConsumerHasStopped(t *testing.T) {
 		}
 		granted := make(chan struct{})
 		time.AfterFunc(time.Minute, func() { close(granted) })
-		if err := cursor.AwaitTurn(granted); err != nil || time.Since(began) > time.Minute || r.report().WaitingFor != "its consumer" {
+		if err := cursor.AwaitDisk(granted); err != nil || time.Since(began) > time.Minute || r.report().WaitingFor != "its consumer" {
 			t.Errorf("a turn that came after a minute was used after %v, and the leg waits for %q: %v", time.Since(began), r.report().WaitingFor, err)
 		}
 		time.Sleep(10 * time.Minute)

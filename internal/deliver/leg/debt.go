@@ -1,14 +1,21 @@
 package leg
 
 import (
+	"cmp"
+	"math"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// maxStride is the longest usual distance between two watermarks. It is more than any store's resolved interval.
-const maxStride = 3 * time.Second
+const (
+	// maxStride is the longest usual distance between two watermarks. It is more than any store's resolved interval.
+	maxStride = 3 * time.Second
+	// After a life that got further, a consumer's reach is one part in reachGrowth longer than what that gained.
+	minReach, reachGrowth = time.Second, 8
+)
 
 // streamState is what the reader has of the changes that a repair brings. It decides in which order they are sent.
 type streamState int
@@ -20,17 +27,20 @@ const (
 	streamMoved
 	// streamNew has only its position, and its consumer forgets whatever no watermark covers. It gets time order if its debt is long.
 	streamNew
-	// streamCameBack is a new stream whose predecessor ended within the same debt. It gets time order, even for changes that the log has.
-	streamCameBack
 )
 
 // debt is what a leg knows of a stretch of changes that may have no watermark inside it. A consumer
-// that restarts more often than it can read such a stretch would never get past it, unless it is sorted by time.
+// that restarts more often than it can read such a stretch would never get past it, unless it is cut by time.
+// The running repair owns the fields that only repairs use.
 type debt struct {
-	// upTo is where the stretch ends, or 0.
-	upTo uint64
-	// opening is the stream's state when the leg opened, and state what it is for the next repair.
-	opening, state streamState
+	refill.Debt
+	// state is the stream's for the next repair. cameBack says that the consumer's last stream ended within this debt.
+	state    streamState
+	cameBack bool
+	// The changes up to storeUpTo come from the store, since the log has no watermarks among them, or is too slow.
+	storeUpTo uint64
+	// A consumer that came back gets a refill while it owes less than sortsBelow.
+	sortsBelow time.Duration
 }
 
 func (l *leg) reader() refill.Reader {
@@ -38,24 +48,56 @@ func (l *leg) reader() refill.Reader {
 	return refill.Reader{Subscription: l.sub.Load().ID, Generation: reader.Generation, Part: reader.Part, Start: l.ranges[0].Start, Consumer: reader.Session != 0}
 }
 
-// recallDebt finds the stream's state, by what the consumer's last leg on these keys still owed.
-func (l *leg) recallDebt() (d debt) {
-	switch upTo := l.service.config.Refills.Debt(l.reader()); {
-	case l.request.Remembers:
-		d.opening = streamMoved
-	case l.progress().TS < upTo:
-		d.opening, d.upTo = streamCameBack, upTo
-	default:
-		d.opening = streamNew
+// recallDebt finds the stream's state, and judges the consumer's last leg on these keys by where it has come back.
+func (l *leg) recallDebt() debt {
+	last, from := l.service.config.Refills.Debt(l.reader()), l.progress().TS
+	d := debt{Debt: last, state: streamNew}
+	if from >= last.UpTo {
+		d.UpTo, d.From = 0, 0
 	}
-	d.state = d.opening
+	switch {
+	case l.request.Remembers:
+		d.state = streamMoved
+	case from < last.UpTo:
+		d.cameBack, d.storeUpTo, d.sortsBelow, d.From = true, last.UpTo, math.MaxInt64, 0
+		switch gained := tso.Sub(from, last.From); {
+		case last.From == 0:
+		case gained <= 0:
+			d.Reach = max(last.Reach/2, minReach)
+		case gained > time.Since(last.At):
+			d.sortsBelow = 0
+			fallthrough
+		default:
+			d.Reach = max(gained+gained/reachGrowth, minReach)
+		}
+	}
 	return d
+}
+
+// cut says how the next repair serves a consumer that came back: by a refill, or in key order up to end.
+//
+// Either costs a read of the whole debt, which shrinks only if the read gains more time than it takes. A refill gains
+// what the disk holds, whenever the consumer restarts. Key order gains what the consumer can take in one life, which is its reach.
+func (d *debt) cut(from uint64, owed time.Duration) (sorted bool, end uint64) {
+	if owed < d.sortsBelow && d.RefillPace.Err() == nil {
+		d.sortsBelow = owed
+		return true, 0
+	}
+	if d.sortsBelow = 0; d.From == 0 { // If it has no reach yet it may stay up, and then one read is enough.
+		d.Reach, d.From, d.At = cmp.Or(d.Reach, max(owed, minReach)), from, time.Now()
+	}
+	// The reads of one life lengthen ever faster, so a consumer that now stays up costs the store few more.
+	reaches := float64(tso.Sub(max(from, d.From), d.From)) / float64(d.Reach)
+	if length := float64(d.Reach) * (1 + reaches*reaches); length < float64(owed) {
+		return false, tso.Add(from, time.Duration(length))
+	}
+	return false, math.MaxUint64
 }
 
 // leaveDebt notes a long debt as the leg ends, so that the consumer's next stream is known to have come back.
 func (l *leg) leaveDebt(d debt) {
-	if tso.Sub(d.upTo, l.request.Leg.ProgressTs) > maxStride || d.opening == streamCameBack {
-		l.service.config.Refills.NoteDebt(l.reader(), d.upTo)
+	if tso.Sub(d.UpTo, l.request.Leg.ProgressTs) > maxStride || d.cameBack || d.LogPace != (scratch.Pace{}) {
+		l.service.config.Refills.NoteDebt(l.reader(), d.Debt)
 	}
 }
 
@@ -63,6 +105,6 @@ func (l *leg) leaveDebt(d debt) {
 // a feed's catch-up is logged shard by shard, and no watermark passes any of it until all is there.
 func (t *tail) noteStride(watermark uint64) {
 	if t.cursor != nil && t.progress().TS == t.request.Leg.ProgressTs {
-		t.debt.upTo = max(t.debt.upTo, watermark)
+		t.debt.UpTo = max(t.debt.UpTo, watermark)
 	}
 }

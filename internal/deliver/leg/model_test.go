@@ -63,7 +63,11 @@ type model struct {
 }
 
 func startModel(t *testing.T, seed uint64, logBytes int64, lag time.Duration, gapEvery int) (*model, *Service) {
-	quiet, disk := slog.New(slog.DiscardHandler), scratch.Open(t.TempDir(), 0)
+	return startModelOn(t, scratch.Open(t.TempDir(), 0), seed, logBytes, lag, gapEvery)
+}
+
+func startModelOn(t *testing.T, disk *scratch.Disk, seed uint64, logBytes int64, lag time.Duration, gapEvery int) (*model, *Service) {
+	quiet := slog.New(slog.DiscardHandler)
 	m := &model{
 		log: changelog.New(changelog.Config{Disk: disk, MemoryBytes: logBytes, Logger: quiet}), lag: lag, gapEvery: gapEvery,
 		random: rand.New(rand.NewPCG(seed, 0)), commits: make(map[string][]uint64), fetches: make(map[string]int),

@@ -142,7 +142,7 @@ func TestOneCrashDoesNotCondemnAConsumerToSlowRefills(t *testing.T) {
 			giveDisk(t, m, service, diskBytes)
 			r := &reader{model: m, service: service, ts: now()}
 			time.Sleep(2 * time.Minute)
-			service.config.Refills.NoteDebt(refill.Reader{Start: subscribed[0].Start}, now())
+			service.config.Refills.NoteDebt(refill.Reader{Start: subscribed[0].Start}, refill.Debt{UpTo: now()})
 			r.readUntil(t, now())
 			m.locked(func() {
 				if m.fetches["a"] > 5 || diskBytes > 0 && r.inStep == 0 {
@@ -159,8 +159,7 @@ func TestAConsumerThatStopsCrashingIsNotHeldToShortStrides(t *testing.T) {
 		r := &reader{model: m, service: service, ts: now()}
 		time.Sleep(5 * time.Minute)
 		known := refill.Reader{Start: subscribed[0].Start}
-		service.config.Refills.NoteDebt(known, now())
-		service.config.Refills.SwapStride(known, refill.Stride{Length: minStride})
+		service.config.Refills.NoteDebt(known, refill.Debt{UpTo: now(), Reach: minReach})
 		r.readUntil(t, now())
 		m.locked(func() {
 			if reads := m.fetches["a"]; reads < 3 || reads > 7 {

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -34,7 +36,7 @@ const (
 
 var errRefillLost = status.Error(codes.Unavailable, refill.ErrUnreadable.Error())
 
-// repair reads from the store what the log lacks of some keys. It stops at a timestamp that
+// repair is one read of the store, for what the log lacks of some keys. It stops at a timestamp that
 // the store has resolved, so the store's answer is final and the log can take over exactly there.
 //
 // The store gives history in key order. That is passed straight on, with progress by range, which a stream keeps from leg to leg.
@@ -47,6 +49,9 @@ type repair struct {
 	upTo   uint64
 	stream streamState
 	pace   pace
+	// cameBack says that these keys are still within a debt in which the consumer has restarted.
+	debt     *debt
+	cameBack bool
 	// outdated says that more keys are lacking now. A repair that is still waiting then ends, so that the next can take them all.
 	outdated atomic.Bool
 	// done is closed once it has succeeded.
@@ -60,13 +65,16 @@ type repair struct {
 
 // planRepair returns the repair that some lacking keys need. It has no ranges if the log can serve them all.
 func (l *leg) planRepair(lacking keys.Set, d *debt) *repair {
-	r := &repair{leg: l, stream: d.state, done: make(chan struct{})}
+	r := &repair{leg: l, debt: d, stream: d.state, done: make(chan struct{})}
 	r.ranges, r.upTo = l.service.missing(lacking, l.sub.Load(), l.progress())
-	if r.stream == streamCameBack {
-		r.ranges, r.upTo = lacking, max(r.upTo, d.upTo)
+	if behind := l.progress().Behind(lacking, d.storeUpTo); len(behind) > 0 {
+		r.ranges, r.upTo, r.cameBack = r.ranges.Union(behind), max(r.upTo, d.storeUpTo), d.cameBack
 	}
-	if r.stream >= streamNew && len(r.ranges) > 0 {
-		d.upTo = r.upTo
+	if r.cameBack {
+		d.storeUpTo = r.upTo
+	}
+	if r.cameBack || r.stream == streamNew && len(r.ranges) > 0 {
+		d.UpTo = r.upTo
 	}
 	d.state, r.pace = streamRunning, newPace(l, r.ranges)
 	return r
@@ -83,20 +91,25 @@ func (r *repair) run(ctx context.Context) (err error) {
 		return err
 	}
 	began, debt := time.Now(), r.resolvedDebt()
-	inTimeOrder := r.stream == streamCameBack || r.stream == streamNew && debt > maxStride
+	inTimeOrder, end := r.stream == streamNew && debt > maxStride, uint64(math.MaxUint64)
+	if r.cameBack {
+		inTimeOrder, end = r.debt.cut(r.from(), r.wholeDebt())
+	}
 	if debt > maxStride {
 		defer func() {
 			r.service.config.Logger.Info("read history from the store", "subscription", r.sub.Load().Name, "keys", r.ranges.Span(),
 				"shards", r.service.config.Feed.Count(r.ranges).Total, "debt", debt, "in_time_order", inTimeOrder, "took", time.Since(began), "error", err)
 		}()
 	}
-	switch {
-	case r.stream == streamCameBack:
-		return r.sendToRestarter(ctx)
-	case inTimeOrder:
-		return r.sendRefill(ctx)
+	if inTimeOrder {
+		err = r.sendRefill(ctx)
+	} else {
+		err = r.sendInKeyOrder(ctx, end)
 	}
-	return r.sendInKeyOrder(ctx)
+	if errors.Is(err, errRecalled) || errors.Is(err, scratch.ErrSlow) {
+		return nil // the leg's next repair takes the keys that are still lacking
+	}
+	return err
 }
 
 // awaitDue also returns once the repair is outdated. An open transaction could keep it waiting
@@ -182,16 +195,8 @@ func (r *repair) request() backfill.Request {
 	return backfill.Request{Ranges: r.ranges, Lane: turn.lane, Rank: turn.rank, Clock: clock}
 }
 
-func (r *repair) sendInKeyOrder(ctx context.Context) error {
-	err := r.fetchHistory(ctx, math.MaxUint64)
-	if errors.Is(err, errRecalled) {
-		return nil // the leg's next repair takes the keys that are still lacking
-	}
-	return err
-}
-
-// fetchHistory sends in key order what the store has resolved, up to end.
-func (r *repair) fetchHistory(ctx context.Context, end uint64) error {
+// sendInKeyOrder sends what the store has resolved, up to end.
+func (r *repair) sendInKeyOrder(ctx context.Context, end uint64) error {
 	request, progress := r.request(), r.progress()
 	resolved := func() uint64 { return min(r.resolved(), end) }
 	request.Source = &backfill.History{From: progress.TS, Ahead: progress.Ahead, PreviousValues: r.sub.Load().PreviousValues, Resolved: resolved}
@@ -211,13 +216,13 @@ func (r *repair) sendRefill(ctx context.Context) (err error) {
 	order := refill.Order{Request: r.request(), From: r.from(), To: r.resolved(), PreviousValues: r.sub.Load().PreviousValues}
 	_, order.NotBefore = r.sub.Load().FromStore(order.From) // for the reason in Service.missing
 	claimed := refills.Claim(r.reader(), order)
-	defer func() { refills.Unclaim(r.reader(), claimed, r.stream == streamCameBack || err != nil) }()
+	defer func() { refills.Unclaim(r.reader(), claimed, r.cameBack || err != nil) }()
 	if claimed == nil {
 		return nil
 	}
 	r.status.history.Store(claimed.Job())
 	for !claimed.Finished() {
-		if claimed.Overflowed() && r.stream != streamCameBack {
+		if claimed.Overflowed() && !r.cameBack {
 			return nil
 		}
 		if _, _, err := awaitUntil(ctx, r.leg, claimed.Ready(), time.After(resolvePoll)); err != nil {
@@ -243,14 +248,16 @@ func (r *repair) sendRefill(ctx context.Context) (err error) {
 	return nil
 }
 
-// sendStep sends the changes of a period up to end, and then that progress.
+// sendStep sends the changes of a period up to end, and then that progress. Only then may it find the disk too slow.
 func (r *repair) sendStep(ctx context.Context, source *refill.Refill, period *refill.Period, end uint64) error {
 	progress, previousValues, length := r.progress(), r.sub.Load().PreviousValues, tso.Sub(end, r.from())
 	claim := budget.NewClaim(ctx)
 	defer claim.Release()
 	reserve := func(bytes int) error { return r.awaitMemory(ctx, claim, bytes) }
-	err := source.Read(period, reserve, func(changes []byte, share float64) error {
+	var waited time.Duration
+	err := source.Read(period, reserve, func(changes []byte, share float64, wait time.Duration) error {
 		defer claim.Release()
+		waited += wait
 		changes = change.Filter(changes, func(c *change.Change) bool {
 			if !previousValues {
 				c.PreviousValue = nil
@@ -272,5 +279,5 @@ func (r *repair) sendStep(ctx context.Context, source *refill.Refill, period *re
 	if done.ResolvedTs < end {
 		done.Ahead = ahead.Proto()
 	}
-	return r.send(ctx, done)
+	return cmp.Or(r.send(ctx, done), r.debt.RefillPace.Note(waited, length))
 }

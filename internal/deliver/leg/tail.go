@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -120,9 +121,10 @@ func (t *tail) awaitNews(ctx context.Context, news <-chan struct{}) error {
 	}
 	select {
 	case <-repaired:
+		inStep := t.repair.cameBack
 		t.repair = nil
 		if ts := t.progress().Min(t.ranges); ts > t.progress().TS {
-			return t.send(ctx, &pullerv1.ReadResponse{ResolvedTs: ts})
+			return t.send(ctx, &pullerv1.ReadResponse{ResolvedTs: ts, InStep: inStep})
 		}
 	default:
 	}
@@ -166,10 +168,10 @@ func (t *tail) mend(ctx context.Context) {
 func (t *tail) seek(ctx context.Context, ranges keys.Set, ts uint64) (*changelog.Cursor, error) {
 	cursor, err := t.service.config.Log.Seek(ranges, ts)
 	if err == nil {
-		cursor.MayHold = t.claim.Cover
-		cursor.AwaitTurn = func(granted <-chan struct{}) error {
+		cursor.MayHold, cursor.Pace = t.claim.Cover, &t.debt.LogPace
+		cursor.AwaitDisk = func(done <-chan struct{}) error {
 			defer t.status.hinder(atLogDisk)()
-			_, _, err := await(ctx, t.leg, granted)
+			_, _, err := await(ctx, t.leg, done)
 			return err
 		}
 	}
@@ -236,11 +238,16 @@ func (t *tail) read(ctx context.Context, cursor *changelog.Cursor, end uint64) (
 	}
 }
 
-// detachLost detaches all the keys that were read if the log has dropped their changes, and else those with a gap.
+// detachLost detaches all the keys that were read if the log has dropped their changes or is too slow, and else those with a gap.
 // It must come between a read of the log and its use: the feed declares a gap before it logs any later change.
 func (t *tail) detachLost(ctx context.Context, read keys.Set, readErr error) error {
 	progress := t.progress()
 	switch {
+	case errors.Is(readErr, scratch.ErrSlow):
+		t.service.config.Logger.Warn("a consumer that is behind will read from the store", "subscription", t.sub.Load().Name, "error", readErr)
+		t.debt.UpTo = t.service.config.Feed.Now()
+		t.debt.storeUpTo = t.debt.UpTo
+		fallthrough
 	case errors.Is(readErr, changelog.ErrTruncated):
 		return t.detach(ctx, read)
 	case readErr != nil:
@@ -288,7 +295,7 @@ func (t *tail) message(batch changelog.Batch, keptBack keys.Set) *pullerv1.ReadR
 		changes = bytes.Clone(changes)
 	}
 	t.unreportedBytes += len(changes)
-	return &pullerv1.ReadResponse{Changes: changes, InStep: t.debt.opening == streamCameBack && batch.More}
+	return &pullerv1.ReadResponse{Changes: changes, InStep: t.debt.cameBack && batch.More}
 }
 
 // sendBatch sends a message that was made of so many blocks. Only an established leg that keeps up need not ask first.

@@ -4,18 +4,20 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 	"unsafe"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
 	periodCount = 32
-	// extentBytes is the most that is written at a time, and the least that is read.
-	extentBytes = 64 << 10
+	// extentBytes is the most that is written at a time, and readBytes the least that is read.
+	extentBytes, readBytes = 64 << 10, 192 << 10
 )
 
 // ErrUnreadable means that a period has been damaged or given up.
@@ -49,8 +51,10 @@ func (r *Refill) afterLocked(ts uint64) int {
 // add sorts the changes of pages into periods, and recycles the pages. It returns the memory that the periods' buffers then take.
 // It writes the buffers out if they pass maxBytes, and gives up the latest period if the index of extents does.
 func (r *Refill) add(pages []backfill.Page, maxBytes int64) (buffers int64) {
+	r.waiting = r.shelf.config.Disk.Stopwatch()
 	r.shelf.diskMu.Lock()
 	defer r.shelf.diskMu.Unlock()
+	defer func() { r.waited += r.waiting() }()
 	var c change.Change
 	for _, page := range pages {
 		for rest, n := page.Changes, change.Next(page.Changes, &c); n > 0; n = change.Next(rest, &c) {
@@ -100,7 +104,11 @@ func (r *Refill) writeLocked(i int) {
 	}
 }
 
+// tryWriteLocked refuses once the disk has cost a quarter of the time that the refill covers, which has yet to be read back.
 func (r *Refill) tryWriteLocked(p *Period) (err error) {
+	if r.waited+r.waiting() > scratch.Slack+tso.Sub(r.To(), r.order.From)/4 {
+		return scratch.ErrSlow
+	}
 	if p.file == nil {
 		if p.file, err = r.shelf.config.Disk.Create(); err != nil {
 			return err
@@ -153,29 +161,30 @@ func (r *Refill) After(ts uint64) *Period {
 	return nil
 }
 
-// Read calls visit with one batch of a period's changes after another, and with about what share of the period each is.
-// visit may keep them. A damaged period fails the refill.
+// Read calls visit with one batch of a period's changes after another, which it may keep. It also says about what
+// share of the period each is, and how long the disk kept it waiting. A damaged period fails the refill.
 // It calls reserve with the size of what it is about to read for one visit.
-func (r *Refill) Read(p *Period, reserve func(bytes int) error, visit func(changes []byte, share float64) error) (err error) {
-	for extents := p.extents; len(extents) > 0 && err == nil; {
-		unread, count, bytes := len(extents), 0, 0
-		for ; count < unread && bytes < extentBytes; count++ {
+func (r *Refill) Read(p *Period, reserve func(bytes int) error, visit func(changes []byte, share float64, waited time.Duration) error) error {
+	for extents := p.extents; len(extents) > 0; {
+		count, bytes := 0, 0
+		for ; count < len(extents) && bytes < readBytes; count++ {
 			bytes += extents[count].Size()
 		}
 		if err := reserve(bytes); err != nil {
 			return err
 		}
-		var changes []byte
-		for ; len(extents) > unread-count && err == nil; extents = extents[1:] {
-			changes, err = p.file.Read(changes, extents[0])
-		}
+		waited := r.shelf.config.Disk.Stopwatch()
+		changes, err := p.file.Read(nil, extents[:count]...)
 		if err != nil {
 			if p.End <= r.To() {
 				r.discard()
 			}
 			return ErrUnreadable
 		}
-		err = visit(changes, float64(unread-len(extents))/float64(len(p.extents)))
+		if err := visit(changes, float64(count)/float64(len(p.extents)), waited()); err != nil {
+			return err
+		}
+		extents = extents[count:]
 	}
-	return err
+	return nil
 }

@@ -31,6 +31,9 @@ type Refill struct {
 	// to is the timestamp up to which it keeps the changes, and bytes the disk that they take. A refill that has failed keeps none.
 	to    atomic.Uint64
 	bytes atomic.Int64
+	// The disk kept its earlier pages for waited, and waiting times the current ones.
+	waited  time.Duration
+	waiting func() time.Duration
 
 	claims         int      // under Shelf.mu
 	servesConsumer bool     // under Shelf.mu

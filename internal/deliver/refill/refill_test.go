@@ -125,7 +125,7 @@ func (f *fixture) check(r *Refill) error {
 	<-r.Ready()
 	got := make(map[string][]uint64)
 	for period := r.After(r.order.From); period != nil; period = r.After(period.End) {
-		err := r.Read(period, func(int) error { return nil }, func(changes []byte, _ float64) error {
+		err := r.Read(period, func(int) error { return nil }, func(changes []byte, _ float64, _ time.Duration) error {
 			for c := range change.All(changes) {
 				got[string(c.Key)] = append(got[string(c.Key)], c.CommitTS)
 			}

@@ -71,21 +71,23 @@ type Shelf struct {
 // claim is what the shelf knows of a reader. It lasts while a leg uses it and for linger after that, or longer if it is a debtor's.
 type claim struct {
 	refill *Refill
-	// owedTo is the timestamp that NoteDebt was given.
-	owedTo uint64
-	stride Stride
+	debt   Debt
 	legs   int
 	used   time.Time
 }
 
 func (c *claim) recent() bool { return c.legs > 0 || time.Since(c.used) <= linger }
 
-// Stride is a stretch of a reader's debt that is read in key order, and ends with a watermark.
-type Stride struct {
-	Length time.Duration
-	// From is where a leg began to take such strides, and At when. Both are zero until one does.
-	From uint64
-	At   time.Time
+// Debt is what a leg that has not caught up leaves for its reader's next.
+type Debt struct {
+	// UpTo ends a stretch of changes that may have no watermark inside it.
+	UpTo uint64
+	// Reach, unless 0, is how far a read in key order may go. The leg began such reads From a timestamp, and At a time.
+	Reach time.Duration
+	From  uint64
+	At    time.Time
+	// These judge its reads of the disk.
+	LogPace, RefillPace scratch.Pace
 }
 
 // NewShelf returns an empty shelf. Run must be called for its refills to end.
@@ -118,7 +120,7 @@ func (s *Shelf) forgetLocked() {
 			continue
 		}
 		s.assignLocked(c, nil)
-		if !s.closed && reader.Consumer && c.owedTo != 0 {
+		if !s.closed && reader.Consumer && c.debt != (Debt{}) {
 			debtors++
 		} else {
 			delete(s.claims, reader)
@@ -180,30 +182,21 @@ func (s *Shelf) Unclaim(reader Reader, claimed *Refill, keep bool) {
 	}
 }
 
-// NoteDebt remembers that reader was being sent the changes up to ts with no watermark among them.
-func (s *Shelf) NoteDebt(reader Reader, ts uint64) {
+// NoteDebt remembers debt for reader's next leg.
+func (s *Shelf) NoteDebt(reader Reader, debt Debt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.useLocked(reader).owedTo = ts
+	s.useLocked(reader).debt = debt
 }
 
-// Debt returns what NoteDebt was last told of reader, or 0.
-func (s *Shelf) Debt(reader Reader) (ts uint64) {
+// Debt returns what NoteDebt was last told of reader.
+func (s *Shelf) Debt(reader Reader) (debt Debt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.claims[reader]; c != nil {
-		ts = c.owedTo
+		debt = c.debt
 	}
-	return ts
-}
-
-// SwapStride remembers stride for reader's next leg, and returns the last.
-func (s *Shelf) SwapStride(reader Reader, stride Stride) (last Stride) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.useLocked(reader)
-	last, c.stride = c.stride, stride
-	return last
+	return debt
 }
 
 func (s *Shelf) useLocked(reader Reader) *claim {

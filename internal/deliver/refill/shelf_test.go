@@ -54,12 +54,12 @@ func TestOnlyTheLatestDebtorsOutlastTheirRefills(t *testing.T) {
 		go shelf.Run(t.Context())
 		debtor := func(n uint64) Reader { return Reader{Subscription: n, Consumer: true} }
 		for n := range uint64(maxDebtors + 1) {
-			shelf.NoteDebt(debtor(n), 7)
+			shelf.NoteDebt(debtor(n), Debt{UpTo: 7})
 			time.Sleep(time.Microsecond)
 		}
-		shelf.NoteDebt(Reader{}, 7)
+		shelf.NoteDebt(Reader{}, Debt{UpTo: 7})
 		time.Sleep(2 * linger)
-		if first, second, peek := shelf.Debt(debtor(0)), shelf.Debt(debtor(1)), shelf.Debt(Reader{}); first != 0 || second != 7 || peek != 0 {
+		if first, second, peek := shelf.Debt(debtor(0)).UpTo, shelf.Debt(debtor(1)).UpTo, shelf.Debt(Reader{}).UpTo; first != 0 || second != 7 || peek != 0 {
 			t.Errorf("the first owes up to %d, the second to %d and a peek to %d", first, second, peek)
 		}
 	})
