@@ -48,7 +48,7 @@ func (l *leg) reader() refill.Reader {
 	return refill.Reader{Subscription: l.sub.Load().ID, Generation: reader.Generation, Part: reader.Part, Start: l.ranges[0].Start, Consumer: reader.Session != 0}
 }
 
-// recallDebt finds the stream's state, and judges the consumer's last leg on these keys by where it has come back.
+// recallDebt finds the stream's state, by what the consumer's last leg on these keys still owed.
 func (l *leg) recallDebt() debt {
 	last, from := l.service.config.Refills.Debt(l.reader()), l.progress().TS
 	d := debt{Debt: last, state: streamNew}
@@ -59,19 +59,24 @@ func (l *leg) recallDebt() debt {
 	case l.request.Remembers:
 		d.state = streamMoved
 	case from < last.UpTo:
-		d.cameBack, d.storeUpTo, d.sortsBelow, d.From = true, last.UpTo, math.MaxInt64, 0
-		switch gained := tso.Sub(from, last.From); {
-		case last.From == 0:
-		case gained <= 0:
-			d.Reach = max(last.Reach/2, minReach)
-		case gained > time.Since(last.At):
-			d.sortsBelow = 0
-			fallthrough
-		default:
-			d.Reach = max(gained+gained/reachGrowth, minReach)
+		d.cameBack, d.storeUpTo, d.From = true, last.UpTo, 0
+		var promising bool
+		if d.Reach, promising = nextReach(last, from); !promising {
+			d.sortsBelow = math.MaxInt64
 		}
 	}
 	return d
+}
+
+// nextReach judges the last leg's reads in key order. They are promising if they gained ground, or if a shorter reach is yet to be tried.
+func nextReach(last refill.Debt, from uint64) (reach time.Duration, promising bool) {
+	switch gained := tso.Sub(from, last.From); {
+	case last.From == 0:
+		return last.Reach, false
+	case gained > 0:
+		return max(gained+gained/reachGrowth, minReach), gained > time.Since(last.At)
+	}
+	return max(last.Reach/2, minReach), last.Reach > minReach
 }
 
 // cut says how the next repair serves a consumer that came back: by a refill, or in key order up to end.

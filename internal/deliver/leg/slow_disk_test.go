@@ -45,6 +45,7 @@ func TestALateConsumerLeavesTheLogOnlyIfItsDiskLosesGround(t *testing.T) {
 
 // A whole refill takes two writes for each of its 32 periods, and then a read or more.
 func TestALateConsumerGivesUpARefillOnASlowDisk(t *testing.T) {
+	const mostSlowCalls = 12
 	for name, quickCalls := range map[string]int64{"slow writes": 0, "slow reads": 64} {
 		for _, life := range []int{0, 2000} {
 			t.Run(fmt.Sprint(name, " and a life of ", life), func(t *testing.T) {
@@ -52,14 +53,14 @@ func TestALateConsumerGivesUpARefillOnASlowDisk(t *testing.T) {
 					m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
 					var calls atomic.Int64
 					m.refillDisk.Intercept(func(int) {
-						if calls.Add(1) > quickCalls {
+						if slow := calls.Add(1) - quickCalls; 0 < slow && slow <= mostSlowCalls {
 							time.Sleep(8 * time.Second)
 						}
 					})
 					r := &reader{model: m, service: service, life: life, ts: now()}
 					time.Sleep(2 * time.Minute)
 					ends := r.readUntil(t, now())
-					if slow := calls.Load() - quickCalls; slow > int64(6*(1+ends[errCrashed])) {
+					if slow := calls.Load() - quickCalls; slow > mostSlowCalls {
 						t.Errorf("it waited for %d slow calls, and its legs ended with %v", slow, ends)
 					}
 					time.Sleep(time.Minute) // for its refill to end

@@ -104,9 +104,18 @@ func (r *Refill) writeLocked(i int) {
 	}
 }
 
-// tryWriteLocked refuses once the disk has cost a quarter of the time that the refill covers, which has yet to be read back.
+// tooSlowLocked reports whether the disk has cost a quarter of the time that the refill covers, which has yet to be read back.
+// No other refill then begins to write for a while, since each would lose as much.
+func (r *Refill) tooSlowLocked() bool {
+	if waited := r.waited + r.waiting(); waited > scratch.Slack+tso.Sub(r.To(), r.order.From)/4 {
+		r.shelf.slowUntil = time.Now().Add(4 * waited)
+		return true
+	}
+	return r.bytes.Load() == 0 && time.Now().Before(r.shelf.slowUntil)
+}
+
 func (r *Refill) tryWriteLocked(p *Period) (err error) {
-	if r.waited+r.waiting() > scratch.Slack+tso.Sub(r.To(), r.order.From)/4 {
+	if r.tooSlowLocked() {
 		return scratch.ErrSlow
 	}
 	if p.file == nil {

@@ -60,7 +60,8 @@ type Shelf struct {
 	// bufferBytes is the memory of all refills' buffers.
 	bufferBytes atomic.Int64
 	// diskMu is held while any refill writes, since one may take room from another. It comes before mu.
-	diskMu sync.Mutex
+	diskMu    sync.Mutex
+	slowUntil time.Time // under diskMu
 
 	mu      sync.Mutex
 	refills []*Refill
