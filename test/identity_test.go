@@ -71,11 +71,11 @@ func (m *etcdMember) replace(t *testing.T, meanwhile func(successor *etcdMember)
 }
 
 // bareStore starts a store with no puller. In its shell, $serve is a puller's command.
-func bareStore(t *testing.T) shell {
+func bareStore(t *testing.T) (*storetest.Store, shell) {
 	store := storetest.Start(t)
 	sh := (&lab{bin: demo.bin, pd: store.Placement.Address, server: proc.NewAddress()}).shell(t)
 	sh.env = append(sh.env, "serve=fairfeed serve --pd "+store.Placement.Address)
-	return sh
+	return store, sh
 }
 
 func names(t *testing.T, c *client.Client) (string, error) {
@@ -96,7 +96,7 @@ func clientOf(t *testing.T, address string) *client.Client {
 
 func TestNobodyBelievesAnotherClustersPuller(t *testing.T) {
 	t.Parallel()
-	sh := bareStore(t)
+	_, sh := bareStore(t)
 	const own = `$serve --listen $FAIRFEED_SERVER --data-dir own`
 	puller, address := startServer(sh, own)
 	sh.ok(`put a/1 v; fairfeed subscription create ours --prefix a/`)
@@ -131,7 +131,7 @@ func TestNobodyBelievesAnotherClustersPuller(t *testing.T) {
 
 func TestPullersDoNotTakeAStrangerForTheirPeer(t *testing.T) {
 	t.Parallel()
-	sh := bareStore(t)
+	_, sh := bareStore(t)
 	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir first`)
 	_, stranger := startServer(sh, `$serve --listen 127.0.0.1:0 --data-dir other --etcd `+newEtcdMember().start(t).address)
 	// A member that is still listed at an address which another cluster's puller has taken.
@@ -141,7 +141,7 @@ func TestPullersDoNotTakeAStrangerForTheirPeer(t *testing.T) {
 
 func TestClientsFollowTheirClusterToANewEtcd(t *testing.T) {
 	t.Parallel()
-	sh := bareStore(t)
+	_, sh := bareStore(t)
 	const serve = `$serve --listen $FAIRFEED_SERVER --data-dir data --etcd `
 	puller, address := startServer(sh, serve+newEtcdMember().start(t).address)
 	sh.ok(`fairfeed subscription create before --prefix a/`)
@@ -164,16 +164,11 @@ func TestClientsFollowTheirClusterToANewEtcd(t *testing.T) {
 
 func TestPullerFollowsTheMembersOfItsEtcd(t *testing.T) {
 	t.Parallel()
-	sh := bareStore(t)
+	_, sh := bareStore(t)
 	first := newEtcdMember().start(t)
 	serve := fmt.Sprintf(`$serve --listen $FAIRFEED_SERVER --data-dir data --etcd %s`, first.address)
 	puller, _ := startServer(sh, serve)
-	first.replace(t, func(next *etcdMember) {
-		puller.until("noted the new member", func() bool {
-			noted, _ := os.ReadFile(filepath.Join(sh.dir, "data", "cluster.json"))
-			return strings.Contains(string(noted), next.address)
-		})
-	})
+	first.replace(t, func(next *etcdMember) { awaitNoted(sh, puller, next.address) })
 	// Another etcd takes the one address that the puller was given.
 	(&etcdMember{address: first.address, peer: proc.NewAddress()}).start(t)
 	puller.await("another cluster's etcd")
@@ -182,4 +177,26 @@ func TestPullerFollowsTheMembersOfItsEtcd(t *testing.T) {
 	puller.Kill()
 	startServer(sh, serve)
 	sh.prints(`put a/1 v; fairfeed consume kept --until now`, "a/1")
+}
+
+func awaitNoted(sh shell, puller *job, address string) {
+	puller.until("noted the new member", func() bool {
+		noted, _ := os.ReadFile(filepath.Join(sh.dir, "data", "cluster.json"))
+		return strings.Contains(string(noted), address)
+	})
+}
+
+func TestPullerRestartsAfterEveryMemberOfPDWasReplaced(t *testing.T) {
+	t.Parallel()
+	store, sh := bareStore(t)
+	const serve = `$serve --listen $FAIRFEED_SERVER --data-dir data`
+	puller, _ := startServer(sh, serve)
+	sh.ok(`put a/1 v; fairfeed subscription create kept --prefix a/`)
+	added, err := store.Control.AddMember(t.Context())
+	check(t, err)
+	awaitNoted(sh, puller, added[0])
+	check(t, store.Control.RemoveOldMembers(t.Context()))
+	puller.Kill()
+	startServer(sh, serve)
+	sh.prints(`fairfeed subscription list`, "kept")
 }
