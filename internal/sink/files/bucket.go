@@ -30,8 +30,10 @@ const (
 )
 
 var (
-	errTooLarge    = errors.New("the bucket, or a proxy in front of it, refuses a file this large; the next ones will be smaller")
-	errUnavailable = errors.New("the bucket is unavailable")
+	errTooLarge      = errors.New("the bucket, or a proxy in front of it, refuses a file this large")
+	errMayBeTooLarge = errors.New("a file fails where a small one passes, so the next ones will be smaller")
+	errConflict      = errors.New("another request for that name is under way")
+	errUnavailable   = errors.New("the bucket is unavailable")
 )
 
 // bucketConfig is an s3 URI.
@@ -120,11 +122,17 @@ func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
 // explain says in a request's error what was tried.
 func (b *bucket) explain(ctx context.Context, verb, key string, err error) error {
-	switch response := minio.ToErrorResponse(err); {
+	response := minio.ToErrorResponse(err)
+	if response.StatusCode != 0 {
+		err = fmt.Errorf("%d %s: %w", response.StatusCode, strings.TrimPrefix(response.Code, fmt.Sprint(response.StatusCode, " ")), err)
+	}
+	switch {
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	case response.StatusCode == http.StatusRequestEntityTooLarge || response.Code == minio.EntityTooLarge:
-		err = errTooLarge
+		err = fmt.Errorf("%w: %w", errTooLarge, err)
+	case response.StatusCode == http.StatusConflict:
+		err = fmt.Errorf("%w: %w: %w", errUnavailable, errConflict, err)
 	case response.StatusCode == http.StatusNotFound && response.XMLName.Local == "" && response.RequestID == "":
 		// The client takes any 404 for a missing key, and markers are removed on the word of what is missing.
 		err = fmt.Errorf("%w: a 404 that is not S3's, as from a proxy with no route to it", errUnavailable)
@@ -132,13 +140,22 @@ func (b *bucket) explain(ctx context.Context, verb, key string, err error) error
 		err = fs.ErrNotExist
 	case err != nil && ctx.Err() != nil:
 		err = context.Cause(ctx)
-	case err != nil && (response.StatusCode == 0 || response.StatusCode >= http.StatusInternalServerError):
+	case err != nil && isOutage(response):
 		err = fmt.Errorf("%w: %w", errUnavailable, err)
+	}
+	if errors.Is(err, errUnavailable) {
+		b.transport.CloseIdleConnections() // They may lead to a server that a balancer or DNS has since replaced.
 	}
 	if err != nil {
 		return fmt.Errorf("%s s3://%s/%s: %w", verb, b.name, key, err)
 	}
 	return nil
+}
+
+// isOutage reports whether the same request may pass later. Some stores throttle with 429, and AWS gives RequestTimeout with 400.
+func isOutage(r minio.ErrorResponse) bool {
+	return r.StatusCode == 0 || r.StatusCode >= http.StatusInternalServerError ||
+		r.StatusCode == http.StatusTooManyRequests || r.StatusCode == http.StatusRequestTimeout || r.Code == "RequestTimeout"
 }
 
 // put sends one request, since minio-go leaves the condition off a multipart upload.
@@ -149,7 +166,16 @@ func (b *bucket) put(ctx context.Context, name string, data io.ReaderAt, size in
 	return err
 }
 
+// Create tries again after a conflict, as S3 asks and its client does not.
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	for failures := 1; ; failures++ {
+		if err := b.createOnce(ctx, name, data); !errors.Is(err, errConflict) || failures > requestTries || !destination.Backoff.Sleep(ctx, failures) {
+			return err
+		}
+	}
+}
+
+func (b *bucket) createOnce(ctx context.Context, name string, data []byte) error {
 	size := int64(len(data))
 	return b.call(ctx, "write", b.key(name), size, func(ctx context.Context, progressed progress) error {
 		options := minio.PutObjectOptions{ContentType: "application/json", Progress: progressed}

@@ -65,7 +65,7 @@ func TestOnlyTheBucketCanSayThatAFileIsMissing(t *testing.T) {
 	} {
 		client, err := minio.New("bucket.invalid", &minio.Options{Region: "us-east-1", Transport: body, MaxRetries: 1})
 		must(t, err)
-		_, err = (&bucket{bucketConfig: &bucketConfig{name: "lake"}, client: client}).Read(t.Context(), "1.json")
+		_, err = (&bucket{bucketConfig: &bucketConfig{name: "lake"}, client: client, transport: new(http.Transport)}).Read(t.Context(), "1.json")
 		if !errors.Is(err, want) || errors.Is(err, fs.ErrNotExist) != (body == noSuchKey) {
 			t.Errorf("a 404 with the body %q gives %v", body, err)
 		}

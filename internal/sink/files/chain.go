@@ -3,7 +3,9 @@ package files
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"regexp"
 	"slices"
@@ -188,7 +190,14 @@ func (c chain) add(ctx context.Context, m marker) error {
 	if err != nil {
 		return err
 	}
-	return c.place.Create(ctx, c.name(m.Sequence), append(data, '\n'))
+	err = c.place.Create(ctx, c.name(m.Sequence), append(data, '\n'))
+	if errors.Is(err, fs.ErrExist) {
+		// A request whose reply was lost is sent again, and meets its own marker.
+		if own, err := c.has(ctx, m); own || err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // sweep removes the files that were written for a marker, which must exist, by writers that did not add it.

@@ -52,8 +52,6 @@ type files struct {
 	encoding                    encoding.Options
 	fileBytes                   int
 	flushInterval, idleInterval time.Duration
-
-	guess guessedLimit
 }
 
 // Parse reads a file or s3 URI.
@@ -109,7 +107,7 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 // probe creates, reads and removes a file.
 func probe(ctx context.Context, place place) error {
 	name := ".fairfeed-check-" + rand.Text()
-	if err := place.Create(ctx, name, []byte("first")); err != nil {
+	if err := place.Create(ctx, name, []byte("first")); err != nil && !errors.Is(err, fs.ErrExist) { // It exists if a reply was lost.
 		return err
 	}
 	second := place.Create(ctx, name, []byte("second"))

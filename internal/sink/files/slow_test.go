@@ -71,7 +71,7 @@ func TestAFileThatFailsWhileItsBucketIsUpIsTriedSmaller(t *testing.T) {
 		}
 		must(t, try(1<<20, time.Hour))
 		err := try(60<<10, 0)
-		for tries := 0; errors.Is(err, errTooLarge) && tries < 10; tries++ {
+		for tries := 0; errors.Is(err, errMayBeTooLarge) && tries < 10; tries++ {
 			err = try(60<<10, 0)
 		}
 		must(t, err)

@@ -121,83 +121,6 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	return context.Cause(w.ctx)
 }
 
-func (w *writer) write(c *change.Change) (err error) {
-	if w.current == nil {
-		name := fmt.Sprintf("%s-%d-%05d.%s", w.chain.stem(w.next.Sequence), w.part.Session, len(w.next.Files), w.format)
-		if w.current, err = w.chain.place.Begin(name); err != nil {
-			return err
-		}
-		w.next.Files = append(w.next.Files, listed{Path: name})
-		w.currentLimit = int64(min(w.part.Pace.Size(), w.guess.size()))
-		w.rows.begin(w.current)
-	}
-	err = w.rows.write(c)
-	if misfit, refused := errors.AsType[misfitError](err); refused {
-		w.next.LeftOut = append(w.next.LeftOut, encoding.LeftOut{Key: append([]byte{}, c.Key...), CommitTS: c.CommitTS})
-		return w.part.Refuse(new(*c), misfit.error)
-	}
-	w.next.Files[len(w.next.Files)-1].Rows++
-	if err != nil || w.rows.size() < w.currentLimit && !w.current.Full() {
-		return err
-	}
-	return w.roll()
-}
-
-// roll ends the current file, if there is one, and finishes it in the background.
-func (w *writer) roll() error {
-	file := w.current
-	if file == nil {
-		return nil
-	}
-	estimate := int(w.rows.size())
-	if err := w.rows.end(); err != nil {
-		return err
-	}
-	size := w.rows.size()
-	w.current, w.next.Files[len(w.next.Files)-1].Bytes = nil, size
-	w.finishing.Go(func() error { return w.finish(file, size, estimate) })
-	return context.Cause(w.ctx)
-}
-
-// finish outlasts an outage of the bucket. Starting again would lose all of the marker's
-// files, and a transaction or a debt may need longer than the bucket stays up.
-// Pace is told the file's estimate, since that is what its size is compared with, and compression may make it far smaller.
-func (w *writer) finish(file upload, size int64, estimate int) error {
-	began := time.Now()
-	err := file.Finish(w.ctx)
-	for failures, whileUp := 1, 0; errors.Is(err, errUnavailable); failures++ {
-		if whileUp == mostFailuresWhileUp {
-			file.Abandon()
-			w.part.Pace.TimedOut(estimate)
-			w.guess.lowerBelow(estimate)
-			err = fmt.Errorf("%w: %w", errTooLarge, err)
-			w.fail(err)
-			return err
-		}
-		w.part.Report(err)
-		if !destination.Backoff.Sleep(w.ctx, failures) {
-			file.Abandon()
-			return context.Cause(w.ctx)
-		}
-		if whileUp++; probe(w.ctx, w.chain.place) != nil {
-			whileUp = 0
-		}
-		began = time.Now()
-		err = file.Finish(w.ctx)
-	}
-	if err == nil {
-		w.part.Pace.Succeeded(estimate, time.Since(began), timeoutFor(size))
-		return nil
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		w.part.Pace.TimedOut(estimate)
-	} else if errors.Is(err, errTooLarge) {
-		w.part.Pace.TooLarge(estimate)
-	}
-	w.fail(err)
-	return err
-}
-
 // Clear goes in the next marker, where it precedes every file.
 func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
 	if err := w.fillLostNumbers(); err != nil {
@@ -212,7 +135,7 @@ func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
 func (w *writer) isIdle(checkpoint destination.Checkpoint) bool {
 	receipt, _ := position.ReceiptOf(checkpoint.Position)
 	stored, _ := position.ReceiptOf(w.last.Position)
-	return len(w.next.Files)+len(w.next.Clear) == 0 && receipt == stored && w.last.Epoch == w.epoch && w.last.Watermark != 0 &&
+	return len(w.next.Files)+len(w.next.Clear)+len(w.next.LeftOut) == 0 && receipt == stored && w.last.Epoch == w.epoch && w.last.Watermark != 0 &&
 		checkpoint.Watermark >= w.last.Watermark && tso.Sub(checkpoint.Watermark, w.last.Watermark) < w.idleInterval
 }
 
@@ -268,7 +191,6 @@ func (w *writer) addNext(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	w.last = w.next
-	w.guess.lapse()
 	w.beginMarker(sequence + 1)
 	return nil
 }

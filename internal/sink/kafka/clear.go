@@ -3,18 +3,19 @@ package kafka
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
-var errRetention = errors.New("retention has dropped records from the topic, so a clear could not delete the keys that only those had; " +
-	"rebuild the copies that readers made before then, and give the topic cleanup.policy=compact, or the sink watermarks=true")
+var errRetention = destination.Permanentf("retention has dropped records from it, so a clear could not delete the keys that only those had, and readers would keep them. " +
+	"Move the sink to a new topic with cleanup.policy=compact, and rebuild their copies from that. " +
+	"Or add readers=events to the URI if no reader keeps a copy, or watermarks=true if they all take notices")
 
 // sweep carries out one clear. It reads the topic back, since only the topic knows the keys: the store has forgotten those
 // that were deleted unseen. It deletes nothing in a partition before it has read to its end, where a key may have changed hands.
@@ -62,18 +63,13 @@ func without(share keys.Share, set keys.Set) keys.Share {
 }
 
 func (s *sweep) run() error {
-	if err := s.finish(s.reader, s); err != nil {
-		return err
-	}
 	expired := slices.Max(s.reader.starts) > 0
-	switch {
-	case s.encoding.Debezium && !s.watermarks: // Debezium's readers fail on notices, unless they asked for them.
-		if expired {
-			s.part.Report(errRetention)
-		}
-		return nil
-	case s.ownOnly && !expired:
-		return nil
+	silent := s.encoding.Debezium && !s.watermarks // Debezium's readers fail on notices, unless they asked for them.
+	if expired && silent && !s.eventsOnly {
+		return errRetention
+	}
+	if err := s.finish(s.reader, s); err != nil || silent || s.ownOnly && !expired {
+		return err
 	}
 	return s.announce()
 }
@@ -161,7 +157,7 @@ func (s *sweep) judge(histories map[string]history) error {
 		}
 		records := []*kgo.Record{s.records.tombstone(s.records.encoder.UnderOwnName([]byte(recordKey)), s.deleteVersion().commitTS)}
 		if readable {
-			records = s.records.ofDelete(key, records[0], s.deleteVersion().commitTS)
+			records = s.records.ofDelete(key, records[0], s.deleteVersion().commitTS, s.batchBytes)
 		}
 		for _, record := range records {
 			record.Key, record.Partition = []byte(recordKey), s.pass.partition
@@ -222,7 +218,7 @@ func (s *sweep) addNotice(ranges []encoding.Range, partition int32) error {
 	}
 	record, err := s.records.ofNotice(clearOp, notice, partition)
 	switch half := len(ranges) / 2; {
-	case err == nil:
+	case err == nil && (half == 0 || limitedBytes(record) <= s.batchBytes):
 		return s.add(record)
 	case half == 0:
 		return err

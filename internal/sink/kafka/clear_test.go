@@ -310,7 +310,7 @@ func TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear(t *testing.T) {
 	for _, config := range described[0].Configs {
 		got[config.Key] = config.MaybeValue()
 	}
-	if got["cleanup.policy"] != "compact" || got["min.compaction.lag.ms"] != got["retention.ms"] {
+	if got["cleanup.policy"] != "compact" || got["min.compaction.lag.ms"] != got["retention.ms"] || got["delete.retention.ms"] != "3153600000000" {
 		t.Errorf("the topic's settings are %v", got)
 	}
 }
@@ -332,17 +332,18 @@ func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
 	}
 }
 
-func TestAClearOfKeysThatAnExistingTopicHasDropped(t *testing.T) {
+func TestAClearStopsIfNothingCouldTellReadersOfKeysThatHaveExpired(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 1, nil), deliver(f.begin(debezium, 8), "k=1"))
+	must(t, f.CreateTopic("orders", 1, nil), deliver(f.begin(debezium, 8), "k1=1"))
 	f.expire()
-	var reported, wrong error
-	must(t, f.begin(debezium, 9, func(part *destination.Part) { part.Report = func(err error) { reported = err } }).Clear(prefix("k"), 0))
-	sinktest.Fails(t, reported, "cleanup.policy=compact")
-	if len(f.records()) == 0 {
-		wrong = errors.New("a reader who has the row is told nothing")
-	}
-	testtool.KnownIssue(t, "retention-hides-cleared-keys", wrong)
+	must(t, deliver(f.begin(debezium, 8), "k2=1"))
+	sinktest.Stops(t, f.begin(debezium, 9).Clear(prefix("k"), 0), "cleanup.policy=compact")
+	sinktest.Stops(t, f.begin(debezium, 9).ClearOwn(prefix("k")), "readers=events")
+	f.expectOps("put")
+	must(t, f.begin(debezium+"&readers=events", 9).Clear(prefix("k"), 0))
+	f.expectOps("put", "delete", "delete")
+	must(t, f.begin(debezium+"&watermarks=true", 9).Clear(prefix("k"), 0))
+	f.expectOps("put", "delete", "delete", "clear")
 }
 
 func TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew(t *testing.T) {

@@ -104,7 +104,6 @@ func TestNoRowIsLeftOutForALimitThatHasRisen(t *testing.T) {
 				f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
 			}
 			passed, sink := sinktest.PassRefused(&part), f.sink("compression=none").(*kafka)
-			sink.learned.lifetime = 0
 			w := sinktest.Open(t, sink, noEnv, part)
 			// The second try is the one that a part makes after any failure.
 			send := func(key string, watermark uint64) {

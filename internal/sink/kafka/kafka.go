@@ -43,6 +43,8 @@ type kafka struct {
 	encoding        encoding.Options
 	codec           kgo.CompressionCodec
 	watermarks      bool
+	// eventsOnly says that no reader keeps a copy of the rows.
+	eventsOnly      bool
 	maxMessageBytes int
 
 	createTopic          bool
@@ -59,7 +61,8 @@ type kafka struct {
 	bookmarks  bookmarks
 	keySearch  keySearch
 	nameSearch nameSearch
-	learned    learnedLimit
+	// batches sizes those that the brokers take, as the part's pace does transactions.
+	batches destination.Pace
 }
 
 // Parse reads kafka://HOST:PORT,HOST:PORT/TOPIC.
@@ -72,6 +75,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		partitions:      params.Int("partition-num", 3, 10_000),
 		replicas:        params.Int("replication-factor", -1, 100),
 		maxMessageBytes: params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
+		eventsOnly:      params.Choice("readers", "copies", "copies", "events") == "events",
 		codec:           codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
 		clientID:        cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
 		tls:             params.TLS(),
@@ -81,8 +85,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		timeout:         params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
 		flushInterval:   params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
 		tallyBytes:      tallyBytes,
-		learned:         learnedLimit{lifetime: learnedLifetime},
 	}
+	k.batches.Start(maxMessageBytes, maxMessageBytes)
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
 	switch {
@@ -127,10 +131,10 @@ func (w *writer) probe(partition int32) error {
 	w.records.setTime(time.Now())
 	record, _ := w.records.ofNotice("check", w.notice, partition)
 	record.Value = nil // A reader who does see aborted records skips a tombstone.
-	if err := w.produce(record); err != nil {
+	if err := w.produce(record, w.onResult); err != nil {
 		return err
 	}
-	return cmp.Or(w.client.Flush(w.ctx), w.ctx.Err())
+	return w.send()
 }
 
 // shape is the same for formats that write the same records.

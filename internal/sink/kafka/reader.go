@@ -16,13 +16,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const (
-	fetchBytes    = 2 << 20
-	readCommitted = 1
+	fetchBytes      = 2 << 20
+	readCommitted   = 1
+	lastFetchByName = 12
 	// longestRequest is the most that the client allows. The writer's deadline is the one that counts.
 	longestRequest = 15 * time.Minute
 	// A batch begins with its first offset and the length of the rest.
@@ -48,7 +50,14 @@ type reader struct {
 
 func (w *writer) openReader() (_ *reader, err error) {
 	r := &reader{w: w, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline}
-	r.client, err = kgo.NewClient(append(w.connection, kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(r.dial))...)
+	options := append(slices.Clone(w.connection), kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(r.dial))
+	if !w.hasID() {
+		// Brokers that keep an older protocol among themselves offer later fetches, which name a topic only by its id.
+		versions := kversion.Stable()
+		versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), lastFetchByName)
+		options = append(options, kgo.MaxVersions(versions))
+	}
+	r.client, err = kgo.NewClient(options...)
 	if err != nil {
 		return nil, err
 	}

@@ -76,14 +76,8 @@ func (m *recordMaker) setTime(now time.Time) {
 }
 
 // ofChange returns c's record, or why it can have none. A raw delete is its own tombstone, but Debezium's is followed by one.
-func (m *recordMaker) ofChange(c *change.Change) (record, tombstone *kgo.Record, err error) {
-	record, err = m.encode(m.encoder, c)
-	if err == nil && limitedBytes(record) > m.maxBytes && len(c.PreviousValue) > 0 {
-		record, err = m.encode(m.encoder.WithoutPrevious(), c)
-	}
-	if err == nil {
-		err = m.checkSize(record)
-	}
+func (m *recordMaker) ofChange(encoder *encoding.Encoder, c *change.Change) (record, tombstone *kgo.Record, err error) {
+	record, err = m.encode(encoder, c)
 	if err == nil && m.encoder.Debezium && c.Op == fairfeedv1.Change_DELETE {
 		tombstone = m.tombstone(record.Key, c.CommitTS)
 		tombstone.Headers = append(tombstone.Headers, record.Headers[commonHeaders:]...)
@@ -91,10 +85,10 @@ func (m *recordMaker) ofChange(c *change.Change) (record, tombstone *kgo.Record,
 	return record, tombstone, err
 }
 
-// ofDelete returns the records of a clear's delete. No delete is refused: if the usual ones do not fit, bare stands in for them.
-func (m *recordMaker) ofDelete(key []byte, bare *kgo.Record, commitTS uint64) []*kgo.Record {
-	record, tombstone, err := m.ofChange(&change.Change{Key: key, Op: fairfeedv1.Change_DELETE, CommitTS: commitTS})
-	if err != nil || tombstone == nil || !bytes.Equal(record.Key, bare.Key) {
+// ofDelete returns the records of a clear's delete. No delete is refused: if the usual ones do not fit in maxBytes, bare stands in for them.
+func (m *recordMaker) ofDelete(key []byte, bare *kgo.Record, commitTS uint64, maxBytes int) []*kgo.Record {
+	record, tombstone, err := m.ofChange(m.encoder, &change.Change{Key: key, Op: fairfeedv1.Change_DELETE, CommitTS: commitTS})
+	if err != nil || tombstone == nil || limitedBytes(record) > maxBytes || !bytes.Equal(record.Key, bare.Key) {
 		return []*kgo.Record{bare}
 	}
 	return []*kgo.Record{record, tombstone}
@@ -152,14 +146,6 @@ func limitedBytes(record *kgo.Record) int {
 	return size
 }
 
-// checkSize keeps a record from the brokers that they would refuse: it would fail alone, and later ones of its key would overtake it.
-func (m *recordMaker) checkSize(record *kgo.Record) error {
-	if size := limitedBytes(record); size > m.maxBytes {
-		return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the lower of the topic's max.message.bytes and the URI's max-message-bytes", size, m.maxBytes)}
-	}
-	return nil
-}
-
 // ofNotice gives the record a key, which a compacted topic demands. There each
 // part's last watermark replaces its earlier ones, and so does its last clear of no keys. Every other clear must stay.
 func (m *recordMaker) ofNotice(kind string, notice encoding.Notice, partition int32) (*kgo.Record, error) {
@@ -169,8 +155,9 @@ func (m *recordMaker) ofNotice(kind string, notice encoding.Notice, partition in
 	}
 	record := m.newRecord(m.encoder.MessageKey(name), m.encoder.Message(notice), kind, notice.Watermark)
 	record.Partition = partition
-	if err := m.checkSize(record); err != nil {
-		return record, destination.Permanentf("the notice of a %s is refused: %w; raise that limit", kind, err)
+	if size := limitedBytes(record); size > m.maxBytes {
+		return record, destination.Permanentf("the notice of a %s is refused: it takes %d bytes, over the limit of %d, "+
+			"which is the lower of the topic's max.message.bytes and the URI's max-message-bytes; raise that limit", kind, size, m.maxBytes)
 	}
 	return record, nil
 }

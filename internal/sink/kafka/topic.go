@@ -23,6 +23,8 @@ const (
 	metadataAge = 100 * time.Millisecond
 	// defaultRetention is Kafka's.
 	defaultRetention = 7 * 24 * time.Hour
+	// tombstoneRetention is for good. Kafka adds it to the time, so the largest number would overflow.
+	tombstoneRetention = 100 * 365 * 24 * time.Hour
 )
 
 // description is what a producer must know of its topic.
@@ -116,21 +118,34 @@ func (k *kafka) describe(ctx context.Context, broker kmsg.Requestor) (detail kad
 
 // create makes a topic for Debezium's encoding a compacted one. Its readers take no notices, so a clear reaches only the keys
 // that the topic still has. Every record stays for as long as the brokers' retention would have kept it, and each key's last for good.
+// That includes a tombstone, or a reader who is further behind would miss the delete, and get no error.
 func (w *writer) create(admin *kadm.Client) error {
 	var settings map[string]*string
 	if w.encoding.Debezium {
 		// Whatever fails here fails again below.
 		tried, _ := admin.ValidateCreateTopics(w.ctx, int32(w.partitions), int16(w.replicas), nil, w.topic)
-		retention := tried[w.topic].Configs["retention.ms"]
-		lag := cmp.Or(retention.MaybeValue(), strconv.FormatInt(defaultRetention.Milliseconds(), 10))
-		if lag == "-1" {
-			lag = strconv.FormatInt(math.MaxInt64, 10)
+		millis := func(name string, fallback int64) int64 {
+			setting := tried[w.topic].Configs[name]
+			switch value, err := strconv.ParseInt(setting.MaybeValue(), 10, 64); {
+			case err != nil:
+				return fallback
+			case value < 0:
+				return math.MaxInt64
+			default:
+				return value
+			}
 		}
-		settings = map[string]*string{"cleanup.policy": new("compact"), "min.compaction.lag.ms": &lag}
+		lag := min(millis("retention.ms", defaultRetention.Milliseconds()), millis("max.compaction.lag.ms", math.MaxInt64))
+		settings = map[string]*string{
+			"cleanup.policy": new("compact"), "min.compaction.lag.ms": new(fmt.Sprint(lag)), "delete.retention.ms": new(fmt.Sprint(tombstoneRetention.Milliseconds())),
+		}
 	}
-	_, err := admin.CreateTopic(w.ctx, int32(w.partitions), int16(w.replicas), settings, w.topic)
+	created, err := admin.CreateTopic(w.ctx, int32(w.partitions), int16(w.replicas), settings, w.topic)
 	if errors.Is(err, kerr.TopicAlreadyExists) {
 		return nil
+	}
+	if err != nil && created.ErrMessage != "" {
+		return fmt.Errorf("%w %s", err, created.ErrMessage)
 	}
 	return err
 }

@@ -1,20 +1,17 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -44,11 +41,14 @@ type writer struct {
 	part     destination.Part
 	identity destination.Identity
 	// foundMark is the latest that was read, if the topic has no id.
-	foundMark  string
-	dial       dialFunc
-	connection []kgo.Opt
-	client     *kgo.Client
-	records    *recordMaker
+	foundMark       string
+	dial            dialFunc
+	connection      []kgo.Opt
+	client          *kgo.Client
+	transactionalID string
+	records         *recordMaker
+	// batchBytes is the most in a batch of several records, and clientLimit the most that the client lets through.
+	batchBytes, clientLimit int
 	// notice says whom the notices are from.
 	notice encoding.Notice
 
@@ -60,9 +60,8 @@ type writer struct {
 	// deadline runs during withTimeout.
 	deadline *time.Timer
 	// onResult is made once, to spare each record an allocation.
-	onResult func(*kgo.Record, error)
-	// dialError is why the last connection failed. The client itself only tries again.
-	dialError      atomic.Pointer[error]
+	onResult       func(*kgo.Record, error)
+	retried        retriedErrors
 	partitionCount atomic.Int32
 	// lastWritten is the partition that last took a record.
 	lastWritten atomic.Int32
@@ -77,7 +76,8 @@ type writer struct {
 type transaction struct {
 	began           time.Time
 	bytes, maxBytes int
-	volley          volley
+	// unsentBytes were produced since the brokers last had them all.
+	unsentBytes int
 }
 
 func (k *kafka) open(ctx context.Context, env destination.Environment, part destination.Part, transactionalID string) (*writer, error) {
@@ -85,8 +85,8 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{kafka: k, part: part, dial: dial, life: ctx, notice: encoding.NewNotice(part)}
-	w.connection = slices.Clip(append(connection, kgo.WithHooks(w)))
+	w := &writer{kafka: k, part: part, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
+	w.connection = slices.Clip(append(connection, kgo.WithLogger(&w.retried)))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.onResult = func(record *kgo.Record, err error) {
 		if err != nil {
@@ -96,7 +96,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 		}
 	}
 	part.Pace.Start(firstTransactionBytes, mostTransactionBytes)
-	if err := w.withTimeout(func() error { return w.start(transactionalID) }); err != nil {
+	if err := w.withTimeout(w.start); err != nil {
 		w.Close()
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 }
 
 // start gives each of its steps a deadline of its own.
-func (w *writer) start(transactionalID string) error {
+func (w *writer) start() error {
 	broker, err := w.findBroker()
 	if err == nil {
 		w.connection = slices.Clip(append(w.connection, kgo.SeedBrokers(broker)))
@@ -120,44 +120,43 @@ func (w *writer) start(transactionalID string) error {
 	}
 	w.deadline.Reset(w.timeout)
 	w.partitionCount.Store(int32(w.allPartitions))
-	recordBytes, _ := w.limits()
-	batchBytes := min(cmp.Or(w.topicLimit, w.maxMessageBytes), w.maxMessageBytes)
-	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), recordBytes)
+	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), w.statedLimit())
 	w.records.source = strconv.AppendUint(nil, w.part.ID, 10)
-	w.client, err = kgo.NewClient(append(w.connection,
-		kgo.MetadataMinAge(metadataAge), kgo.MetadataMaxAge(partitionsAge), kgo.RequestTimeoutOverhead(transactionTimeout/3),
-		kgo.TransactionalID(transactionalID), kgo.TransactionTimeout(transactionTimeout),
-		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
-		kgo.ProducerBatchMaxBytes(int32(batchBytes)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
-		kgo.MaxBufferedBytes(max(bufferedBytes, batchBytes)), kgo.MaxBufferedRecords(bufferedRecords),
-	)...)
-	if err != nil {
-		return err
-	}
-	if _, _, err = w.client.ProducerID(w.ctx); err != nil {
+	w.sizeBatches()
+	if err := w.startProducer(max(w.batchBytes, leastClientLimit)); err != nil {
 		return err
 	}
 	w.deadline.Reset(w.timeout)
 	return w.identify()
 }
 
+// startProducer replaces the client, if there is one. No transaction may be open.
+func (w *writer) startProducer(limit int) error {
+	client, err := kgo.NewClient(append(w.connection,
+		kgo.MetadataMinAge(metadataAge), kgo.MetadataMaxAge(partitionsAge), kgo.RequestTimeoutOverhead(transactionTimeout/3),
+		kgo.TransactionalID(w.transactionalID), kgo.TransactionTimeout(transactionTimeout),
+		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
+		kgo.ProducerBatchMaxBytes(int32(limit)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
+		kgo.MaxBufferedBytes(max(bufferedBytes, limit)), kgo.MaxBufferedRecords(bufferedRecords),
+	)...)
+	if err != nil {
+		return err
+	}
+	if w.client != nil {
+		w.client.Close()
+	}
+	w.client, w.clientLimit = client, limit
+	_, _, err = client.ProducerID(w.ctx)
+	return err
+}
+
 func (w *writer) Identity() destination.Identity { return w.identity }
 
 func (w *writer) WritesWatermarks() bool { return w.watermarks }
 
-// OnBrokerConnect is a hook of the client's.
-func (w *writer) OnBrokerConnect(_ kgo.BrokerMetadata, _ time.Duration, _ net.Conn, err error) {
-	w.dialError.Store(&err)
-}
-
 // withTimeout runs work, which must end with w.ctx. It fails the writer if the brokers finish nothing for too long.
 func (w *writer) withTimeout(work func() error) error {
-	w.deadline = time.AfterFunc(w.timeout, func() {
-		if err := w.dialError.Load(); err != nil && *err != nil {
-			w.fail(*err)
-		}
-		w.fail(fmt.Errorf("%w within %s", errTimeout, w.timeout))
-	})
+	w.deadline = time.AfterFunc(w.timeout, func() { w.fail(fmt.Errorf("%w within %s", errTimeout, w.timeout)) })
 	defer w.deadline.Stop()
 	if err := work(); err != nil {
 		w.fail(err)
@@ -167,8 +166,8 @@ func (w *writer) withTimeout(work func() error) error {
 	case w.transaction == nil:
 	case errors.Is(err, errTimeout):
 		w.part.Pace.TimedOut(w.transaction.bytes)
-	case errors.Is(err, kerr.MessageTooLarge) && w.topicLimit == 0:
-		w.learnFrom(w.transaction.volley)
+	case refusesSize(err):
+		w.batches.TooLarge(min(w.transaction.unsentBytes, w.batchBytes))
 	}
 	return err
 }
@@ -179,7 +178,7 @@ func (w *writer) failure() error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("topic %s at %s: %w", w.topic, strings.Join(w.brokers, ","), err)
+	return fmt.Errorf("topic %s at %s: %w", w.topic, strings.Join(w.brokers, ","), w.retried.explain(err, w.timeout))
 }
 
 func (w *writer) Begin(epoch uint64) {
@@ -202,28 +201,26 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 }
 
 func (w *writer) write(c *change.Change) error {
-	record, tombstone, err := w.records.ofChange(c)
+	record, tombstone, err := w.records.ofChange(w.records.encoder, c)
 	if err != nil {
 		return w.refuse(c, err)
 	}
-	if err := w.announceEpoch(); err != nil {
-		return err
+	err = w.addRow(record, tombstone)
+	if _, large := errors.AsType[tooLarge](err); large && len(c.PreviousValue) > 0 {
+		if record, tombstone, err = w.records.ofChange(w.records.encoder.WithoutPrevious(), c); err == nil {
+			err = w.addRow(record, tombstone)
+		}
 	}
-	if tombstone != nil {
-		return w.add(record, tombstone)
+	if _, large := errors.AsType[tooLarge](err); large {
+		return w.refuse(c, err)
 	}
-	return w.add(record)
+	return err
 }
 
 // refuse leaves no transaction open and no deadline running, since putting rows on record may take any time.
 func (w *writer) refuse(c *change.Change, reason error) error {
 	if err := w.commit(); err != nil {
 		return err
-	}
-	if errors.As(reason, new(tooLarge)) {
-		if err := w.confirmLimit(); err != nil {
-			return err
-		}
 	}
 	w.deadline.Stop()
 	err := w.part.Refuse(new(*c), reason)
@@ -238,7 +235,7 @@ func (w *writer) refuse(c *change.Change, reason error) error {
 // add produces records in one transaction, and commits that if it is then full.
 func (w *writer) add(records ...*kgo.Record) error {
 	for _, record := range records {
-		if err := w.produce(record); err != nil {
+		if err := w.produce(record, w.onResult); err != nil {
 			return err
 		}
 	}
@@ -248,7 +245,7 @@ func (w *writer) add(records ...*kgo.Record) error {
 	return w.commit()
 }
 
-func (w *writer) produce(record *kgo.Record) error {
+func (w *writer) produce(record *kgo.Record, onResult func(*kgo.Record, error)) error {
 	if w.transaction == nil {
 		if err := w.client.BeginTransaction(); err != nil {
 			return err
@@ -259,11 +256,11 @@ func (w *writer) produce(record *kgo.Record) error {
 	for _, header := range record.Headers {
 		bytes += len(header.Key) + len(header.Value)
 	}
-	if err := w.makeRoom(record, bytes); err != nil {
+	if err := w.makeRoom(bytes); err != nil {
 		return err
 	}
 	w.transaction.bytes += bytes
-	w.client.Produce(w.ctx, record, w.onResult)
+	w.client.Produce(w.ctx, record, onResult)
 	return w.ctx.Err()
 }
 
@@ -311,7 +308,8 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		if err := w.commit(); err != nil {
 			return err
 		}
-		w.ageLimit(checkpoint.Watermark)
+		w.batches.Settled()
+		w.sizeBatches()
 		return nil
 	})
 }
@@ -323,7 +321,7 @@ func (w *writer) commit() error {
 	if open == nil {
 		return nil
 	}
-	if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
+	if err := w.send(); err != nil {
 		return err
 	}
 	if err := w.confirmTopic(); err != nil {

@@ -15,7 +15,12 @@ type batch struct {
 	body []byte
 	// rows counts the rows in the body, and takenBytes is how much of the lane's memory they took.
 	rows, takenBytes int
+	// ranges counts those of a clear.
+	ranges int
 }
+
+// divisible reports whether smaller batches could say the same.
+func (b *batch) divisible() bool { return b.rows > 1 || b.ranges > 1 }
 
 // closingBytes is room for the end of a body.
 const closingBytes = len(`],"length":100000}`)
@@ -51,5 +56,6 @@ func newBatch(notice encoding.Notice, encoder *encoding.Encoder, rows []byte, wi
 
 func emptyBatch(notice encoding.Notice) *batch {
 	b, _ := newBatch(notice, new(encoding.Encoder), nil, bounds{}) // Only a row can fail.
+	b.ranges = len(notice.Clear) + len(notice.ClearOwn)
 	return b
 }

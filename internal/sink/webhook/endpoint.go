@@ -43,6 +43,8 @@ type endpoint struct {
 	authorization string
 	// keys has more than one while a secret is being replaced.
 	keys [][]byte
+	// secrets must not be quoted from a reply.
+	secrets []string
 }
 
 func (w *webhook) connect(env destination.Environment) (*endpoint, error) {
@@ -57,7 +59,7 @@ func (w *webhook) connect(env destination.Environment) (*endpoint, error) {
 	if strings.ContainsAny(query, " \t\r\n#") {
 		return nil, fmt.Errorf("secret %q is not a URL's query, such as token=abc", w.query)
 	}
-	e := &endpoint{transport: transport, url: w.url, timeout: w.timeout, authorization: authorization}
+	e := &endpoint{transport: transport, url: w.url, timeout: w.timeout, authorization: authorization, secrets: []string{signing, authorization, path, query}}
 	e.url.RawQuery = query
 	if path != "" {
 		parsed, err := url.ParseRequestURI(path)
@@ -82,7 +84,6 @@ func (e *endpoint) close() { e.transport.CloseIdleConnections() }
 func newMessageID() string { return "msg_" + rand.Text() }
 
 // post tries once. After an error, retryAfter is how long the receiver asked to be left alone.
-// No error quotes the reply, which might echo a secret.
 func (e *endpoint) post(ctx context.Context, b *batch) (retryAfter time.Duration, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, e.timeout, fmt.Errorf("%w within %s", errTimeout, e.timeout))
 	defer cancel()
@@ -101,9 +102,17 @@ func (e *endpoint) post(ctx context.Context, b *batch) (retryAfter time.Duration
 	if err != nil {
 		return 0, fmt.Errorf("POST to %s: %w", e.url.Host, cmp.Or(context.Cause(ctx), err))
 	}
-	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes)
+	reply, _ := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	_ = response.Body.Close()
-	return parseRetryAfter(response.Header.Get("Retry-After"), time.Now()), e.judge(response.StatusCode)
+	if response.StatusCode/100 == 2 {
+		return 0, nil
+	}
+	e.transport.CloseIdleConnections() // They may lead to a receiver that a balancer or DNS has since replaced.
+	words := e.quotable(reply)
+	if err = e.judge(response.StatusCode, words); b.rows > 0 && words != "" {
+		err = withhold(e.judge(response.StatusCode, ""), err)
+	}
+	return parseRetryAfter(response.Header.Get("Retry-After"), time.Now()), err
 }
 
 // errTimeout also stands for the timeout of a gateway before the receiver.
@@ -120,11 +129,11 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.text }
 
-func (e *endpoint) judge(code int) error {
-	if code/100 == 2 {
-		return nil
-	}
+func (e *endpoint) judge(code int, words string) error {
 	answer := fmt.Sprintf("%s answered %d %s", e.url.Host, code, http.StatusText(code))
+	if words != "" {
+		answer += fmt.Sprintf(": %q", words)
+	}
 	switch {
 	case code/100 == 3:
 		return fmt.Errorf("%s, and redirects are not followed", answer)

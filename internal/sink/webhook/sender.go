@@ -12,27 +12,12 @@ import (
 type sender struct {
 	*writer
 	encoder *encoding.Encoder
-	// caution counts the batches that have yet to stay within the pace's size, out of lastCaution.
-	caution, lastCaution int
-}
-
-// A row too many costs a whole timeout, so it is tried ever more seldom.
-const firstCaution, mostCaution = 4, 64
-
-// nextBounds lets a batch's last row pass the pace's size. That may grow by less than a row, and would then never grow again.
-func (s *sender) nextBounds(maxRows int) bounds {
-	limit := min(s.part.Pace.Ceiling(), s.limit.size())
-	size := min(s.part.Pace.Size(), limit)
-	if s.caution > 0 {
-		return bounds{maxRows: maxRows, maxBytes: size, enoughBytes: size}
-	}
-	return bounds{maxRows: maxRows, maxBytes: limit, enoughBytes: size}
 }
 
 // sendAll returns once each of rows has been accepted, or is on record as refused.
 func (s *sender) sendAll(rows []byte) error {
 	for maxRows, nextRows := s.batchRows, s.batchRows; len(rows) > 0; {
-		within := s.nextBounds(min(maxRows, nextRows))
+		within := bounds{maxRows: min(maxRows, nextRows), maxBytes: s.part.Pace.Ceiling(), enoughBytes: s.part.Pace.Size()}
 		nextRows = s.batchRows
 		b, err := newBatch(s.notice, s.encoder, rows, within)
 		if err != nil {
@@ -48,14 +33,10 @@ func (s *sender) sendAll(rows []byte) error {
 		answer, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil:
-			rows, s.caution = rows[b.takenBytes:], max(s.caution-1, 0)
-		case errors.Is(err, errTimeout):
+			rows = rows[b.takenBytes:]
+		case errors.Is(err, errCut):
 			// The pace has fallen, but a last row may pass that, and the same body must not come under another id.
 			nextRows = b.rows - 1
-			if len(b.body) > within.enoughBytes {
-				s.lastCaution = min(max(2*s.lastCaution, firstCaution), mostCaution)
-				s.caution = s.lastCaution
-			}
 		case !refused:
 			return err
 		case b.rows == 1:

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -155,8 +153,7 @@ func TestOutagesThatKeepComingBackDoNotPassForALimit(t *testing.T) {
 
 // The pauses between retries are random, so the worst of several runs counts.
 func TestOutagesThatLetAFewRequestsThroughDoNotPassForALimit(t *testing.T) {
-	var wrong error
-	for run := 0; run < 5 && wrong == nil; run++ {
+	for range 5 {
 		p, inOutages := &proxy{slowReceiver: slowReceiver{roundTrip: 2 * time.Second}}, 0
 		p.fails = func(body []byte) bool {
 			if time.Now().Unix()%30 < 10 || !bytes.Contains(body, []byte(`"op"`)) {
@@ -166,10 +163,9 @@ func TestOutagesThatLetAFewRequestsThroughDoNotPassForALimit(t *testing.T) {
 			return inOutages%10 != 0
 		}
 		if p.takeThrough(t, p, 3000); p.answered > 600 {
-			wrong = fmt.Errorf("3,000 rows took %d requests", p.answered)
+			t.Errorf("3,000 rows took %d requests", p.answered)
 		}
 	}
-	testtool.KnownIssue(t, "brownout-pins-webhook-to-one-row", wrong)
 }
 
 // lateGateway answers 504 to the first request, and notes the ids under which each body comes.

@@ -1,10 +1,12 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
 	"iter"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,8 @@ const stuckAfter = 2 * time.Second
 // verdictRetries outwaits a limit on rate that answers 503, as nginx's does. Its pauses must grow as long as a row's, or the row takes every turn.
 const verdictRetries = 12
 
+var errCut = errors.New("a smaller batch is due")
+
 // writer spreads keys over lanes. A lane has one request in flight, which keeps each key in order.
 type writer struct {
 	*webhook
@@ -41,7 +45,6 @@ type writer struct {
 	senders sync.WaitGroup
 	seed    maphash.Seed
 	bulk    bulkLimit
-	limit   suspectedLimit
 	// quietUntil is the latest Retry-After, which holds for all lanes.
 	quietUntil atomic.Pointer[time.Time]
 	// tookRowsAt is when the receiver last accepted any.
@@ -121,7 +124,15 @@ func (w *writer) announce(notice encoding.Notice) error {
 	if err := w.drain(); err != nil {
 		return err
 	}
-	return w.send(emptyBatch(notice))
+	err := w.send(emptyBatch(notice))
+	if errors.Is(err, errCut) || errors.As(err, new(refusal)) {
+		for _, half := range notice.Halves() {
+			if err = w.announce(half); err != nil {
+				break
+			}
+		}
+	}
+	return err
 }
 
 func (w *writer) drain() error {
@@ -134,9 +145,10 @@ func (w *writer) drain() error {
 }
 
 // send tries until the receiver takes a batch, or until another batch would be better. It then returns
-// errTimeout if the batch is larger than the pace allows, or a refusal if its rows are to blame.
+// errCut if the batch's size may be to blame, or a refusal if what it holds is.
 func (w *writer) send(b *batch) error {
 	firstTry, blames := time.Now(), 0
+	var explained error
 	for failures := 0; w.awaitTry(failures); failures++ {
 		retryAfter, err := w.try(b)
 		switch {
@@ -146,7 +158,7 @@ func (w *writer) send(b *batch) error {
 			continue
 		case destination.IsPermanent(err):
 			return err
-		case b.rows > 0 && errors.As(err, new(refusal)):
+		case (b.rows > 0 || b.divisible()) && errors.As(err, new(refusal)):
 			// A receiver that refuses everything blames no row. Nor does one that has only recovered between the two requests.
 			switch emptyErr := w.tryEmptyBatch(verdictRetries); {
 			case emptyErr == nil && blames > 0:
@@ -158,23 +170,37 @@ func (w *writer) send(b *batch) error {
 				blames = 0
 			}
 		}
-		w.part.Report(err)
-		// A receiver with a time limit of its own fails a long request in any way that it likes. One that is only busy takes other lanes' rows.
-		stuck := min(time.Since(firstTry), time.Since(*w.tookRowsAt.Load())) >= stuckAfter
-		mayBeTooLong := retryAfter == 0 && !errors.As(err, new(throttled))
-		switch {
-		case b.rows <= 1:
-			continue
-		case errors.Is(err, errTimeout), mayBeTooLong && len(b.body) > w.limit.size():
-		case mayBeTooLong && failures > 0 && stuck && w.tryEmptyBatch(0) == nil:
-			w.limit.lowerBelow(len(b.body), b.rows)
-		default:
-			continue
+		// A receiver with a limit of its own, on time or size, fails a request in any way that it likes. One that is only busy takes other lanes' rows.
+		stuck := failures > 0 && min(time.Since(firstTry), time.Since(*w.tookRowsAt.Load())) >= stuckAfter
+		maySplit := b.divisible() && retryAfter == 0 && !errors.As(err, new(throttled))
+		w.part.Report(withWordsOf(explained, err))
+		if b.rows == 1 {
+			w.part.Pace.RowFailed(len(b.body))
 		}
-		w.part.Pace.TimedOut(len(b.body))
-		return errTimeout
+		switch {
+		case b.divisible() && errors.Is(err, errTimeout):
+			w.part.Pace.TimedOut(len(b.body))
+			return errCut
+		case maySplit && len(b.body) > w.part.Pace.Ceiling():
+			return errCut
+		case stuck && (maySplit || b.rows > 0 && explained == nil && errors.As(err, new(unquoted))):
+			emptyErr := w.tryEmptyBatch(0)
+			if emptyErr == nil && maySplit {
+				w.part.Pace.Failed(len(b.body))
+				return errCut
+			}
+			explained = cmp.Or(emptyErr, err)
+		}
 	}
 	return context.Cause(w.ctx)
+}
+
+// withWordsOf returns the answer to a batch with no rows, which may be quoted, if err is the same but for that.
+func withWordsOf(explained, err error) error {
+	if explained != nil && strings.HasPrefix(explained.Error(), err.Error()) {
+		return explained
+	}
+	return err
 }
 
 // awaitTry reports whether the writer is still open.
@@ -187,7 +213,6 @@ func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
 	if retryAfter, err = w.endpoint.post(w.ctx, b); err == nil && b.rows > 0 {
 		w.part.Pace.Succeeded(len(b.body), time.Since(began), w.timeout)
 		w.bulk.succeeded(b.rows, time.Since(began))
-		w.limit.accepted(len(b.body), b.rows)
 		w.tookRowsAt.Store(new(time.Now()))
 	}
 	if until := time.Now().Add(retryAfter); err != nil && until.After(*w.quietUntil.Load()) {

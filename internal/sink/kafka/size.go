@@ -1,0 +1,154 @@
+package kafka
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// The client keeps batches within a limit that is fixed when it is made, and counts bytes before compression.
+// For a larger record the writer makes one with no limit, and from then on waits for the brokers after each batch's worth.
+
+const (
+	// defaultBatchBytes is under Kafka's default limit.
+	defaultBatchBytes = 1_000_000
+	// lengthsBytes is more than the lengths and offsets that a batch adds to each record.
+	lengthsBytes     = 32
+	leastClientLimit = 512
+)
+
+// tooLarge is a record's refusal for its size.
+type tooLarge struct{ error }
+
+func refusesSize(err error) bool {
+	return errors.Is(err, kerr.MessageTooLarge) || errors.Is(err, kerr.RecordListTooLarge)
+}
+
+// statedLimit is the lower of the topic's and the URI's. It is maxMessageBytes if neither is known.
+func (w *writer) statedLimit() int {
+	return min(cmp.Or(w.topicLimit, maxMessageBytes), w.maxMessageBytes)
+}
+
+// sizeBatches says how large a batch may be.
+func (w *writer) sizeBatches() {
+	w.batchBytes = min(w.statedLimit(), w.batches.Size(), cmp.Or(w.clientLimit, maxMessageBytes))
+	if w.topicLimit == 0 && w.maxMessageBytes == maxMessageBytes {
+		w.batchBytes = min(w.batchBytes, defaultBatchBytes)
+	}
+}
+
+// makeRoom waits for the records under way, if so many more bytes could make too large a batch of them.
+func (w *writer) makeRoom(bytes int) error {
+	open := w.transaction
+	bytes += lengthsBytes
+	if w.clientLimit > w.batchBytes && open.unsentBytes > 0 && open.unsentBytes+bytes > w.batchBytes {
+		if err := w.send(); err != nil {
+			return err
+		}
+	}
+	open.unsentBytes += bytes
+	return nil
+}
+
+// send returns once the brokers have every record of the open transaction.
+func (w *writer) send() error {
+	began := time.Now()
+	if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
+		return err
+	}
+	w.batches.Succeeded(w.transaction.unsentBytes, time.Since(began), w.timeout)
+	w.transaction.unsentBytes = 0
+	return nil
+}
+
+// addRow produces a change's record, and its tombstone unless that is nil. After tooLarge the writer can go on.
+func (w *writer) addRow(record, tombstone *kgo.Record) error {
+	large := limitedBytes(record) > w.batchBytes
+	if large {
+		if err := w.checkStatedLimits(record); err != nil {
+			return err
+		}
+	}
+	if err := w.announceEpoch(); err != nil {
+		return err
+	}
+	if large {
+		if err := w.produceAlone(record); err != nil {
+			return err
+		}
+	} else if err := w.produce(record, w.onResult); err != nil {
+		return err
+	}
+	if tombstone != nil {
+		return w.add(tombstone)
+	}
+	return w.add()
+}
+
+// produceAlone begins a transaction with a record that is larger than a batch, so that a refusal is that record's, and loses no other.
+func (w *writer) produceAlone(record *kgo.Record) error {
+	if err := w.commit(); err != nil {
+		return err
+	}
+	if limitedBytes(record) > w.clientLimit {
+		// A new producer would fence a successor's.
+		if err := w.part.Confirm(w.ctx); err != nil {
+			return err
+		}
+		if err := w.startProducer(w.maxMessageBytes); err != nil {
+			return err
+		}
+	}
+	result := make(chan error, 1)
+	if err := w.produce(record, func(_ *kgo.Record, err error) { result <- err }); err != nil {
+		return err
+	}
+	if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
+		return err
+	}
+	err := <-result
+	if !refusesSize(err) {
+		w.onResult(record, err)
+		return err
+	}
+	w.transaction = nil
+	return cmp.Or(w.client.EndTransaction(w.ctx, kgo.TryAbort), error(tooLarge{err}))
+}
+
+// checkStatedLimits spares the link a record that is sure to be refused.
+func (w *writer) checkStatedLimits(record *kgo.Record) error {
+	size := limitedBytes(record)
+	if size > w.maxMessageBytes {
+		return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the URI's max-message-bytes", size, w.maxMessageBytes)}
+	}
+	if w.topicLimit == 0 {
+		return nil
+	}
+	if size -= w.savedByCompression(record); size <= w.topicLimit {
+		return nil
+	}
+	if err := w.readLimit(kadm.NewClient(w.client)); err != nil || size <= w.topicLimit { // It may have been raised.
+		return err
+	}
+	return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the topic's max.message.bytes", size, w.topicLimit)}
+}
+
+func (w *writer) savedByCompression(record *kgo.Record) int {
+	compressor, _ := kgo.DefaultCompressor(w.codec)
+	if compressor == nil {
+		return 0
+	}
+	plain := slices.Concat(record.Key, record.Value)
+	for _, header := range record.Headers[commonHeaders:] {
+		plain = append(plain, header.Value...)
+	}
+	compressed, _ := compressor.Compress(new(bytes.Buffer), plain)
+	return max(len(plain)-len(compressed), 0)
+}
