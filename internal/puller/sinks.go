@@ -39,7 +39,7 @@ func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 		sixteenths = 0
 	}
 	return sink.New(sink.Config{
-		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Connect: p.newClient, Peer: p.peers.Conn,
+		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Connect: p.newClient, Peer: p.peers.Conn, ReadPrevious: p.store.ReadPrevious,
 		Environment: destination.Environment{
 			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"),
 		},
@@ -149,6 +149,18 @@ func (c sinkCatalog) Followed(ctx context.Context, s sink.Sink) (own, others key
 
 func (c sinkCatalog) TakenUnscanned(ctx context.Context, s sink.Sink, part int) (keys.Set, error) {
 	return c.Catalog.TakenUnscanned(ctx, s.Name, part, stillHas(s))
+}
+
+func (c sinkCatalog) HasNoEmptyValues(ctx context.Context, s sink.Sink) (bool, error) {
+	sub, err := c.Refresh(ctx, s.Name)
+	if err != nil {
+		return false, err
+	}
+	return sub.HasNoEmptyValues(), stillHas(s)(sub)
+}
+
+func (c sinkCatalog) NoteEmptyValue(ctx context.Context, s sink.Sink) error {
+	return c.Catalog.NoteEmptyValue(ctx, s.Name, stillHas(s))
 }
 
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {

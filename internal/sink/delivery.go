@@ -130,6 +130,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	}
 	p.writer, p.strays = writer, strays
 	p.voided = func(epoch uint64) bool { return d.host.Catalog.Voided(d.Name, epoch) }
+	p.empty = d.newEmptyValues(ctx, target)
 	err = d.subscribe(ctx, turn, from, p)
 	switch {
 	case status.Code(err) == codes.OutOfRange && from.Position != nil:
@@ -174,6 +175,7 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 		if checkpoint.Position != nil {
 			stream.Ack(checkpoint.Position)
 			d.failures = 0
+			d.pace.Settled()
 		}
 		d.host.written.Add(float64(changes))
 		// Positions alone come even while a snapshot is stuck, so they are no sign of health.

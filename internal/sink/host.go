@@ -54,6 +54,9 @@ type Catalog interface {
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.
 	Followed(ctx context.Context, sink Sink) (own, others keys.Set, err error)
+	// HasNoEmptyValues asks etcd whether the sink has been given every row, and found none with a value of no bytes. NoteEmptyValue says that it has.
+	HasNoEmptyValues(ctx context.Context, sink Sink) (bool, error)
+	NoteEmptyValue(ctx context.Context, sink Sink) error
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
 	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }
@@ -87,6 +90,8 @@ type Config struct {
 	// Connect returns a new client of the pullers, and Peer a connection to another process.
 	Connect func(context.Context) (*client.Client, error)
 	Peer    func(address string) grpc.ClientConnInterface
+	// ReadPrevious gives changes their previous values, from the store.
+	ReadPrevious func(context.Context, []*client.Change) error
 	destination.Environment
 	// MemoryBytes decides how many parts this process may run. With 0 it runs none.
 	MemoryBytes int64

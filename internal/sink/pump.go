@@ -24,6 +24,8 @@ type pump struct {
 	flushed func(checkpoint destination.Checkpoint, changes int)
 	// report is told what keeps a flush from coming.
 	report func(error)
+	// empty is nil unless the writer needs previous values.
+	empty *emptyValues
 	// strays is deleted before anything else is written.
 	strays client.Keys
 	// voided reports whether a shared destination may lose the rows of an epoch to another sink's clear.
@@ -110,6 +112,7 @@ func (p *pump) enter(epoch uint64) error {
 	}
 	p.epoch.Store(epoch)
 	p.checkpoint.Watermark = 0 // Under this epoch it would say that the rows which are owed have come.
+	p.empty.scanMayBegin()
 	p.writer.Begin(epoch)
 	return p.clearStrays()
 }
@@ -132,6 +135,7 @@ func (p *pump) clear(beforeTS uint64, all ...client.Keys) error {
 	if len(all) == 0 {
 		return nil
 	}
+	p.empty.scanMayBegin()
 	err := p.flush()
 	for _, cleared := range all {
 		if err == nil {
@@ -172,6 +176,7 @@ func (p *pump) events(stream interface {
 			return p.enter(event.Epoch)
 		case event.Kind == client.Checkpoint:
 			p.checkpoint, p.dirty = destination.Checkpoint{Position: event.Position, ResumeTS: event.TS, Watermark: event.Watermark}, true
+			return p.empty.reach(event.Watermark)
 		case event.Kind == client.Rows:
 			return p.write(event.Changes())
 		case event.Kind == client.Clear:
@@ -215,7 +220,7 @@ func (p *pump) batches(batches interface {
 			}
 		})
 		p.checkpoint = destination.Checkpoint{Position: batch.Position, ResumeTS: batch.TS, Watermark: batch.Watermark}
-		if err = cmp.Or(err, readErr); err != nil || !endsSplit {
+		if err = cmp.Or(err, readErr, p.empty.reach(batch.Watermark)); err != nil || !endsSplit {
 			return err
 		}
 		return p.flush() // The stream may end here.
@@ -224,14 +229,14 @@ func (p *pump) batches(batches interface {
 
 func (p *pump) write(changes iter.Seq[client.Change]) error {
 	p.dirty = true
-	return p.writer.Write(func(yield func(client.Change) bool) {
+	return p.empty.complete(func(yield func(client.Change) bool) {
 		for c := range changes {
 			p.unflushed++
 			if !yield(c) {
 				return
 			}
 		}
-	})
+	}, p.writer.Write)
 }
 
 // waitError tells the end of a wait from the end of the stream.

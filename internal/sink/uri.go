@@ -36,6 +36,8 @@ type Target struct {
 	destination.Destination
 	// deadLetters is nil unless the URI has a place for the rows that the destination refuses.
 	deadLetters *files.DeadLetters
+	// writesPrevious says that the destination has room for previous values.
+	writesPrevious, noEmptyValues bool
 }
 
 // Check says what would keep source from being delivered, or else what is there.
@@ -69,6 +71,11 @@ func parse(text string) (target Target, _ error) {
 	params := destination.NewParams(uri.RawQuery)
 	if target.Destination, err = kinds[uri.Scheme](uri, params); err != nil {
 		return target, err
+	}
+	if target.writesPrevious = !strings.HasPrefix(uri.Scheme, "postgres"); target.writesPrevious {
+		// This spares the store a read for each insert, where a sink cannot know by itself. It is off because
+		// a put over an empty value is then called an insert. See journal/bugs/empty-previous-value.md.
+		target.noEmptyValues = params.Choice("empty-values", "possible", "possible", "never") == "never"
 	}
 	if place := params.Text("dead-letter"); place != "" {
 		if target.deadLetters, err = parseDeadLetters(place); err != nil {

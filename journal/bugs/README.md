@@ -51,12 +51,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
-- [Outages that let a few requests through pin a webhook to one row a request](brownout-pins-webhook-to-one-row.md)
-- [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md) (partly fixed)
 
 ### PostgreSQL, files and their readers
 
-- [A put over a row with an empty value is called an insert](empty-previous-value.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
@@ -342,6 +339,12 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Kafka and webhooks
 
+- [Outages that let a few requests through pinned a webhook to one row a request](brownout-pins-webhook-to-one-row.md)
+- [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md)
+- [A put over a row with an empty value was called an insert](empty-previous-value.md)
+- [Statuses hid what a destination had answered](destinations-errors-hidden.md)
+- [Retries stayed on a connection to a retired receiver](webhook-keeps-retired-receiver.md)
+- [Seven assumptions about Kafka and S3 were wrong](kafka-and-s3-assumptions.md)
 - [A Kafka sink that was paused as it committed hid its topic's later records for a minute](pause-leaves-transaction-open.md)
 - [A clear never ended if compaction had removed a partition's last records](clear-waits-for-compacted-end.md)
 - [Large rows were still left out after the topic's limit was raised](limit-outlives-its-rise.md)

@@ -9,3 +9,5 @@
 **Fix.** No size is suspected that was accepted before the outage. At first that held for ten minutes, which [hid real limits](large-row-hides-webhook-limit.md).
 
 **Test.** `webhook.TestOutagesThatKeepComingBackDoNotPassForALimit`.
+
+[One rule for every sink's sizes](../size-limits.md) has replaced this fix, and passes its tests.

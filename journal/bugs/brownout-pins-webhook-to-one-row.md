@@ -1,4 +1,4 @@
-# Outages that let a few requests through pin a webhook to one row a request
+# Outages that let a few requests through pinned a webhook to one row a request
 
 **Found by** an independent model-run test of [the fix for a hidden limit](large-row-hides-webhook-limit.md), which brought it back. It is [an earlier bug](brief-outages-pass-for-a-limit.md) again, for an outage that is not total.
 
@@ -10,8 +10,8 @@
 
 It does not show if every request with rows fails in those 15 s.
 
-**Cause.** `suspectedLimit` spares the sizes of the latest run of successes, and assumes that nothing passes during an outage. One small batch that passes by luck begins a new run. Each later failure then lowers the limit, and each lucky success lowers what is spared.
+**Cause.** The webhook spared the sizes of the latest run of successes, and assumed that nothing passes during an outage. One small batch that passed by luck began a new run. Each later failure then lowered the limit, which held for a time and not for a number of requests.
 
-**Open.** No fix was tried. To undo the fix that brought it would hide real limits again, for ten minutes and with no fault. Batches grow again once the suspicion lapses, at most ten minutes after the last outage.
+**Fix.** [One rule for every sink's sizes](../size-limits.md), under which a failure at a size that has worked ends the hold.
 
-**Test.** `webhook.TestOutagesThatLetAFewRequestsThroughDoNotPassForALimit` is expected to fail. Its 3,000 rows take about 1,500 requests, and took about 350 before that fix.
+**Test.** `webhook.TestOutagesThatLetAFewRequestsThroughDoNotPassForALimit`.

@@ -11,3 +11,5 @@
 **Cost.** Behind a proxy that resets large uploads, a sink that wants larger files finds the limit again every ten minutes, which takes a few failed tries.
 
 **Test.** `files.TestFilesAreAsLargeAsBeforeOnceAFullBucketHasRoom`.
+
+[One rule for every sink's sizes](../size-limits.md) has replaced this fix, and passes its tests.

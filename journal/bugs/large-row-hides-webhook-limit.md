@@ -11,3 +11,5 @@
 **Cost.** A receiver that recovers for only a few requests in mid-outage [gets small batches](brownout-pins-webhook-to-one-row.md) until the suspicion lapses.
 
 **Test.** `webhook.TestWhatOncePassedDoesNotHideALimit`.
+
+[One rule for every sink's sizes](../size-limits.md) has replaced this fix, and passes its tests.

@@ -8,17 +8,20 @@
 
 **Fix** A topic that the sink creates for Debezium is compacted, and keeps every record for as long as the brokers' retention would have. Leftover keys get a `clear_own` notice if the topic has dropped records.
 
-**Open** A topic that exists already with `cleanup.policy=delete`, and has no notices. A key that retention has dropped gets no delete. That matters if it was removed from the subscription, or if the store has lost it with no change on the feed, and then nobody knows it. The part's last error now says so, with the remedy.
-Stopping the sink would bring no key back, and would stop streams of events that keep no copy. A second, compacted topic of keys would work from then on, but needs rights that users have not given.
-No fix exists for a key that is already gone. It is then only in the readers' copies, and Debezium's encoding has no record for a range that stock readers take: Flink's fails on any `op` but the four of rows.
-Removed keys that the store still has could be scanned for their names. That is a new kind of scan, of keys that are not followed, and it would still miss those that were deleted before it came, so no copy could rely on it.
-A stop would have no remedy that keeps the topic and its stock readers: the topic's start stays past 0 once it is compacted, and `watermarks=true` writes the notices that they fail on. Refusing the `change` would make it depend on the brokers, and forbid removals at most topics of events.
-What remains is to change the policy of a topic that is not the sink's, which would end the retention that its owner chose, or to refuse such topics, which released users have.
+In any other Debezium topic with no notices, the sink stops before a clear if a partition no longer starts at 0, unless its URI says `readers=events`. No fix exists for a key that is already gone: it is only in the readers' copies, and stock readers take no record for a range. So the remedy is a new topic.
+
+| Other way | Why not |
+|---|---|
+| Go on, and say so in the part's last error | It was so at first. The copy was still wrong |
+| Refuse every topic that can expire, at `create` | It stops the many sinks that never clear, and the policy can change later anyway |
+| Trust a topic whose policy is `compact` | It may have been `delete` before. Kafka's compaction leaves the start at 0 (KAFKA-7556), so the start says more. A broker that moves it, as kfake does, gets a needless stop |
+| A second, compacted topic of keys | It needs rights that users have not given |
+
 kfake applies retention to compacted topics too, so the first reproduction still shows there. Kafka does not, but the fix has not been run against it.
 
-**Test** `TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear`, `TestLeftoversThatRetentionHasDroppedGetANotice`, and `TestAClearOfKeysThatAnExistingTopicHasDropped`, which is expected to fail.
+**Test** `TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear`, `TestLeftoversThatRetentionHasDroppedGetANotice`, and `TestAClearStopsIfNothingCouldTellReadersOfKeysThatHaveExpired`.
 
-**The reproduction.** With this change to its broker, it shows the bug on `9d9df55`, and holds after the fix. Its topic is one that the sink creates, so that says nothing of the open case.
+**The reproduction.** With this change to its broker, it shows the bug on `9d9df55`, and holds after the fix. Without the change, the sink stops at the clear.
 
 ```diff
 -handle("/retain", func(*kadm.Client, string, int, *http.Request) { cluster.ApplyRetention() })

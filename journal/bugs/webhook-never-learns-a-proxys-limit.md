@@ -12,3 +12,5 @@ The files' limit of that kind lasts ten minutes. That would not do here: a recei
 **Cost.** After such an outage, batches stay small for 15 s. A real limit costs a few seconds each time that it is tried again. Outages that followed each other closely [passed for a limit](brief-outages-pass-for-a-limit.md).
 
 **Test.** `webhook.TestBatchesStayBelowTheSizeAtWhichAProxyFails`, and `TestBatchesSoonGrowAgainAfterAnOutageThatLookedLikeALimit` for the cost.
+
+[One rule for every sink's sizes](../size-limits.md) has replaced this fix, and passes its tests.

@@ -57,6 +57,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		HasStrays:         spec.Snapshot() && spec.Options.Copy != copyUnsaid,
 		Rolling:           spec.Rolling(),
 		SkippedRows:       new(!startsWithRows(spec.Options)),
+		NoEmptyValues:     spec.Snapshot() && spec.Options.Sink != "",
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
 		Priority:          spec.Options.Priority,
 		Sessions:          make([]uint64, spec.Options.Parts),

@@ -251,6 +251,7 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 			return nil, err
 		}
 	}
+	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""
 	head.HasStrays = e.hasStrays() || s.rebuilds(e.sub) && next.rebuildLeavesStrays(head)
 	return head, checkCopyIsKnown(e.sub.Name, head)
 }

@@ -62,6 +62,7 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 	}
 	head.Spec.Sink = uri
 	head.SinkVersion++
+	head.NoEmptyValues = head.NoEmptyValues && uri != ""
 	noteUpdate(head)
 	for part, session := range head.Sessions {
 		head.Sessions[part] = nextSession(session, s.ID)

@@ -18,7 +18,12 @@ type Change struct {
 	// StartTS is 0 in a snapshot row.
 	StartTS, CommitTS uint64
 	Op                fairfeedv1.Change_Op
+	// PreviousEmpty says that the previous value has no bytes, and is not missing. Only sinks find that out.
+	PreviousEmpty bool
 }
+
+// HasPrevious reports whether c is known to have replaced a row.
+func (c *Change) HasPrevious() bool { return len(c.PreviousValue) > 0 || c.PreviousEmpty }
 
 // The one-byte protobuf tags of fairfeed.v1.Changes and Change.
 const (
@@ -43,7 +48,7 @@ func Append(dst []byte, c *Change) []byte {
 	if len(c.Value) > 0 {
 		dst = appendField(dst, tagValue, c.Value)
 	}
-	if len(c.PreviousValue) > 0 {
+	if c.HasPrevious() {
 		dst = appendField(dst, tagPrevious, c.PreviousValue)
 	}
 	if c.StartTS != 0 {
@@ -60,6 +65,9 @@ func (c *Change) bodySize() int {
 	if c.StartTS != 0 {
 		size += startBytes
 	}
+	if c.PreviousEmpty {
+		size += 1 + protowire.SizeBytes(0)
+	}
 	return size
 }
 
@@ -75,7 +83,7 @@ func Next(encoded []byte, c *Change) int {
 	c.Op = fairfeedv1.Change_Op(body[10])
 	c.Value, body = cutField(body[stampBytes:], tagValue)
 	c.PreviousValue, body = cutField(body, tagPrevious)
-	c.StartTS = 0
+	c.StartTS, c.PreviousEmpty = 0, c.PreviousValue != nil && len(c.PreviousValue) == 0
 	if len(body) >= startBytes && body[0] == tagStartTS {
 		c.StartTS = binary.LittleEndian.Uint64(body[1:])
 	}

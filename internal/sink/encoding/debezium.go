@@ -129,7 +129,7 @@ func (e *Encoder) debeziumOp(c *change.Change) byte {
 		return 'r'
 	case c.Op == fairfeedv1.Change_DELETE:
 		return 'd'
-	case e.previousValues && len(c.PreviousValue) == 0:
+	case e.previousValues && !c.HasPrevious():
 		return 'c'
 	}
 	return 'u'

@@ -107,7 +107,7 @@ func (e *Encoder) plain(f Format, data []byte) ([]byte, error) {
 
 // omitsPrevious reports whether c has a previous value that is not written.
 func (e *Encoder) omitsPrevious(c *change.Change) bool {
-	return len(c.PreviousValue) > 0 && (e.omitPrevious || e.check(e.Values, c.PreviousValue) != nil)
+	return c.HasPrevious() && (e.omitPrevious || e.check(e.Values, c.PreviousValue) != nil)
 }
 
 // OpName returns the name of an operation in the raw encoding.
@@ -142,8 +142,10 @@ func (e *Encoder) Fields(c *change.Change) (f Fields, err error) {
 			f.Value = []byte{}
 		}
 	}
-	if f.PreviousOmitted = e.omitsPrevious(c); len(c.PreviousValue) > 0 && !f.PreviousOmitted {
-		f.Previous = e.Values.encodePlain(c.PreviousValue)
+	if f.PreviousOmitted = e.omitsPrevious(c); c.HasPrevious() && !f.PreviousOmitted {
+		if f.Previous = e.Values.encodePlain(c.PreviousValue); f.Previous == nil {
+			f.Previous = []byte{}
+		}
 	}
 	return f, nil
 }
@@ -197,7 +199,7 @@ func (e *Encoder) appendRow(dst []byte, c *change.Change, value field) ([]byte, 
 func (e *Encoder) appendValue(dst []byte, c *change.Change, which field) ([]byte, error) {
 	data, absent := c.Value, c.Op == fairfeedv1.Change_DELETE
 	if which == thePrevious {
-		data, absent = c.PreviousValue, len(c.PreviousValue) == 0 || e.omitsPrevious(c)
+		data, absent = c.PreviousValue, !c.HasPrevious() || e.omitsPrevious(c)
 	}
 	if absent {
 		return append(dst, "null"...), nil

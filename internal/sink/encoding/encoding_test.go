@@ -3,7 +3,6 @@ package encoding
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -223,13 +221,16 @@ func BenchmarkEnvelope(b *testing.B) {
 	})
 }
 
-func TestAPutOverAnEmptyValueIsAnUpdate(t *testing.T) {
-	e := New(Options{Debezium: true}, destination.Source{PreviousValues: true})
-	// The store reports the second put exactly as it does the first.
-	e.debeziumOp(&change.Change{Key: []byte("k"), Op: fairfeedv1.Change_PUT, CommitTS: 1})
-	var wrong error
-	if op := e.debeziumOp(&change.Change{Key: []byte("k"), Value: []byte("v"), Op: fairfeedv1.Change_PUT, CommitTS: 2}); op != 'u' {
-		wrong = fmt.Errorf("its op is %c", op)
+func TestAnEmptyPreviousValueIsNotAMissingOne(t *testing.T) {
+	c := change.Change{Key: []byte("k"), Value: []byte("1"), Op: fairfeedv1.Change_PUT, PreviousEmpty: true}
+	for options, want := range map[Options]string{
+		{}: `"previous_value":""`, {Values: JSON}: `"previous_value_omitted":true`, {Debezium: true}: `"before":{"key":"aw==","value":""}`, {Debezium: true, Values: JSON}: `"op":"u"`,
+	} {
+		if got, err := New(options, destination.Source{PreviousValues: true}).AppendJSON(nil, &c); err != nil || !bytes.Contains(got, []byte(want)) {
+			t.Errorf("%+v gives %s and %v", options, got, err)
+		}
 	}
-	testtool.KnownIssue(t, "empty-previous-value", wrong)
+	if fields, err := New(Options{}, destination.Source{}).Fields(&c); err != nil || fields.Previous == nil {
+		t.Errorf("its fields are %#v: %v", fields, err)
+	}
 }

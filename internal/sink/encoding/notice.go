@@ -75,6 +75,14 @@ func (n Notice) Clearing(cleared keys.Share, beforeTS uint64) (notices []Notice)
 	return notices
 }
 
+// Halves divides a clear between two notices.
+func (n Notice) Halves() [2]Notice {
+	first, second := n, n
+	first.Clear, second.Clear = n.Clear[:len(n.Clear)/2], n.Clear[len(n.Clear)/2:]
+	first.ClearOwn, second.ClearOwn = n.ClearOwn[:len(n.ClearOwn)/2], n.ClearOwn[len(n.ClearOwn)/2:]
+	return [2]Notice{first, second}
+}
+
 // JSON returns n as one object.
 func (n Notice) JSON() []byte { return marshal(n) }
 

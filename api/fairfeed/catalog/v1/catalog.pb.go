@@ -700,6 +700,8 @@ type Head struct {
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
 	// Whether a part that has yet to acknowledge must first delete from the destination the keys that are not followed.
 	HasStrays bool `protobuf:"varint,42,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
+	// A sink has had the whole generation, from its snapshot on, and has found no value of no bytes.
+	NoEmptyValues bool `protobuf:"varint,47,opt,name=no_empty_values,json=noEmptyValues,proto3" json:"no_empty_values,omitempty"`
 	// What the destination had been given before this acceptance. A part's own receipt replaces its entry.
 	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
@@ -1049,6 +1051,13 @@ func (x *Head) GetPassedKeys() []*v1.PassedKey {
 func (x *Head) GetHasStrays() bool {
 	if x != nil {
 		return x.HasStrays
+	}
+	return false
+}
+
+func (x *Head) GetNoEmptyValues() bool {
+	if x != nil {
+		return x.NoEmptyValues
 	}
 	return false
 }
@@ -1874,7 +1883,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xb4\x0f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xdc\x0f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1927,7 +1936,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
 	"\n" +
-	"has_strays\x18* \x01(\bR\thasStrays\x12>\n" +
+	"has_strays\x18* \x01(\bR\thasStrays\x12&\n" +
+	"\x0fno_empty_values\x18/ \x01(\bR\rnoEmptyValues\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x1a>\n" +
