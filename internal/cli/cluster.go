@@ -17,7 +17,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newGroup("cluster", "Inspect and tune the pullers", newClusterStatusCommand(), newClusterSetCommand())
+	return newGroup("cluster", "Inspect and tune the pullers", newClusterStatusCommand(), newClusterWaitCommand(), newClusterSetCommand())
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -82,6 +82,13 @@ func (p page) summary(cluster *fairfeedv1.ClusterStatus) {
 	p.row("Sizing:", monitor.Sizing(forecast)+" "+forecast.GetReason())
 	if advice := forecast.GetAdvice(); advice != "" {
 		p.row("", advice)
+	}
+	p.row("Second copy:", monitor.Protection(monitor.ClusterProtection(cluster.GetPullers())))
+	for _, shortage := range monitor.StandbyShortages(cluster.GetPullers()) {
+		p.row("", shortage)
+	}
+	if reason := cluster.GetUnsettledReason(); reason != "" {
+		p.row("Waiting for:", reason)
 	}
 	for _, trouble := range monitor.PullerTroubles(cluster.GetPullers()) {
 		p.row("Trouble:", trouble)

@@ -138,6 +138,7 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 	shards := sub.GetShards()
 	p.row("Shards:", fmt.Sprintf("%s: %s live, %s queued, %s catching up, %s retrying", count(shards.GetTotal()),
 		count(shards.GetLive()), count(shards.GetQueued()), count(shards.GetCatchingUp()), count(shards.GetRetrying())))
+	p.row("Second copy:", monitor.Protection(sub.GetProtection()))
 	scan := sub.GetScan()
 	if scan == nil {
 		return

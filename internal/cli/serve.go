@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -63,7 +64,7 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	flags.Var((*byteSize)(&o.puller.DiskLimit), "disk-limit", "disk space to stay within")
 	flags.Var((*linkSpeed)(&o.puller.LinkSpeed), "link-speed", "what this machine's network link carries each way, such as 10Gbit, so that the cluster's size can be checked")
 	flags.DurationVar(&o.puller.ConnectTimeout, "connect-timeout", time.Minute, "how long to wait at start for a store that does not answer")
-	flags.BoolVar(&o.puller.HotStandby, "hot-standby", false, "follow the slices that this puller is heir to all the time, for a quicker takeover at twice the load on the store")
+	flags.BoolFunc("hot-standby", "keep a second copy of the slices that this puller is heir to: auto, wherever there is room; yes, always; or no (default auto)", o.parseStandby)
 	flags.DurationVar(&o.puller.HoldTTL, "hold-ttl", 24*time.Hour, "how long history is held for a subscription that does not acknowledge")
 	o.sinks.addFlags(flags, &o.puller.Sinks)
 	flags.StringVar(&o.port.credentials.CA, "tls-ca", "", "`file` of authorities that verify other pullers (default: the system's)")
@@ -71,6 +72,20 @@ Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.
 	flags.StringVar(&o.puller.StoreTLS.Cert, "store-cert", "", "certificate `file` to present to the store and etcd")
 	flags.StringVar(&o.puller.StoreTLS.Key, "store-key", "", "that certificate's key `file`")
 	return cmd
+}
+
+func (o *serveOptions) parseStandby(text string) error {
+	switch always, err := parseYesNo(text); {
+	case strings.EqualFold(text, "auto"):
+		o.puller.Standby = puller.StandbyWithRoom
+	case err != nil:
+		return errors.New("choose auto, yes or no")
+	case always:
+		o.puller.Standby = puller.StandbyAlways
+	default:
+		o.puller.Standby = puller.StandbyNever
+	}
+	return nil
 }
 
 const maxZoneBytes = 128

@@ -51,5 +51,8 @@ func isValueOf(flag *pflag.Flag, word string) bool {
 	if !takesWords(flag) {
 		return word == "true" || word == "false"
 	}
+	if flag.Name == "hot-standby" {
+		return new(serveOptions).parseStandby(word) == nil
+	}
 	return new(snapshotKind).parse(word) == nil
 }

@@ -3,12 +3,14 @@ package puller
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/control/standby"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -29,29 +31,56 @@ const (
 
 // followCluster keeps the feed, the log and the scheduler in step with the catalog and the layout.
 func (p *Puller) followCluster(ctx context.Context) {
-	linger, keep := time.NewTicker(lingerFor), time.NewTicker(keepInterval)
+	linger, keep, standbyTick := time.NewTicker(lingerFor), time.NewTicker(keepInterval), time.NewTicker(standby.Tick)
 	defer linger.Stop()
 	defer keep.Stop()
-	var wanted, wantedLately keys.Set
+	defer standbyTick.Stop()
+	keeper := &standby.Keeper{LinkSpeed: p.config.LinkSpeed, MaxShards: int(p.bufferShare(shardShare) / shardBytes)}
+	// It follows the subscribed keys of first and second. The latter is as much of inherited as there is room for.
+	var first, inherited, second, wanted, wantedLately keys.Set
+	follow := func() {
+		p.feed.SetStandby(second)
+		wanted = p.subscribed.Load().Intersect(first.Union(second))
+		p.starts.Follow(ctx, wanted)
+		wantedLately = wantedLately.Union(wanted)
+	}
+	var view *cluster.View
 	var viewChanged, catalogChanged <-chan struct{}
+	assign := func() {
+		catalogChanged, viewChanged = p.catalog.Changed(), p.member.Changed()
+		view = p.member.View()
+		first, inherited = p.assignment(view)
+		second = second.Intersect(inherited)
+		follow()
+	}
+	assign()
 	// A change arms rested, and the changes that come before it fires are taken together.
-	rested := time.After(0)
+	var rested <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-keep.C:
 			p.log.Keep(p.oldestUseful())
-			p.standBy(p.member.View()) // streams that came to a standby may have gone back to its owner
+			p.feed.SetStandby(second) // streams that came to a standby may have gone back to its owner
+		case <-standbyTick.C:
+			next, state := p.keepStandby(keeper, inherited)
+			if givenUp := second.Subtract(next); len(givenUp) > 0 {
+				givenUp = givenUp.Subtract(p.firstCopies(p.member.View())) // the keeper may have seen a later layout
+				wantedLately = wantedLately.Subtract(givenUp)
+				p.feed.Retain(keys.Set{keys.Everything}.Subtract(givenUp))
+			}
+			if !slices.Equal(next, second) {
+				second = next
+				follow()
+			}
+			state.layoutVersion = view.Layout.Version
+			p.standby.Store(&state)
 		case <-linger.C:
 			p.feed.Retain(wantedLately)
 			wantedLately = wanted
 		case <-rested:
-			catalogChanged = p.catalog.Changed()
-			viewChanged = p.member.Changed()
-			wanted = p.assignment()
-			p.starts.Follow(ctx, wanted)
-			wantedLately = wantedLately.Union(wanted)
+			assign()
 		case <-viewChanged:
 			viewChanged, catalogChanged, rested = nil, nil, time.After(0)
 		case <-catalogChanged:
@@ -60,10 +89,10 @@ func (p *Puller) followCluster(ctx context.Context) {
 	}
 }
 
-// assignment takes in the layout and the catalog, and returns the keys that this puller should follow even with no stream open.
-func (p *Puller) assignment() keys.Set {
+// assignment takes in the layout and the catalog. It returns the slices that this puller must follow even with no stream open, and those that it is only heir to.
+func (p *Puller) assignment(view *cluster.View) (first, inherited keys.Set) {
 	began := time.Now()
-	view, subs := p.member.View(), p.catalog.All()
+	subs := p.catalog.All()
 	members := make([]string, len(view.Members))
 	for i, member := range view.Members {
 		members[i] = member.Address
@@ -85,19 +114,9 @@ func (p *Puller) assignment() keys.Set {
 		spans[i] = keys.FromProto(slice.Range)
 	}
 	p.feed.SetSlices(spans)
-	wanted := all.Intersect(view.Owned(p.config.Advertise).Union(view.Awaited(p.config.Advertise)).Union(p.standBy(view)))
+	first = p.firstCopies(view)
 	p.followCost = time.Since(began)
-	return wanted
-}
-
-// standBy tells the feed which keys it follows only in case their owner fails, and returns them.
-func (p *Puller) standBy(view *cluster.View) keys.Set {
-	if !p.config.HotStandby {
-		return nil
-	}
-	standby := view.Inherited(p.config.Advertise).Subtract(view.Awaited(p.config.Advertise))
-	p.feed.SetStandby(standby)
-	return standby
+	return first, view.Inherited(p.config.Advertise).Subtract(first)
 }
 
 // offers returns why the puller would not yet take over the legs in span, or nil.

@@ -9,6 +9,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -21,7 +22,7 @@ type inspector struct {
 	puller *Puller
 }
 
-func (i inspector) Load(context.Context, *peerv1.LoadRequest) (*peerv1.LoadResponse, error) {
+func (i inspector) Load(_ context.Context, request *peerv1.LoadRequest) (*peerv1.LoadResponse, error) {
 	p := i.puller
 	var samples []*peerv1.LoadSample
 	// A sample's load counts for the slice in which it starts, so none may span two.
@@ -30,7 +31,9 @@ func (i inspector) Load(context.Context, *peerv1.LoadRequest) (*peerv1.LoadRespo
 			samples = append(samples, p.feed.Load(keys.Set{keys.FromProto(slice.Range)})...)
 		}
 	}
-	countReaders(samples, p.catalog.All())
+	if !request.WithoutReaders {
+		countReaders(samples, p.catalog.All())
+	}
 	return &peerv1.LoadResponse{Samples: samples}, nil
 }
 
@@ -57,7 +60,11 @@ func countReaders(samples []*peerv1.LoadSample, subs []*catalog.Subscription) {
 func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) (*peerv1.InspectResponse, error) {
 	p := i.puller
 	queues, nodes := p.slots.Stats()
-	response := &peerv1.InspectResponse{Puller: p.status(), Queues: queues}
+	standby := cmp.Or(p.standby.Load(), &standbyState{undecided: true}) // before the counts, which are then no older
+	response := &peerv1.InspectResponse{
+		Puller: p.status(standby), Queues: queues, RegistrationSeconds: p.slots.RegistrationTime().Seconds(), LayoutVersion: standby.layoutVersion,
+	}
+	response.StandbyPending = standby.undecided || !cluster.Live(response.Puller.StandbyShards)
 	response.Nodes = slices.DeleteFunc(append(nodes, p.feed.Nodes(p.config.Advertise)...), func(node *fairfeedv1.NodeStatus) bool {
 		return !request.Nodes && len(node.UnreachableFrom) == 0
 	})
@@ -96,20 +103,24 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 	return resolved
 }
 
-func (p *Puller) status() *fairfeedv1.PullerStatus {
+func (p *Puller) status(standby *standbyState) *fairfeedv1.PullerStatus {
 	log := p.log.Stats()
 	headroom := p.headroom.Report()
-	headroom.HeldBack, headroom.HotStandby = p.legs.HeldBack(), p.config.HotStandby
+	headroom.HeldBack, headroom.HotStandby = p.legs.HeldBack(), p.config.Standby == StandbyAlways
 	for _, kind := range []capacity.Kind{capacity.InboundLink, capacity.OutboundLink} {
 		// A link that has been full at less than its stated speed has shown what it really carries.
 		if link, stated := kind.In(headroom), p.config.LinkSpeed; stated > 0 {
 			link.Limit = min(cmp.Or(link.Limit, stated), stated)
 		}
 	}
+	inbound := capacity.InboundLink.In(headroom)
+	inbound.LiveUse = max(inbound.LiveUse-standby.bytesPerSecond, 0)
+	inUse := p.inUse()
 	status := &fairfeedv1.PullerStatus{
 		Headroom: headroom, EtcdError: p.catalog.EtcdError(),
 		Address: p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
-		Shards: p.feed.Count(keys.Set{keys.Everything}), ResolvedTs: p.feed.Checkpoint(keys.Set{keys.Everything}), ChangesPerSecond: p.feed.ChangesPerSecond(),
+		Shards: p.feed.Count(inUse), ResolvedTs: p.feed.Checkpoint(inUse), ChangesPerSecond: p.feed.ChangesPerSecond(inUse),
+		StandbyShards: p.feed.Count(p.feed.Standby()), StandbyShortage: standby.shortage,
 		LogMemoryBytes: uint64(log.MemoryBytes), LogDiskBytes: uint64(log.DiskBytes),
 	}
 	if log.DiskError != nil {
@@ -128,7 +139,7 @@ func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, listed []*fai
 			continue
 		}
 		resolved := p.feed.Checkpoint(within)
-		report.Resolved = append(report.Resolved, &peerv1.Resolved{Slice: slice.Range, Ts: resolved})
+		report.Resolved = append(report.Resolved, &peerv1.Resolved{Slice: slice.Range, Ts: resolved, Shards: p.feed.Count(within)})
 		if tso.Sub(p.feed.Now(), resolved) > admin.HeldAfter {
 			slowest = max(slowest, 1)
 		}

@@ -31,6 +31,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/control/splits"
+	"github.com/fairfeed/fairfeed/internal/control/standby"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
@@ -52,6 +53,8 @@ const (
 	backfillShare = 2
 	gatewayShare  = 1
 	heapShare     = 13
+	// Second copies are kept while the shards of both copies fit in shardShare.
+	shardShare = 3
 	// catalogShare is the most that subscriptions may take, out of the others, while the largest is loaded.
 	catalogShare = 10
 	// History from the store and file sinks may take so many sixteenths of the disk from the log. Refills leave some of that to very hot keys.
@@ -76,10 +79,9 @@ type Config struct {
 	// ScanCap applies until the cluster's is set.
 	ScanCap                int
 	MemoryLimit, DiskLimit int64
-	// HotStandby makes it follow the slices that it is heir to all the time.
-	HotStandby bool
-	HoldTTL    time.Duration
-	// LinkSpeed is what the machine's link carries each way, in bytes a second, or 0. Only statuses and advice use it.
+	Standby                StandbyMode
+	HoldTTL                time.Duration
+	// LinkSpeed is what the machine's link carries each way, in bytes a second, or 0. It bounds second copies, and informs advice.
 	LinkSpeed float64
 	// ConnectTimeout is how long Start keeps trying while the store or etcd is away.
 	ConnectTimeout time.Duration
@@ -115,6 +117,9 @@ type Puller struct {
 	started   time.Time
 	// subscribed is the keys of all subscriptions, or nil until they are known.
 	subscribed atomic.Pointer[keys.Set]
+	// surveyed is nil once followCluster has taken it.
+	surveyed atomic.Pointer[standby.Survey]
+	standby  atomic.Pointer[standbyState]
 
 	// pdEtcd is the etcd inside the placement server. Without Config.Etcd, it is etcd itself.
 	pdEtcd   *clientv3.Client
@@ -267,7 +272,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.headroom.Run, p.followCluster, p.collectGarbage, p.keepContacts} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.headroom.Run, p.followCluster, p.survey, p.collectGarbage, p.keepContacts} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -355,7 +355,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type LossForecast_Verdict int32
@@ -405,7 +405,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -762,7 +762,9 @@ type Subscription struct {
 	// the counts. In resolved_ts and watermark_ts, their keys count as far as they are acknowledged.
 	SilentPullers []string `protobuf:"bytes,30,rep,name=silent_pullers,json=silentPullers,proto3" json:"silent_pullers,omitempty"`
 	// Set while a puller that serves it, or the one that answers, can store no position. No consumer is then called stalled.
-	EtcdError     string `protobuf:"bytes,36,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
+	EtcdError string `protobuf:"bytes,36,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
+	// Its takeover_seconds are for the loss of the puller that would take longest. Unset while its shards cannot be counted.
+	Protection    *Protection `protobuf:"bytes,37,opt,name=protection,proto3" json:"protection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +944,13 @@ func (x *Subscription) GetEtcdError() string {
 		return x.EtcdError
 	}
 	return ""
+}
+
+func (x *Subscription) GetProtection() *Protection {
+	if x != nil {
+		return x.Protection
+	}
+	return nil
 }
 
 // One consumer's share of a subscription. A key stays in its part until the parts are divided again.
@@ -1476,6 +1485,60 @@ func (x *ShardCounts) GetRetrying() uint64 {
 	return 0
 }
 
+// What the crash of a puller would cost. A shard is protected while its slice's heir has a live second copy.
+type Protection struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	UnprotectedShards uint64                 `protobuf:"varint,1,opt,name=unprotected_shards,json=unprotectedShards,proto3" json:"unprotected_shards,omitempty"`
+	// About how long the store needs to register those at the heirs. Their streams would wait that long.
+	TakeoverSeconds float64 `protobuf:"fixed64,2,opt,name=takeover_seconds,json=takeoverSeconds,proto3" json:"takeover_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Protection) Reset() {
+	*x = Protection{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Protection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Protection) ProtoMessage() {}
+
+func (x *Protection) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Protection.ProtoReflect.Descriptor instead.
+func (*Protection) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Protection) GetUnprotectedShards() uint64 {
+	if x != nil {
+		return x.UnprotectedShards
+	}
+	return 0
+}
+
+func (x *Protection) GetTakeoverSeconds() float64 {
+	if x != nil {
+		return x.TakeoverSeconds
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -1491,7 +1554,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1566,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1579,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardStatus) GetShardId() uint64 {
@@ -1577,7 +1640,7 @@ type CreateSubscriptionRequest struct {
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1652,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1665,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -1620,7 +1683,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1695,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1708,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -1658,7 +1721,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1733,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1746,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -1706,7 +1769,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1781,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1794,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -1780,7 +1843,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1855,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1868,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -1903,7 +1966,7 @@ type ChangeSubscriptionRequest struct {
 
 func (x *ChangeSubscriptionRequest) Reset() {
 	*x = ChangeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1978,7 @@ func (x *ChangeSubscriptionRequest) String() string {
 func (*ChangeSubscriptionRequest) ProtoMessage() {}
 
 func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1991,7 @@ func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeSubscriptionRequest) GetName() string {
@@ -2006,7 +2069,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2081,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2094,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -2080,7 +2143,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2155,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2168,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -2130,7 +2193,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2205,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2218,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -2169,7 +2232,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2244,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2257,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -2229,7 +2292,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2304,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2317,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -2378,7 +2441,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2453,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2466,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -2624,7 +2687,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2699,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2712,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -2692,7 +2755,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2767,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2780,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -2781,7 +2844,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2856,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2869,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -2879,7 +2942,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2954,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2967,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -2999,7 +3062,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3074,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3087,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -3068,7 +3131,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3143,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3156,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -3175,7 +3238,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3250,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3263,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3286,7 +3349,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3361,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3374,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -3487,7 +3550,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3562,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3575,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -3566,7 +3629,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3641,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3654,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -3617,7 +3680,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3692,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3705,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Change) GetKey() []byte {
@@ -3703,7 +3766,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3778,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3791,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -3761,7 +3824,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3836,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3849,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -3807,7 +3870,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3882,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3895,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -3859,7 +3922,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3934,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3947,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -3904,7 +3967,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3979,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3992,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AckRequest) GetName() string {
@@ -3954,7 +4017,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4029,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4042,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 type GetClusterStatusRequest struct {
@@ -3993,7 +4056,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4068,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4081,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -4038,7 +4101,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4113,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4126,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -4080,18 +4143,22 @@ type ClusterStatus struct {
 	GcSafepoint uint64                 `protobuf:"varint,3,opt,name=gc_safepoint,json=gcSafepoint,proto3" json:"gc_safepoint,omitempty"`
 	ScanCap     uint32                 `protobuf:"varint,4,opt,name=scan_cap,json=scanCap,proto3" json:"scan_cap,omitempty"`
 	// By address.
-	Pullers       []*PullerStatus `protobuf:"bytes,5,rep,name=pullers,proto3" json:"pullers,omitempty"`
-	Slices        []*Slice        `protobuf:"bytes,6,rep,name=slices,proto3" json:"slices,omitempty"`
-	Nodes         []*NodeStatus   `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Queues        []*QueueStatus  `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
-	LossForecast  *LossForecast   `protobuf:"bytes,9,opt,name=loss_forecast,json=lossForecast,proto3" json:"loss_forecast,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pullers      []*PullerStatus `protobuf:"bytes,5,rep,name=pullers,proto3" json:"pullers,omitempty"`
+	Slices       []*Slice        `protobuf:"bytes,6,rep,name=slices,proto3" json:"slices,omitempty"`
+	Nodes        []*NodeStatus   `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Queues       []*QueueStatus  `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
+	LossForecast *LossForecast   `protobuf:"bytes,9,opt,name=loss_forecast,json=lossForecast,proto3" json:"loss_forecast,omitempty"`
+	// Every puller is there, has its slices and has all the second copies that it is going to get. In a rolling
+	// restart, the next one may go. Otherwise unsettled_reason says what the cluster waits for.
+	Settled         bool   `protobuf:"varint,20,opt,name=settled,proto3" json:"settled,omitempty"`
+	UnsettledReason string `protobuf:"bytes,21,opt,name=unsettled_reason,json=unsettledReason,proto3" json:"unsettled_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4170,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4183,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -4182,6 +4249,20 @@ func (x *ClusterStatus) GetLossForecast() *LossForecast {
 	return nil
 }
 
+func (x *ClusterStatus) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetUnsettledReason() string {
+	if x != nil {
+		return x.UnsettledReason
+	}
+	return ""
+}
+
 // The sizing rule: after the loss of any one puller, live changes must fit 70% of each link and CPU.
 type LossForecast struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4195,7 +4276,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4288,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4301,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -4260,14 +4341,21 @@ type PullerStatus struct {
 	DiskError string    `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	Headroom  *Headroom `protobuf:"bytes,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// Why it can store no position, if it cannot: etcd does not answer it, or is nearly full.
-	EtcdError     string `protobuf:"bytes,12,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EtcdError string `protobuf:"bytes,12,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
+	Zone      string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Of the shards that it owns.
+	Protection *Protection `protobuf:"bytes,21,opt,name=protection,proto3" json:"protection,omitempty"`
+	// The second copies that it keeps for others. They are not in shards, resolved_ts or changes_per_second.
+	StandbyShards *ShardCounts `protobuf:"bytes,22,opt,name=standby_shards,json=standbyShards,proto3" json:"standby_shards,omitempty"`
+	// Why it keeps fewer than it is heir to, if it does.
+	StandbyShortage string `protobuf:"bytes,23,opt,name=standby_shortage,json=standbyShortage,proto3" json:"standby_shortage,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4367,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4380,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -4379,11 +4467,39 @@ func (x *PullerStatus) GetEtcdError() string {
 	return ""
 }
 
+func (x *PullerStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *PullerStatus) GetProtection() *Protection {
+	if x != nil {
+		return x.Protection
+	}
+	return nil
+}
+
+func (x *PullerStatus) GetStandbyShards() *ShardCounts {
+	if x != nil {
+		return x.StandbyShards
+	}
+	return nil
+}
+
+func (x *PullerStatus) GetStandbyShortage() string {
+	if x != nil {
+		return x.StandbyShortage
+	}
+	return ""
+}
+
 // How much room a puller has beside its live streams.
 type Headroom struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Resources []*Headroom_Resource   `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
-	// The puller follows the slices that it is heir to, so a takeover would bring it no more changes from the store.
+	// The puller never gives up its second copies, so they count in live_use, and a takeover would bring it no more changes from the store.
 	HotStandby bool `protobuf:"varint,10,opt,name=hot_standby,json=hotStandby,proto3" json:"hot_standby,omitempty"`
 	// The subscriptions that wait for its spare capacity.
 	HeldBack      []string `protobuf:"bytes,3,rep,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
@@ -4393,7 +4509,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4521,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4534,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -4453,7 +4569,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4581,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4594,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -4510,7 +4626,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4638,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4651,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4592,7 +4708,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4720,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4733,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -4672,7 +4788,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4800,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4813,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -4800,7 +4916,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x02\"\xfe\a\n" +
+	"\x06SHARED\x10\x02\"\xb7\b\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -4829,7 +4945,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"passedKeys\x12%\n" +
 	"\x0esilent_pullers\x18\x1e \x03(\tR\rsilentPullers\x12\x1d\n" +
 	"\n" +
-	"etcd_error\x18$ \x01(\tR\tetcdError\"^\n" +
+	"etcd_error\x18$ \x01(\tR\tetcdError\x127\n" +
+	"\n" +
+	"protection\x18% \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
+	"protection\"^\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -4897,7 +5016,11 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x1f\n" +
 	"\vcatching_up\x18\x04 \x01(\x04R\n" +
 	"catchingUp\x12\x1a\n" +
-	"\bretrying\x18\x05 \x01(\x04R\bretrying\"\xeb\x01\n" +
+	"\bretrying\x18\x05 \x01(\x04R\bretrying\"f\n" +
+	"\n" +
+	"Protection\x12-\n" +
+	"\x12unprotected_shards\x18\x01 \x01(\x04R\x11unprotectedShards\x12)\n" +
+	"\x10takeover_seconds\x18\x02 \x01(\x01R\x0ftakeoverSeconds\"\xeb\x01\n" +
 	"\vShardStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x17\n" +
@@ -5139,7 +5262,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x11without_node_load\x18\x01 \x01(\bR\x0fwithoutNodeLoad\"C\n" +
 	"\x14UpdateClusterRequest\x12\x1e\n" +
 	"\bscan_cap\x18\x01 \x01(\rH\x00R\ascanCap\x88\x01\x01B\v\n" +
-	"\t_scan_cap\"\x85\x03\n" +
+	"\t_scan_cap\"\xca\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x15\n" +
@@ -5150,7 +5273,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06slices\x18\x06 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\x12-\n" +
 	"\x05nodes\x18\a \x03(\v2\x17.fairfeed.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06queues\x18\b \x03(\v2\x18.fairfeed.v1.QueueStatusR\x06queues\x12>\n" +
-	"\rloss_forecast\x18\t \x01(\v2\x19.fairfeed.v1.LossForecastR\flossForecast\"\xaf\x01\n" +
+	"\rloss_forecast\x18\t \x01(\v2\x19.fairfeed.v1.LossForecastR\flossForecast\x12\x18\n" +
+	"\asettled\x18\x14 \x01(\bR\asettled\x12)\n" +
+	"\x10unsettled_reason\x18\x15 \x01(\tR\x0funsettledReason\"\xaf\x01\n" +
 	"\fLossForecast\x12;\n" +
 	"\averdict\x18\x01 \x01(\x0e2!.fairfeed.v1.LossForecast.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -5158,7 +5283,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04FITS\x10\x01\x12\x10\n" +
-	"\fDOES_NOT_FIT\x10\x02\"\xb6\x03\n" +
+	"\fDOES_NOT_FIT\x10\x02\"\xef\x04\n" +
 	"\fPullerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
@@ -5175,7 +5300,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x121\n" +
 	"\bheadroom\x18\v \x01(\v2\x15.fairfeed.v1.HeadroomR\bheadroom\x12\x1d\n" +
 	"\n" +
-	"etcd_error\x18\f \x01(\tR\tetcdError\"\x85\x03\n" +
+	"etcd_error\x18\f \x01(\tR\tetcdError\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\x127\n" +
+	"\n" +
+	"protection\x18\x15 \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
+	"protection\x12?\n" +
+	"\x0estandby_shards\x18\x16 \x01(\v2\x18.fairfeed.v1.ShardCountsR\rstandbyShards\x12)\n" +
+	"\x10standby_shortage\x18\x17 \x01(\tR\x0fstandbyShortage\"\x85\x03\n" +
 	"\bHeadroom\x12<\n" +
 	"\tresources\x18\x01 \x03(\v2\x1e.fairfeed.v1.Headroom.ResourceR\tresources\x12\x1f\n" +
 	"\vhot_standby\x18\n" +
@@ -5235,7 +5366,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
@@ -5255,47 +5386,48 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*ScanStatus)(nil),                  // 15: fairfeed.v1.ScanStatus
 	(*Pacing)(nil),                      // 16: fairfeed.v1.Pacing
 	(*ShardCounts)(nil),                 // 17: fairfeed.v1.ShardCounts
-	(*ShardStatus)(nil),                 // 18: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 19: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 20: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 21: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 22: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 23: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 24: fairfeed.v1.ChangeSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 25: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 26: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 27: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 28: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 29: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 30: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 31: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 32: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 33: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 34: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 35: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 36: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 37: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 38: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 39: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 40: fairfeed.v1.Changes
-	(*Change)(nil),                      // 41: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 42: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 43: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 44: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 45: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 46: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 47: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 48: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 49: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 50: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 51: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 52: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 53: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 54: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 55: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 56: fairfeed.v1.QueueStatus
-	(*Headroom_Resource)(nil),           // 57: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 58: google.protobuf.Timestamp
+	(*Protection)(nil),                  // 18: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 19: fairfeed.v1.ShardStatus
+	(*CreateSubscriptionRequest)(nil),   // 20: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 21: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 22: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 23: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 24: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 25: fairfeed.v1.ChangeSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 26: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 27: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 28: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 29: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 30: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 31: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 32: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 33: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 34: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 35: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 36: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 37: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 38: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 39: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 40: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 41: fairfeed.v1.Changes
+	(*Change)(nil),                      // 42: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 43: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 44: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 45: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 46: fairfeed.v1.Heartbeat
+	(*AckRequest)(nil),                  // 47: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 48: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 49: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 50: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 51: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 52: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 53: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 54: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 55: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 56: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 57: fairfeed.v1.QueueStatus
+	(*Headroom_Resource)(nil),           // 58: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 59: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	7,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -5306,104 +5438,107 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	2,  // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,  // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
 	10, // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	58, // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	59, // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,  // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	12, // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	15, // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	17, // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	18, // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	58, // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	19, // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	59, // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	14, // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	7,  // 16: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 17: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 18: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	4,  // 19: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	58, // 20: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	16, // 21: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	7,  // 22: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	7,  // 23: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	10, // 24: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	11, // 25: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,  // 26: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,  // 27: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	8,  // 28: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	8,  // 29: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	8,  // 30: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	30, // 31: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	10, // 32: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	58, // 33: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	36, // 34: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	34, // 35: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	33, // 36: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	14, // 37: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	33, // 38: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	7,  // 39: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	7,  // 40: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,  // 41: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	31, // 42: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	32, // 43: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	7,  // 44: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	7,  // 45: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	7,  // 46: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	7,  // 47: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	7,  // 48: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	35, // 49: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	8,  // 50: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	7,  // 51: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 52: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	39, // 53: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	40, // 54: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	42, // 55: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	43, // 56: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	44, // 57: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	45, // 58: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	9,  // 59: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	9,  // 60: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	9,  // 61: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	41, // 62: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	5,  // 63: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	7,  // 64: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	52, // 65: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	54, // 66: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	55, // 67: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	56, // 68: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	51, // 69: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	6,  // 70: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	17, // 71: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	53, // 72: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	57, // 73: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	7,  // 74: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	19, // 75: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	20, // 76: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	22, // 77: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	23, // 78: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	24, // 79: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	25, // 80: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	26, // 81: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	28, // 82: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	29, // 83: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	37, // 84: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	46, // 85: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	48, // 86: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	49, // 87: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	11, // 88: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	21, // 89: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	11, // 90: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	11, // 91: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	11, // 92: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	11, // 93: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	27, // 94: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	29, // 95: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	21, // 96: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	38, // 97: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	47, // 98: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	50, // 99: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	50, // 100: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	88, // [88:101] is the sub-list for method output_type
-	75, // [75:88] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	18, // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	7,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	13, // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	4,  // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	59, // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	16, // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	7,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	7,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	10, // 25: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	11, // 26: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,  // 27: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,  // 28: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	8,  // 29: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	8,  // 30: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	8,  // 31: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	31, // 32: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	10, // 33: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	59, // 34: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	37, // 35: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	35, // 36: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	34, // 37: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	14, // 38: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	34, // 39: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	7,  // 40: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	7,  // 41: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,  // 42: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	32, // 43: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	33, // 44: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	7,  // 45: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	7,  // 46: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	7,  // 47: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	7,  // 48: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	7,  // 49: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	36, // 50: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	8,  // 51: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	7,  // 52: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	7,  // 53: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	40, // 54: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	41, // 55: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	43, // 56: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	44, // 57: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	45, // 58: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	46, // 59: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	9,  // 60: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	9,  // 61: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	9,  // 62: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	42, // 63: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	5,  // 64: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	7,  // 65: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	53, // 66: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	55, // 67: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	56, // 68: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	57, // 69: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	52, // 70: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	6,  // 71: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	17, // 72: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	54, // 73: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	18, // 74: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	17, // 75: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	58, // 76: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	7,  // 77: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	20, // 78: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	21, // 79: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	23, // 80: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	24, // 81: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	25, // 82: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	26, // 83: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	27, // 84: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	29, // 85: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	30, // 86: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	38, // 87: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	47, // 88: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	49, // 89: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	50, // 90: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	11, // 91: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	22, // 92: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	11, // 93: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	11, // 94: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	11, // 95: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	11, // 96: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	28, // 97: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	30, // 98: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	22, // 99: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	39, // 100: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	48, // 101: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	51, // 102: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	51, // 103: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	91, // [91:104] is the sub-list for method output_type
+	78, // [78:91] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -5411,15 +5546,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	if File_fairfeed_v1_fairfeed_proto != nil {
 		return
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[16].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[17].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[20].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -5430,14 +5565,14 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_Reassigned)(nil),
 		(*SubscribeResponse_ClearOwn)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[42].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,6 +77,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 		if s.initialized {
 			size := rowFramingBytes + int64(event.Rows[i].Size())
 			n.backlog.bytes, n.transit.bytes = n.backlog.bytes+size, n.transit.bytes+uint64(size)
+			s.liveBytes += uint64(size)
 		}
 		switch row := &event.Rows[i]; {
 		case row.Kind == tikv.Prewrite:
@@ -120,7 +121,7 @@ func (n *node) endCatchUpLocked(s *shard) {
 
 // initializeLocked logs the catch-up in order, less what is in the log already.
 func (n *node) initializeLocked(s *shard) {
-	s.initialized = true
+	s.initialized, s.liveBytes = true, 0
 	n.shards.find(s.route.Name()).round = n.pulse.round - 1 // its first listing may still be in this round
 	n.effects.initialized = append(n.effects.initialized, s)
 

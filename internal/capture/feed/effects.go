@@ -27,7 +27,7 @@ type effects struct {
 
 	gaps                             []gap
 	registered, initialized, sampled []*shard
-	provedLong                       []*shard
+	provedLong, skipped              []*shard
 	rejections                       []rejection
 	// listed holds the ids of the shards that may have been resolved further.
 	listed []uint64
@@ -60,6 +60,9 @@ func (n *node) publishLocked() {
 	for _, g := range e.gaps {
 		g.shard.SetSince(max(g.shard.Since(), g.ts))
 		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.Span()) })
+	}
+	for _, s := range e.skipped {
+		f.publishSkipLocked(s)
 	}
 	for _, s := range e.sampled {
 		s.CountChanges(changesPerSample)

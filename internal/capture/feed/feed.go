@@ -104,6 +104,8 @@ type Feed struct {
 	agedTS atomic.Uint64
 	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
 	standby atomic.Pointer[keys.Set]
+	// ranks orders the registrations of one class.
+	ranks atomic.Pointer[keys.Timeline]
 
 	// medianDelay is the median of the transits' delays. It rises when this puller's own link or CPU is full.
 	medianDelay atomic.Int64
@@ -165,6 +167,7 @@ func New(config Config) *Feed {
 	f.nextCheck.Store(new(safepointCheck))
 	f.transits.Store(new([]Transit))
 	f.standby.Store(new(keys.Set))
+	f.ranks.Store(new(keys.Timeline))
 	return f
 }
 

@@ -4,19 +4,17 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/tso"
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
-	// standbyDelay is how long a standby's registration waits before it is as urgent as a start.
-	standbyDelay = 30 * time.Second
-
 	// A shard that fails again within flapWindow is flapping.
 	flapWindow = 10 * time.Second
 	// longCatchUpBytes takes a node 16 ms to read, at TiKV's default limit of 128 MiB a second.
 	longCatchUpBytes = 2 << 20
+	// A live change is a prewrite and a commit, and about liveOverCatchUp times as large as in a catch-up.
+	liveOverCatchUp = 2
 )
 
 // These shards register often. All of one kind share a single turn at the scheduler, so that they cannot crowd out a rare error.
@@ -53,17 +51,6 @@ func (f *Feed) enqueueLocked(s *shard) {
 	a.ticket = f.slots.Submit(task)
 }
 
-func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
-	switch now := time.Now(); {
-	case f.onStandby(s):
-		return queue.Standby, now.Add(standbyDelay)
-	case s.attempt.cause == "" && s.State() != polled:
-		return queue.Start, now
-	default:
-		return queue.Recovery, now
-	}
-}
-
 // registerLocked uses a slot that s was given, and keeps it until s is initialized or interrupted.
 func (n *node) registerLocked(g grant) {
 	s := g.shard
@@ -86,6 +73,15 @@ func (n *node) registerLocked(g grant) {
 		n.startPollLocked(s, g.ticket)
 		return
 	}
+	if !s.attempt.long && n.feed.expectedCatchUpBytes(s) > longCatchUpBytes {
+		n.lockFeed()
+		defer n.feed.mu.Unlock()
+		g.ticket.Release()
+		s.attempt.long = true
+		n.feed.enqueueLocked(s)
+		return
+	}
+	n.skipWaitLocked(s)
 	n.chooseGroupLocked(s)
 	s.attempt.slot, s.attempt.quietTicks, s.attempt.awaitsSafepoint, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
 	s.attempt.registeredAt, s.attempt.catchUpBytes = time.Now(), 0
@@ -94,8 +90,17 @@ func (n *node) registerLocked(g grant) {
 	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.checkpoint()})
 }
 
+// expectedCatchUpBytes goes by the rate of s while it was last live. It is 0 if that is not known.
+func (f *Feed) expectedCatchUpBytes(s *shard) float64 {
+	wasLive := tso.Sub(s.checkpoint(), s.liveAt)
+	if s.liveBytes == 0 || wasLive < time.Second {
+		return 0
+	}
+	return float64(s.liveBytes) / wasLive.Seconds() * tso.Sub(f.Now(), s.checkpoint()).Seconds() / liveOverCatchUp
+}
+
 // sendAloneLocked cancels a catch-up that has proved long, and has it sent again when its node has no queue.
-// After an outage most shards owe a few rows and the hottest owe tens of megabytes, but nothing tells them apart beforehand.
+// After an outage most shards owe a few rows and the hottest owe tens of megabytes, and nothing tells them apart if this puller has not followed them.
 func (f *Feed) sendAloneLocked(s *shard) {
 	if s.State() == catchingUp && !s.attempt.awaitsSafepoint { // it has not ended meanwhile
 		f.metrics.retries.WithLabelValues("catch_up_long").Inc()

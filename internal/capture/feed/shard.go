@@ -31,7 +31,7 @@ const never = keyspace.Never
 // millions, so rarely used state hangs off pointers, and the fields that each row touches come first, to share a cache line.
 type shard struct {
 	// While it is queued, registered or polled, its node's mutex guards resolved, start, unverified,
-	// initialized, behindLock, slowCommits and rows, and other fields change under both mutexes.
+	// initialized, behindLock, slowCommits, liveBytes and rows, and other fields change under both mutexes.
 
 	// resolved is the store's word that no more commits will come at or below it, or 0 before the store
 	// has spoken for all of the range. While the shard is resting, its roster entry has a later one.
@@ -48,7 +48,9 @@ type shard struct {
 	behindLock bool
 	// heldUpSweeps counts the watchdog's sweeps that found it held back only by other shards of its group.
 	heldUpSweeps uint16
-	rows         assembly.Shard
+	// liveBytes counts the rows that have come since liveAt.
+	liveBytes uint64
+	rows      assembly.Shard
 
 	keyspace.Place[*shard]
 	attempt *attempt // nil while live or unfollowed

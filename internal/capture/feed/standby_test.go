@@ -3,8 +3,12 @@ package feed
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -36,6 +40,45 @@ func TestStandbyIsUrgentWhileItHasAReader(t *testing.T) {
 		r.SetStandby(set("a", "q"))
 		if r.queuedByClass()["standby"] != waiting {
 			r.t.Fatalf("without the reader, queued %v", r.queuedByClass())
+		}
+	})
+}
+
+func TestAStandbyThatWaitedBeginsNearThePresent(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.SetStandby(keys.Set{left.Range})
+		r.start(left)
+		recent := tso.Add(r.Now(), -standbyHistory)
+		r.wantRegistrations(1, fmt.Sprint("1 from ", recent))
+		r.wantCoverage(left.Range, recent, 0)
+	})
+}
+
+func TestAReaderThatComesAsAStandbyBeginsHearsOfTheGap(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.SetStandby(keys.Set{left.Range})
+		r.start(left)
+		watch := r.Watch(keys.Set{left.Range}, 100, false)
+		missing, _ := r.Missing(keys.Set{left.Range}, false, keys.Progress{TS: 100})
+		r.publishNodes()
+		if len(missing) == 0 && watch.TakeGap() != tso.Add(r.Now(), -standbyHistory) {
+			r.t.Error("the reader takes the log for whole")
+		}
+	})
+}
+
+func TestAShardThatWasHotDoesNotRecoverInTheWindow(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.pass(2 * time.Second)
+		r.send(left, prewrite(left.Range.Start, strings.Repeat("v", longCatchUpBytes/2), r.Now()-2), commit(left.Range.Start, r.Now()-2, r.Now()-1))
+		r.resolve(r.Now(), left)
+		r.pass(20 * time.Second)
+		r.reject(left, tikv.ShardError{Reason: tikv.NotLeader})
+		r.reroute()
+		r.publishNodes()
+		if s := r.table.At(left.Range.Start); s.State() != catchingUp || !s.attempt.long {
+			r.t.Errorf("it is in state %d, and its attempt is %+v", s.State(), s.attempt)
 		}
 	})
 }

@@ -157,11 +157,14 @@ func (f *Feed) Load(set keys.Set) []*peerv1.LoadSample {
 	return samples
 }
 
-// ChangesPerSecond returns the recent rate over all followed shards.
-func (f *Feed) ChangesPerSecond() float64 {
+// ChangesPerSecond returns the recent rate over the followed shards of set, roughly.
+func (f *Feed) ChangesPerSecond(set keys.Set) (total float64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.table.ChangesPerSecond()
+	for _, load := range f.table.Loads(set) {
+		total += load.ChangesPerSecond
+	}
+	return total
 }
 
 func (f *Feed) sampleLoad(period time.Duration) {

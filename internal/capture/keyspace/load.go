@@ -20,14 +20,6 @@ func (t *Table[E]) SampleLoad(period time.Duration) {
 	}
 }
 
-// ChangesPerSecond returns the last sample's rate over all keys.
-func (t *Table[E]) ChangesPerSecond() (total float64) {
-	for _, c := range t.leaves {
-		total += c.changesPerSecond
-	}
-	return total
-}
-
 // Loads describes the followed parts of set, in key order.
 func (t *Table[E]) Loads(set keys.Set) (loads []Load) {
 	add := func(c *leaf[E], start string, from, to int) {

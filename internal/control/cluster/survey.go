@@ -23,6 +23,11 @@ const (
 	maxLagBehindOwner = 2 * time.Second
 )
 
+// Live reports whether all but a few of some shards are.
+func Live(shards *fairfeedv1.ShardCounts) bool {
+	return float64(shards.GetLive()) >= minLiveShare*float64(shards.GetTotal())
+}
+
 // report is what a puller says of all the shards it follows.
 type report struct {
 	layoutVersion uint64

@@ -3,6 +3,8 @@ package cluster
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
@@ -32,8 +34,9 @@ type View struct {
 	// Members are listed oldest first, and include this puller.
 	Members []Info
 
-	// plan is where the slices are going.
-	plan layout.Layout
+	// plan is where the slices are going, and seats the pullers that it was made for.
+	plan  layout.Layout
+	seats []string
 }
 
 // Owned returns the keys of the slices that list addr first.
@@ -73,6 +76,18 @@ func (v *View) keysWhere(match func(pullers []string) bool) keys.Set {
 		}
 	}
 	return keys.NewSet(ranges...)
+}
+
+// Absent returns the pullers whose places are kept, and that are not members.
+func (v *View) Absent() []string {
+	return slices.DeleteFunc(v.plan.Pullers(), func(addr string) bool {
+		return slices.ContainsFunc(v.Members, func(m Info) bool { return m.Address == addr })
+	})
+}
+
+// AsPlanned reports whether there is a plan for all the members, and every slice is where that puts it.
+func (v *View) AsPlanned() bool {
+	return len(layout.Except(v.Serving(), v.seats)) == 0 && proto.Equal(v.Layout, layoutProto(v.plan, v.Layout.Version))
 }
 
 // Bequest is the share of an owner's slices that one standby would inherit. Heir is empty for those that have none.

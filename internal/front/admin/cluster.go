@@ -42,14 +42,18 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 
 	out.NowTs, out.Slices = in.now, in.view.Layout.GetSlices()
 	out.Nodes, out.Queues = sumNodes(nodes, in.members), sumQueues(in.members)
-	for _, m := range in.members {
+	protections := in.protections(s.scanCap(), func(m member) []*peerv1.Resolved { return m.report.GetSlices() })
+	for i, m := range in.members {
 		puller := cmp.Or(m.report.GetPuller(), &fairfeedv1.PullerStatus{})
 		puller.Address, puller.Version, puller.Draining = m.Address, m.Version, m.Draining
+		puller.Zone, puller.Protection = m.Zone, protections[i]
 		if m.err != nil {
 			puller.Error = status.Convert(m.err).Message()
 		}
 		out.Pullers = append(out.Pullers, puller)
 	}
+	out.UnsettledReason = in.unsettled()
+	out.Settled = out.UnsettledReason == ""
 	out.LossForecast = forecastLoss(out.Pullers, in.view.Inheritance())
 	return out, nil
 }

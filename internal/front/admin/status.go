@@ -137,6 +137,9 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
 		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))], SilentPullers: o.silent, EtcdError: o.etcdError,
 	}
+	if o.shards.Total > 0 && len(o.silent) == 0 {
+		out.Protection = in.protectionOf(sub.Name, s.scanCap())
+	}
 	if until, kept := s.cfg.Catalog.Hold(sub, o.now); kept {
 		out.HoldExpireTime = timestamppb.New(until)
 	}

@@ -26,6 +26,8 @@ var (
 	etcdFailing   = describe("etcd_failing", "1 while a puller can store no position, since etcd does not answer it, is nearly full or has raised an alarm.", "puller")
 	resourceFull  = describe("over_capacity", "1 while a puller's live work alone does not fit in a resource.", "puller", "resource")
 	headroom      = describe("headroom_ratio", "The share of a resource that live work leaves free. Absent until its limit is known.", "puller", "resource")
+	unprotected   = describe("unprotected_shards", "The shards that a puller owns, and of which no other has a live copy.", "puller")
+	takeover      = describe("takeover_seconds", "About how long the store would need to register those elsewhere.", "puller")
 	unlabelled    = describe("subscriptions_unlabelled", "Subscriptions past the limit of those with series of their own.")
 
 	subscriptionState  = describe("subscription_state", "1 for the state that it is in.", "subscription", "state")
@@ -130,6 +132,8 @@ func (g gauges) cluster(cluster *fairfeedv1.ClusterStatus) {
 }
 
 func (g gauges) puller(p *fairfeedv1.PullerStatus) {
+	g.set(unprotected, float64(p.GetProtection().GetUnprotectedShards()), p.GetAddress())
+	g.set(takeover, p.GetProtection().GetTakeoverSeconds(), p.GetAddress())
 	g.flag(diskFailing, p.GetDiskError() != "", p.GetAddress())
 	g.flag(etcdFailing, p.GetEtcdError() != "", p.GetAddress())
 	for _, resource := range p.GetHeadroom().GetResources() {

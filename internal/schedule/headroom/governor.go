@@ -54,6 +54,7 @@ type Governor struct {
 	inbound, outbound, processors resource
 	last                          totals
 	nodes                         map[uint64]*path
+	feeds                         feeds
 	newcomers                     newcomerLimit
 	// shortPath is the one that newcomers last gave way to, here or at another puller, which was heard of at alarmed.
 	shortPath string
@@ -90,6 +91,7 @@ func New(config Config) *Governor {
 		outbound:   resource{kind: capacity.OutboundLink, controller: newController(linkTarget, linkFloor)},
 		processors: resource{kind: capacity.CPU, controller: newController(processorTarget, float64(processorFloor*runtime.GOMAXPROCS(0)))},
 	}
+	g.feeds.shortSteps = make(map[uint64]int)
 	g.Reads.memoryShortage = "spare capacity in the memory of puller " + config.Self
 	return g
 }
@@ -116,6 +118,7 @@ func (g *Governor) step() {
 	defer g.mu.Unlock()
 	g.giveWayLocked(g.beyondLocked(receiving.helped), g.beyondLocked(sending.helped), now.at)
 	seconds := now.at.Sub(g.last.at).Seconds()
+	g.senseFeedsLocked(seconds)
 	read, sent := float64(max(now.readBytes-g.last.readBytes, 0))/seconds, float64(now.sentBytes-g.last.sentBytes)/seconds
 	// An echo cannot tell the directions apart, but the full one carries more.
 	trip := g.echoes.least()
@@ -161,6 +164,7 @@ func (g *Governor) senseNodes(now time.Time) (seen paths) {
 // each has its own feed from the node, but may send that host nothing but a newcomer's rows.
 func (g *Governor) giveWayLocked(node, host string, now time.Time) {
 	if node != "" {
+		g.feeds.gaveWay = now
 		g.shortPath, g.alarmed = fmt.Sprintf("the path of puller %s from storage node %s", g.config.Self, node), now
 	}
 	if host == "" {

@@ -25,7 +25,7 @@ const (
 var classNames = [Classes]string{"recovery", "start", "standby", "history", "page"}
 
 // weights are the shares of the classes that have work waiting. None is zero, so none starves.
-var weights = [Classes]int{Recovery: 16, Start: 8, Standby: 1, History: 8, Page: 1}
+var weights = [Classes]int{Recovery: 64, Start: 32, Standby: 1, History: 32, Page: 4}
 
 // weight ages a class that is overdue to the level of a start. It never passes a recovery.
 func (c Class) weight(overdue bool) int {

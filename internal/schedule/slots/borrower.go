@@ -20,12 +20,13 @@ type borrower struct {
 	// wake is raised when there are tickets to start or news for the own lender.
 	wake wait.Signal
 
-	mu       sync.Mutex // guards the rest, and every backlog and link
-	nodes    map[uint64]*backlog
-	members  []string
-	homes    []string         // the reachable members; empty until members are known
-	links    map[string]*link // to every member, and always to self
-	starting []*Ticket        // have a slot, and await the call of Start
+	mu           sync.Mutex // guards the rest, and every backlog and link
+	nodes        map[uint64]*backlog
+	members      []string
+	homes        []string         // the reachable members; empty until members are known
+	links        map[string]*link // to every member, and always to self
+	starting     []*Ticket        // have a slot, and await the call of Start
+	standbysHeld bool
 }
 
 // backlog is the borrower's work on one storage node.
@@ -42,8 +43,10 @@ type backlog struct {
 	wide      bool
 	// took is how long the last served task of each class spent at the node, or 0 if that is unknown. ended is when it ended.
 	took, ended [queue.Classes]time.Duration
-	home        *link // nil until members are known
-	probe       probe
+	// registration is a running mean of the time for which those that met no crowd held a slot.
+	registration time.Duration
+	home         *link // nil until members are known
+	probe        probe
 	// changed is set while the home has not heard the latest. The backlog is then in home.changed.
 	changed bool
 }
@@ -92,6 +95,7 @@ func (b *borrower) release(t *Ticket, served bool) {
 	switch {
 	case served && class.Registers():
 		n.window.Served(int(t.outstanding), t.held, now)
+		n.timeRegistration(t)
 	case served:
 		n.measure(t)
 	case class.Registers():
@@ -155,21 +159,27 @@ func (b *borrower) takeStarting() []*Ticket {
 }
 
 // handOn gives the slot of a finished task to the next of its lane, or else back to the home.
-// It goes back early if any other lane of this puller's is waiting for its turn.
+// It goes back early if any other lane of this puller's is waiting for its turn. Standbys need no such haste, and their short
+// tasks would spend most of their share on the way to the home if they gave way to each page.
 func (n *backlog) handOn(finished *Ticket, now time.Duration) {
-	keeps := now < finished.termEnd
+	keeps := now < finished.termEnd && finished.task.Owner != LongOwner // the home must know when each of those starts
 	for lane := range n.waiting.Lanes() {
-		keeps = keeps && lane == finished.task.Lane
+		keeps = keeps && (lane == finished.task.Lane || lane.Class == queue.Standby || finished.task.Class == queue.Standby && !lane.Class.Registers())
 	}
 	if !keeps || !n.use(finished.task.Lane, finished.termEnd) {
 		n.touch()
 	}
 }
 
+// holds reports whether a class's tasks must wait, whatever is free.
+func (n *backlog) holds(class queue.Class) bool {
+	return class == queue.Standby && n.borrower.standbysHeld
+}
+
 // use starts a lane's first task on a slot that the home granted. If it cannot, the next report gives the slot back.
 func (n *backlog) use(lane queue.Lane, termEnd time.Duration) (started bool) {
 	t, _, _ := n.waiting.First(lane)
-	if t == nil || n.probe.unanswered {
+	if t == nil || n.probe.unanswered || n.holds(lane.Class) {
 		return false
 	}
 	t.Value.termEnd = termEnd
@@ -181,7 +191,7 @@ func (n *backlog) use(lane queue.Lane, termEnd time.Duration) (started bool) {
 func (n *backlog) start(t *queue.Task[*Ticket]) {
 	n.waiting.Take(t)
 	t.Value.startedAt, t.Value.outstanding = n.borrower.now(), uint16(min(n.registrations(), math.MaxUint16))
-	t.Value.crowded = n.window.Used() > 1 && t.Owner != LongOwner
+	t.Value.crowded = (n.window.Used() > 1 || t.Class == queue.Standby) && t.Owner != LongOwner
 	n.borrower.starting = append(n.borrower.starting, t.Value)
 	n.borrower.wake.Raise()
 }

@@ -141,6 +141,22 @@ func (b *Broker) SetWire(node uint64, roundTrip, linkQueue time.Duration) {
 	}
 }
 
+// HoldStandbys keeps standbys' registrations from starting, or lets them go on. Their catch-ups pass no gate.
+func (b *Broker) HoldStandbys(held bool) {
+	b.borrower.mu.Lock()
+	defer b.borrower.mu.Unlock()
+	if b.borrower.standbysHeld == held {
+		return
+	}
+	b.borrower.standbysHeld = held
+	for _, n := range b.borrower.nodes {
+		if n.waiting.Len(queue.Standby) > 0 {
+			n.touch()
+			n.fillWindow()
+		}
+	}
+}
+
 // Run starts tasks and lends slots until ctx ends, and then returns nil. It may
 // be called once.
 func (b *Broker) Run(ctx context.Context) error {

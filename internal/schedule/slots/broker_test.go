@@ -17,17 +17,17 @@ func TestOnlyTheWindowIsUsedBeforeMembersAreKnown(t *testing.T) {
 	t.Parallel()
 	p := startPuller(t, 2)
 	page := p.page(1)
-	first := p.probe(slots.Task{Node: 1, Class: queue.Standby}).await(t)
-	standby := p.probe(slots.Task{Node: 1, Class: queue.Standby})
+	first := p.probe(slots.Task{Node: 1, Class: queue.Start}).await(t)
+	second := p.probe(slots.Task{Node: 1, Class: queue.Start})
 	recovery := p.probe(slots.Task{Node: 1, Class: queue.Recovery})
 	first.Release()
 	recovery.await(t)
-	if page.running() || standby.running() {
+	if page.running() || second.running() {
 		t.Fatal("a slot was granted before the members were known")
 	}
 	announce([]*puller{p}, 0)
 	page.await(t)
-	standby.await(t)
+	second.await(t)
 }
 
 func TestRecoveriesDisplaceAnotherPullersPages(t *testing.T) {

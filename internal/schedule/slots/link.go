@@ -159,6 +159,9 @@ func (b *borrower) report(l *link, now time.Duration) *peerv1.BorrowRequest {
 func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
 	usage := &peerv1.NodeUsage{NodeId: n.id, Running: slices.Clone(n.borrowed[:]), Unanswered: n.probe.unanswered, WideWindow: n.wide}
 	for lane := range n.waiting.Lanes() {
+		if n.holds(lane.Class) {
+			continue
+		}
 		first, tasks, ranks := n.waiting.First(lane)
 		usage.Demands = append(usage.Demands, &peerv1.SlotDemand{
 			Class: uint32(lane.Class), Owner: lane.Owner, Waiting: uint64(tasks), Ranks: uint32(ranks),

@@ -26,6 +26,8 @@ type pool struct {
 	overdrawn bool
 	// wide is set while some borrower's window is.
 	wide bool
+	// Until narrowUntil, a long catch-up that it has granted may still be waiting at the node.
+	narrowUntil time.Duration
 }
 
 // account is one borrower's use of a pool.
@@ -108,7 +110,7 @@ func (p *pool) dispatch(now time.Duration) {
 		c := won.Value
 		c.unseen++
 		c.requeue()
-		c.account.session.grant(c)
+		c.account.session.grant(c, now)
 	}
 }
 

@@ -35,10 +35,13 @@ func newSession(addr string, wake wait.Signal, leaseEnd time.Duration) *session 
 	return &session{addr: addr, wake: wake, leaseEnd: leaseEnd, ended: make(chan struct{})}
 }
 
-func (s *session) grant(c *claim) {
+func (s *session) grant(c *claim, now time.Duration) {
 	s.unseen = append(s.unseen, c)
 	a := c.account
-	widens := c.queued.Class.Registers() && c.wanted() && a.pool.mayWiden()
+	if c.queued.Class.Registers() && c.queued.Owner == LongOwner {
+		a.pool.narrowUntil = now + term
+	}
+	widens := c.queued.Class.Registers() && c.wanted() && now >= a.pool.narrowUntil && a.pool.mayWiden()
 	if widens {
 		a.wide, a.widenedBy = true, s.settled+uint64(len(s.unseen))
 	}

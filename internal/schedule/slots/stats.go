@@ -50,3 +50,30 @@ func (l *lender) stats() (nodes []*fairfeedv1.NodeStatus) {
 	slices.SortFunc(nodes, func(a, b *fairfeedv1.NodeStatus) int { return cmp.Compare(a.Id, b.Id) })
 	return nodes
 }
+
+// timeRegistration leans to the quickest, since the others may have waited behind other pullers' work.
+func (n *backlog) timeRegistration(t *Ticket) {
+	switch took := max(t.held-n.window.Wire(), 1); {
+	case t.outstanding > 2:
+	case n.registration == 0:
+		n.registration = took
+	case took < n.registration:
+		n.registration += (took - n.registration) / 8
+	default:
+		n.registration += (min(took, 2*n.registration) - n.registration) / 64
+	}
+}
+
+// RegistrationTime estimates how long a registration holds a slot, over the number of nodes. It is 0 before the first.
+func (b *Broker) RegistrationTime() time.Duration {
+	b.borrower.mu.Lock()
+	defer b.borrower.mu.Unlock()
+	var sum time.Duration
+	nodes := 0
+	for _, n := range b.borrower.nodes {
+		if n.registration > 0 {
+			sum, nodes = sum+n.registration, nodes+1
+		}
+	}
+	return sum / time.Duration(max(nodes*nodes, 1))
+}

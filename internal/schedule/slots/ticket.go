@@ -46,12 +46,12 @@ type Ticket struct {
 	startedAt, held time.Duration
 	// outstanding is how many registrations the puller had at the node at startedAt, this one included.
 	outstanding uint16
-	// inWindow says that it started without a slot, and crowded that the window then held several.
+	// inWindow says that it started without a slot, and crowded is as in Crowded.
 	inWindow, crowded bool
 	released          atomic.Bool
 }
 
-// Crowded reports whether the task started beside a wide window, and so may wait at its node among many.
+// Crowded reports whether the task may wait at its node among many: it started beside a wide window, or is a standby's, which may have none.
 // If it proves long, its owner should cancel it, and submit it again for LongOwner.
 func (t *Ticket) Crowded() bool { return t.crowded }
 

@@ -53,10 +53,16 @@ func (n *backlog) takeLeave(widens bool, now time.Duration) {
 
 // nextRegistration returns the most urgent one that waits, or nil. A long one keeps its turn until it has a slot.
 func (n *backlog) nextRegistration() *queue.Task[*Ticket] {
-	if t := n.waiting.InTurn(); t != nil && t.Class.Registers() && t.Owner != LongOwner {
-		return t
+	t := n.waiting.InTurn()
+	if t == nil || !t.Class.Registers() || t.Owner == LongOwner || n.holds(t.Class) || t.Class == queue.Standby && n.reads() {
+		return nil
 	}
-	return nil
+	return t
+}
+
+// reads reports whether this puller has pages or history to read at the node. A window is outside the shares of the slots, so standbys then do without.
+func (n *backlog) reads() bool {
+	return n.waiting.Len(queue.History)+n.waiting.Len(queue.Page) > 0 || n.borrowed[queue.History]+n.borrowed[queue.Page] > 0
 }
 
 // registrations counts those that have started, with a slot or in the window.

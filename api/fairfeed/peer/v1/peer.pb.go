@@ -246,7 +246,13 @@ type InspectResponse struct {
 	Queues        []*v1.QueueStatus     `protobuf:"bytes,4,rep,name=queues,proto3" json:"queues,omitempty"`
 	ScanCosts     []*ScanCost           `protobuf:"bytes,5,rep,name=scan_costs,json=scanCosts,proto3" json:"scan_costs,omitempty"`
 	// How far the subscribed keys are resolved here, in each slice that lists this puller. It is 0 unless it follows them all.
-	Slices        []*Resolved `protobuf:"bytes,10,rep,name=slices,proto3" json:"slices,omitempty"`
+	Slices []*Resolved `protobuf:"bytes,10,rep,name=slices,proto3" json:"slices,omitempty"`
+	// It has yet to decide on some second copies, or to register them.
+	StandbyPending bool `protobuf:"varint,11,opt,name=standby_pending,json=standbyPending,proto3" json:"standby_pending,omitempty"`
+	// How long a registration holds a slot, over the number of storage nodes.
+	RegistrationSeconds float64 `protobuf:"fixed64,12,opt,name=registration_seconds,json=registrationSeconds,proto3" json:"registration_seconds,omitempty"`
+	// The layout that it has acted on.
+	LayoutVersion uint64 `protobuf:"varint,13,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +327,27 @@ func (x *InspectResponse) GetSlices() []*Resolved {
 		return x.Slices
 	}
 	return nil
+}
+
+func (x *InspectResponse) GetStandbyPending() bool {
+	if x != nil {
+		return x.StandbyPending
+	}
+	return false
+}
+
+func (x *InspectResponse) GetRegistrationSeconds() float64 {
+	if x != nil {
+		return x.RegistrationSeconds
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
 }
 
 type SubscriptionReport struct {
@@ -767,9 +794,11 @@ func (x *ScanCost) GetShardsMeasured() uint64 {
 }
 
 type LoadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Spares the puller a pass over every subscription.
+	WithoutReaders bool `protobuf:"varint,1,opt,name=without_readers,json=withoutReaders,proto3" json:"without_readers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -800,6 +829,13 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
 	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LoadRequest) GetWithoutReaders() bool {
+	if x != nil {
+		return x.WithoutReaders
+	}
+	return false
 }
 
 type LoadResponse struct {
@@ -930,7 +966,7 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"scan_costs\x18\x04 \x01(\bR\tscanCosts\"\xe0\x02\n" +
+	"scan_costs\x18\x04 \x01(\bR\tscanCosts\"\xe3\x03\n" +
 	"\x0fInspectResponse\x121\n" +
 	"\x06puller\x18\x01 \x01(\v2\x19.fairfeed.v1.PullerStatusR\x06puller\x12J\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2$.fairfeed.peer.v1.SubscriptionReportR\rsubscriptions\x12-\n" +
@@ -939,7 +975,10 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"scan_costs\x18\x05 \x03(\v2\x1a.fairfeed.peer.v1.ScanCostR\tscanCosts\x122\n" +
 	"\x06slices\x18\n" +
-	" \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\x06slices\"\xc1\x02\n" +
+	" \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\x06slices\x12'\n" +
+	"\x0fstandby_pending\x18\v \x01(\bR\x0estandbyPending\x121\n" +
+	"\x14registration_seconds\x18\f \x01(\x01R\x13registrationSeconds\x12%\n" +
+	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\"\xc1\x02\n" +
 	"\x12SubscriptionReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bresolved\x18\x06 \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\bresolved\x120\n" +
@@ -985,8 +1024,9 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\bScanCost\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x123\n" +
 	"\x16slot_seconds_per_shard\x18\x02 \x01(\x01R\x13slotSecondsPerShard\x12'\n" +
-	"\x0fshards_measured\x18\x03 \x01(\x04R\x0eshardsMeasured\"\r\n" +
-	"\vLoadRequest\"F\n" +
+	"\x0fshards_measured\x18\x03 \x01(\x04R\x0eshardsMeasured\"6\n" +
+	"\vLoadRequest\x12'\n" +
+	"\x0fwithout_readers\x18\x01 \x01(\bR\x0ewithoutReaders\"F\n" +
 	"\fLoadResponse\x126\n" +
 	"\asamples\x18\x01 \x03(\v2\x1c.fairfeed.peer.v1.LoadSampleR\asamples\"\x82\x01\n" +
 	"\n" +

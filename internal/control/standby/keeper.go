@@ -1,0 +1,249 @@
+package standby
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/capacity"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+)
+
+// Tick is the time between calls of Step. A Keeper counts those, so a puller that was frozen has seen neither room nor a shortage.
+const Tick = 100 * time.Millisecond
+
+const (
+	// Second copies are taken up while live changes then fill at most linkShare of the link. They are kept until it is full.
+	linkShare = 0.7
+	// While other work waits for the link, they may take contendedShare of what the first copy leaves. That slows it by a quarter.
+	contendedShare = 0.2
+
+	// What was given up is taken up again after firstRest of room. That doubles, up to lastRest, unless it is then kept for keptLong.
+	firstRest, lastRest, keptLong = 2 * time.Minute, time.Hour, 10 * time.Minute
+	// A link that has not been full for forgetLimit may have been made faster.
+	forgetLimit = time.Hour
+
+	// A snapshot waits for about five seconds after any hiccup, and for longer only if something is short.
+	bulkPatience = 8 * time.Second
+	// Recoveries fill the processors for a while, and a second copy is most wanted when pullers are failing. Otherwise late changes count lateWeight times.
+	processorPatience, lateWeight = 10 * time.Second, 10
+)
+
+// pathFromStore is short somewhere beyond the puller's own link.
+const pathFromStore capacity.Kind = "path from a storage node"
+
+// Survey is what a puller could keep a second copy of. It never changes.
+type Survey struct {
+	Pieces []Piece
+	Load   *Load
+	// Own is the size of its first copies.
+	Own Size
+}
+
+// Reading is a puller's state at one Tick.
+type Reading struct {
+	headroom.Pressure
+	// Recovering says that first copies have yet to go live.
+	Recovering bool
+	// LiveShards counts those of the second copy.
+	LiveShards int
+	HeapFull   bool
+}
+
+// Keeper holds as much of a second copy as there is room for. It gives way at once, and comes back slowly.
+type Keeper struct {
+	// LinkSpeed is in bytes a second, or 0 if it is not known. MaxShards is how many of both copies fit in memory.
+	LinkSpeed float64
+	MaxShards int
+
+	survey Survey
+	held   keys.Set
+	size   Size
+	// lacks is what keeps it from holding more, if anything does.
+	lacks capacity.Kind
+	// reordered says that pieces which it lacks may now come before some that it holds.
+	reordered bool
+
+	now, tookUpAt, restsUntil, rest time.Duration
+	// nextLook is when it next weighs taking up more.
+	nextLook time.Duration
+	// measuredLimit is what passed when the link was last full, at fullAt.
+	measuredLimit float64
+	fullAt        time.Duration
+	// otherBytes is the live traffic that is not the feed's, such as that of the streams which it merges.
+	otherBytes float64
+	// traffic is a running mean of that of both copies, as long as the one of a reading's bytes.
+	traffic                                          float64
+	linkWait, pathWait, outboundWait, processorsFull streak
+}
+
+// streak rises while something lasts, and falls twice as fast when it does not.
+type streak time.Duration
+
+func (s *streak) reaches(limit time.Duration, lasts bool, weight int) bool {
+	if !lasts {
+		weight = -2
+	}
+	*s = min(max(*s+streak(weight)*streak(Tick), 0), streak(limit))
+	return *s == streak(limit)
+}
+
+// Held returns the keys to follow, as far as they are subscribed.
+func (k *Keeper) Held() keys.Set { return k.held }
+
+// Lacks returns what there was too little of, or "", and how long there must yet be room before it takes up more.
+func (k *Keeper) Lacks() (capacity.Kind, time.Duration) { return k.lacks, max(k.restsUntil-k.now, 0) }
+
+// Consider replaces the survey, and lets go of the keys that are not in it.
+func (k *Keeper) Consider(survey Survey) {
+	k.reordered = k.reordered || !slices.EqualFunc(byPriority(k.survey.Pieces), byPriority(survey.Pieces), slices.Equal)
+	k.survey, k.nextLook = survey, k.now
+	k.hold(k.held.Intersect(union(survey.Pieces)))
+}
+
+// Step takes the next reading.
+func (k *Keeper) Step(r Reading) {
+	k.now += Tick
+	weight := 1
+	if r.Late && !r.Recovering {
+		weight = lateWeight
+	}
+	linkFull := k.linkWait.reaches(bulkPatience, r.BulkWaitsForLink, 1) || r.LinkFull
+	pathFull := k.pathWait.reaches(bulkPatience, r.BulkWaitsForPath, 1) || r.PathFull
+	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight)
+	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, 1) || r.OutboundFull
+	k.measure(r, linkFull)
+
+	width := k.bytesPerTraffic(r)
+	first := k.otherBytes + width*k.survey.Own.traffic()
+	room := allowance{shards: k.MaxShards - k.survey.Own.Shards, bytes: linkShare*k.limit() - first, bytesPerTraffic: width}
+	switch {
+	case r.HeapFull:
+		k.giveUp(capacity.Memory, nil)
+	case processorsFull:
+		k.giveUp(capacity.CPU, nil)
+	case outboundFull: // it could serve no more streams, and a copy that is ready would draw them
+		k.giveUp(capacity.OutboundLink, nil)
+	case linkFull:
+		if room.bytes = min(room.bytes, contendedShare*(k.limit()-first)); room.lacks(k.size) != "" || k.now < k.restsUntil {
+			k.giveUp(capacity.InboundLink, k.trimmed(room))
+		}
+	case pathFull:
+		k.giveUp(pathFromStore, nil)
+	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
+		k.giveUp(capacity.Memory, k.trimmed(room))
+	case k.now >= max(k.restsUntil, k.nextLook) && !r.Recovering && !r.Queued:
+		k.takeUp(room)
+	}
+}
+
+// measure learns what the link carries, and how much of that is not the feed's.
+func (k *Keeper) measure(r Reading, linkFull bool) {
+	switch {
+	case linkFull:
+		k.measuredLimit, k.fullAt = r.LinkCapacity, k.now
+	case k.now-k.fullAt > forgetLimit:
+		k.measuredLimit = 0
+	case k.measuredLimit > 0:
+		k.measuredLimit = max(k.measuredLimit, r.Bytes)
+	}
+	k.traffic += (k.survey.Own.traffic() + k.liveShare(r)*k.size.traffic() - k.traffic) * Tick.Seconds() / headroom.MeanOver.Seconds()
+	if !r.Recovering && !r.Queued && (len(k.held) == 0 || k.liveShare(r) > 0.99) { // catch-ups would count
+		k.otherBytes = r.LiveBytes - r.FeedBytes
+	}
+}
+
+func (k *Keeper) limit() float64 {
+	limit := math.Inf(1)
+	for _, known := range []float64{k.LinkSpeed, k.measuredLimit} {
+		if known > 0 {
+			limit = min(limit, known)
+		}
+	}
+	return limit
+}
+
+func (k *Keeper) liveShare(r Reading) float64 {
+	return min(float64(r.LiveShards)/float64(max(k.size.Shards, 1)), 1)
+}
+
+// bytesPerTraffic takes others' rows to be as wide as those that this puller receives.
+func (k *Keeper) bytesPerTraffic(r Reading) float64 {
+	return r.FeedBytes / max(k.traffic, 1)
+}
+
+// BytesPerSecond estimates how much of the link the second copy takes.
+func (k *Keeper) BytesPerSecond(r Reading) float64 {
+	return k.bytesPerTraffic(r) * k.liveShare(r) * k.size.traffic()
+}
+
+// giveUp follows a shortage. One that takes nothing away begins no rest, as in a cold start, but it does prolong one.
+func (k *Keeper) giveUp(short capacity.Kind, kept keys.Set) {
+	resting := k.now < k.restsUntil
+	switch {
+	case resting:
+	case slices.Equal(kept, k.held):
+		k.lacks = short
+		return
+	case k.rest == 0 || k.now-k.tookUpAt > keptLong:
+		k.rest = firstRest
+	default:
+		k.rest = min(2*k.rest, lastRest)
+	}
+	k.lacks, k.restsUntil = short, k.now+k.rest
+	k.hold(kept)
+}
+
+func (k *Keeper) takeUp(room allowance) {
+	from := k.held
+	if k.reordered { // what it holds has proved to fit, so it may be exchanged
+		from, room.bytes, room.shards = nil, max(room.bytes, room.bytesPerTraffic*k.size.traffic()+1), max(room.shards, k.size.Shards)
+	}
+	var added keys.Set
+	added, k.lacks = k.fill(room, k.survey.Load.Of(from), func(piece keys.Set) keys.Set { return piece.Subtract(from) })
+	if next := from.Union(added); !slices.Equal(next, k.held) {
+		k.tookUpAt = k.now
+		k.hold(next)
+	}
+	k.reordered, k.nextLook = false, k.now+time.Second
+}
+
+// trimmed returns as much of what it holds as fits.
+func (k *Keeper) trimmed(room allowance) keys.Set {
+	kept, _ := k.fill(room, Size{}, k.held.Intersect)
+	return kept
+}
+
+// fill takes in order the parts of pieces that fit beside used, and says what the others lack.
+func (k *Keeper) fill(room allowance, used Size, part func(keys.Set) keys.Set) (_ keys.Set, lacks capacity.Kind) {
+	var taken []keys.Range
+	for _, piece := range k.survey.Pieces {
+		set := part(piece.Keys)
+		with := used.plus(k.survey.Load.Of(set))
+		if short := room.lacks(with); short == "" {
+			taken, used = append(taken, set...), with
+		} else if len(set) > 0 {
+			lacks = short
+		}
+	}
+	return keys.NewSet(taken...), lacks
+}
+
+func (k *Keeper) hold(set keys.Set) { k.held, k.size = set, k.survey.Load.Of(set) }
+
+// allowance is what second copies may take.
+type allowance struct {
+	shards                 int
+	bytes, bytesPerTraffic float64
+}
+
+func (a allowance) lacks(size Size) capacity.Kind {
+	switch {
+	case size.Shards > a.shards:
+		return capacity.Memory
+	case size.traffic()*a.bytesPerTraffic > a.bytes:
+		return capacity.InboundLink
+	}
+	return ""
+}

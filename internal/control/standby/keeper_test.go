@@ -1,0 +1,181 @@
+package standby
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/capacity"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+)
+
+const (
+	high, normal, low = fairfeedv1.SubscriptionSpec_HIGH, fairfeedv1.SubscriptionSpec_NORMAL, fairfeedv1.SubscriptionSpec_LOW
+	// A model puller owns ten slices, and is heir to ten. Each has this many shards, and bytes a second.
+	sliceShards, sliceBytes = 1000, 100
+)
+
+func span(from, to int) keys.Range {
+	return keys.Range{Start: fmt.Sprintf("%02d", from), End: fmt.Sprintf("%02d", to)}
+}
+
+func subscription(priority catalog.Priority, from, to int) *catalog.Subscription {
+	return &catalog.Subscription{Priority: priority, Ranges: keys.Set{span(from, to)}}
+}
+
+func tenSlices() (spans []keys.Range, load *Load) {
+	load = new(Load)
+	for i := range 10 {
+		spans = append(spans, span(i, i+1))
+		load.Add(spans[i].Start, Size{sliceShards, 100})
+	}
+	return spans, load
+}
+
+// model is a puller on a link.
+type model struct {
+	Keeper
+	t          *testing.T
+	link, mean float64
+	// trouble adds to each reading.
+	trouble func(*Reading)
+	// changes counts the times that it has taken up or given up anything.
+	changes int
+}
+
+func newModel(t *testing.T, link float64, subs ...*catalog.Subscription) *model {
+	m := &model{Keeper: Keeper{MaxShards: 1e6}, t: t, link: link}
+	m.subscribe(subs...)
+	return m
+}
+
+func (m *model) subscribe(subs ...*catalog.Subscription) {
+	spans, load := tenSlices()
+	m.Consider(Survey{Pieces: Pieces(spans, Ranks(append(subs, subscription(low, 0, 10)), load)), Load: load, Own: load.Total()})
+}
+
+func (m *model) run(d time.Duration) {
+	for range d / Tick {
+		r, before := Reading{LiveShards: m.size.Shards}, m.held
+		demand := float64(10+m.size.Shards/sliceShards) * sliceBytes
+		passes := min(demand, m.link)
+		m.mean += (passes - m.mean) * Tick.Seconds() / headroom.MeanOver.Seconds()
+		r.Bytes, r.LiveBytes, r.FeedBytes, r.LinkCapacity = passes, m.mean, m.mean, m.link
+		r.LinkFull, r.Queued = demand > m.link, demand > m.link
+		if m.trouble != nil {
+			m.trouble(&r)
+		}
+		if m.Step(r); !slices.Equal(before, m.held) {
+			m.changes++
+		}
+	}
+}
+
+func (m *model) expectAfter(d time.Duration, slicesHeld int) {
+	m.t.Helper()
+	if m.run(d); m.size.Shards != slicesHeld*sliceShards {
+		m.t.Fatalf("at %v it holds %v, want %d slices", m.now, m.held, slicesHeld)
+	}
+}
+
+func TestTheSecondCopyBeginsOnceTheFirstIsLive(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.trouble = func(r *Reading) { r.Recovering, r.ProcessorsFull = true, true }
+	m.expectAfter(time.Minute, 0)
+	m.trouble = nil
+	m.expectAfter(Tick, 10)
+}
+
+func TestItGivesWayAtOnceAndReturnsAfterMinutesOfRoom(t *testing.T) {
+	for want, test := range map[capacity.Kind]struct {
+		trouble func(*Reading)
+		within  time.Duration
+	}{
+		capacity.Memory:       {func(r *Reading) { r.HeapFull = true }, Tick},
+		capacity.CPU:          {func(r *Reading) { r.ProcessorsFull, r.Late = true, true }, time.Second},
+		capacity.InboundLink:  {func(r *Reading) { r.LinkFull, r.LinkCapacity = true, 1200 }, Tick},
+		capacity.OutboundLink: {func(r *Reading) { r.OutboundShare = 0.8 }, bulkPatience},
+		pathFromStore:         {func(r *Reading) { r.PathFull = true }, Tick},
+	} {
+		m := newModel(t, 1e6)
+		m.expectAfter(time.Second, 10)
+		m.trouble = test.trouble
+		m.expectAfter(test.within, 0)
+		m.expectAfter(10*time.Minute, 0)
+		m.trouble = func(r *Reading) { r.Bytes = 1e6 }
+		m.expectAfter(firstRest-time.Second, 0)
+		if lacks, rest := m.Lacks(); lacks != want || rest != time.Second {
+			t.Errorf("short of %s, it lacks %s for %v", want, lacks, rest)
+		}
+		m.expectAfter(time.Second, 10)
+	}
+}
+
+func TestARecoveryOrAHiccupCostsNoCopy(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.run(time.Second)
+	m.trouble = func(r *Reading) {
+		r.Recovering, r.Late, r.ProcessorsFull, r.LinkFull, r.BulkWaitsForPath = true, true, true, true, true
+	}
+	m.expectAfter(7*time.Second, 10)
+}
+
+func TestASnapshotKeepsFourFifthsOfWhatTheFirstCopyLeaves(t *testing.T) {
+	for link, kept := range map[float64]int{3100: 4, 7000: 10} {
+		m := newModel(t, link)
+		m.expectAfter(time.Minute, 10)
+		m.trouble = func(r *Reading) { r.BulkWaitsForLink = true }
+		m.expectAfter(bulkPatience, kept)
+		m.expectAfter(time.Hour, kept)
+	}
+}
+
+func TestOnAnyLinkItComesToRest(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 30 {
+		m := newModel(t, 900+1500*rng.Float64())
+		m.run(forgetLimit - time.Minute)
+		if bytes := float64(10+m.size.Shards/sliceShards) * sliceBytes; m.changes > 3 || len(m.held) > 0 && bytes > m.link {
+			t.Errorf("on a link of %.0f it changed %d times, and takes %.0f", m.link, m.changes, bytes)
+		}
+	}
+}
+
+func TestEachFailedTryDoublesTheRest(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.trouble = func(r *Reading) { r.PathFull = len(m.held) > 0 }
+	if m.run(time.Hour); m.changes != 2*5 { // at 0, 2, 6, 14 and 30 minutes
+		t.Errorf("it changed %d times", m.changes)
+	}
+}
+
+func TestAKnownLimitIsNeverTriedAndGoesByPriority(t *testing.T) {
+	for _, limit := range []func(*model){func(m *model) { m.LinkSpeed = 1800 }, func(m *model) { m.MaxShards = 12 * sliceShards }} {
+		m := newModel(t, 1800, subscription(high, 7, 9))
+		limit(m)
+		if m.run(time.Hour); m.changes != 1 || !slices.Equal(m.held, keys.Set{span(7, 9)}) {
+			t.Errorf("after %d changes it holds %v", m.changes, m.held)
+		}
+		m.subscribe(subscription(normal, 7, 9), subscription(high, 3, 5))
+		if m.run(time.Hour); m.changes != 2 || !slices.Equal(m.held, keys.Set{span(3, 5)}) {
+			t.Errorf("with other priorities, after %d changes it holds %v", m.changes, m.held)
+		}
+	}
+}
+
+func TestKeysGoByPriorityAndThenByTheSmallestSubscription(t *testing.T) {
+	spans, load := tenSlices()
+	subs := []*catalog.Subscription{subscription(low, 0, 1), subscription(normal, 1, 7), subscription(normal, 3, 4), subscription(high, 5, 9)}
+	var order []string
+	for _, piece := range Pieces(spans, Ranks(subs, load)) {
+		order = append(order, piece.Keys[0].Start[1:])
+	}
+	if got := fmt.Sprint(order); got != "[5 6 7 8 3 1 2 4 0]" {
+		t.Errorf("the slices go in the order %s", got)
+	}
+}

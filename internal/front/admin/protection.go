@@ -1,0 +1,68 @@
+package admin
+
+import (
+	"fmt"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+)
+
+// protections returns for each of in.members what its loss would cost the shards that counted lists, slice by slice.
+func (in *inspection) protections(scanCap int, counted func(member) []*peerv1.Resolved) []*fairfeedv1.Protection {
+	copied := map[string]uint64{}
+	for _, m := range in.members {
+		for _, slice := range counted(m) {
+			if start := string(slice.Slice.GetStart()); !m.owned.Contains(start) {
+				copied[start] = max(copied[start], slice.Shards.GetLive())
+			}
+		}
+	}
+	all := make([]*fairfeedv1.Protection, len(in.members))
+	for i, m := range in.members {
+		var shards uint64
+		for _, slice := range counted(m) {
+			if start, total := string(slice.Slice.GetStart()), slice.Shards.GetTotal(); m.owned.Contains(start) {
+				shards += total - min(copied[start], total)
+			}
+		}
+		all[i] = &fairfeedv1.Protection{UnprotectedShards: shards, TakeoverSeconds: float64(shards) * m.report.GetRegistrationSeconds() / float64(scanCap)}
+	}
+	return all
+}
+
+// protectionOf counts all of a subscription's unprotected shards, and takes the longest of the takeovers.
+func (in *inspection) protectionOf(name string, scanCap int) *fairfeedv1.Protection {
+	sum := new(fairfeedv1.Protection)
+	for _, p := range in.protections(scanCap, func(m member) []*peerv1.Resolved { return m.subscriptions[name].GetResolved() }) {
+		sum.UnprotectedShards, sum.TakeoverSeconds = sum.UnprotectedShards+p.UnprotectedShards, max(sum.TakeoverSeconds, p.TakeoverSeconds)
+	}
+	return sum
+}
+
+// unsettled says what the cluster waits for before another puller may stop, or "".
+func (in *inspection) unsettled() string {
+	if absent := in.view.Absent(); len(absent) > 0 {
+		return fmt.Sprintf("puller %s to return, or to have been away for five minutes", absent[0])
+	}
+	for _, m := range in.members {
+		switch shards := m.report.GetPuller().GetShards(); {
+		case m.err != nil:
+			return fmt.Sprintf("puller %s to answer", m.Address)
+		case m.Draining:
+			return fmt.Sprintf("puller %s to hand its slices over", m.Address)
+		case !cluster.Live(shards):
+			return fmt.Sprintf("puller %s to register its shards", m.Address)
+		}
+	}
+	if !in.view.AsPlanned() {
+		return "slices to reach their owners"
+	}
+	for _, m := range in.members {
+		// A puller of an earlier release names no layout, and a rolling upgrade must not wait for it.
+		if seen := m.report.GetLayoutVersion(); m.report.GetStandbyPending() || seen != 0 && seen < in.view.Layout.Version {
+			return fmt.Sprintf("puller %s to register its second copies", m.Address)
+		}
+	}
+	return ""
+}

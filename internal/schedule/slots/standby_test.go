@@ -1,0 +1,58 @@
+package slots
+
+import (
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+func (a *actor) want(lane queue.Lane, count int) {
+	for range count {
+		t := new(Ticket)
+		t.task = queue.Task[*Ticket]{Order: queue.Order{Lane: lane, Due: a.stage.now + queue.MaxWait}, Value: t}
+		a.submit(a.stage.node, t)
+	}
+}
+
+func TestStandbysTakeAThirdOfTheSlotsBesideAScanAndNoWindow(t *testing.T) {
+	s := newStage(t, 6)
+	s.b.wantPages(100)
+	s.b.want(queue.Lane{Class: queue.Standby}, 100)
+	s.talk(s.b)
+	if n := s.b.nodes[s.node]; n.borrowed[queue.Page] != 4 || n.borrowed[queue.Standby] != 2 || n.window.Used() > 0 {
+		t.Errorf("the classes hold %v slots, and %d are in the window", n.borrowed, n.window.Used())
+	}
+}
+
+func TestStandbysThatAreHeldLeaveTheSlotsToOthersAndThenGoOn(t *testing.T) {
+	s := newStage(t, 2)
+	broker := Broker{borrower: s.b.borrower}
+	broker.HoldStandbys(true)
+	s.b.want(queue.Lane{Class: queue.Standby}, 10)
+	s.c.wantPages(2)
+	s.talk(s.b, s.c)
+	s.expect(0, 0, 2)
+	s.c.finishAll()
+	s.talk(s.b, s.c)
+	s.expect(0, 0, 0)
+	broker.HoldStandbys(false)
+	s.talk(s.b, s.c)
+	s.expect(0, 3, 0)
+}
+
+func TestNoWindowWidensRightBehindALongCatchUp(t *testing.T) {
+	s := newStage(t, 2)
+	s.c.want(queue.Lane{Class: queue.Standby, Owner: LongOwner}, 1)
+	s.talk(s.c)
+	s.b.want(queue.Lane{Class: queue.Recovery}, 100)
+	s.talk(s.b)
+	if s.b.nodes[s.node].wide {
+		t.Fatal("a crowd may reach the node while the catch-up still waits there")
+	}
+	s.now += term
+	s.b.finishAll()
+	s.talk(s.b)
+	if !s.b.nodes[s.node].wide {
+		t.Error("the window stays narrow")
+	}
+}
