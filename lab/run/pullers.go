@@ -168,11 +168,12 @@ func (r *pullerRole) add(index int) error {
 	if p.link != nil {
 		p.measured.Host = p.link.Host
 	}
-	args := append([]string{"serve"}, unlessGiven(limits.Flags,
-		"--pd", pd, "--listen", listen, "--advertise-addr", p.address, "--data-dir", p.dataDir,
-		"--scan-cap", strconv.Itoa(r.scenario.Store.ScanSlotsPerNode),
-		"--memory-limit", fmt.Sprintf("%.0fMiB", limits.MemoryGiB*1024), "--disk-limit", fmt.Sprintf("%.0fKiB", limits.DiskGiB*(1<<20)),
-	)...)
+	args := []string{"serve", "--pd", pd, "--listen", listen, "--advertise-addr", p.address, "--data-dir", p.dataDir}
+	// As variables, these give way to the scenario's own flags.
+	settings := []string{
+		fmt.Sprint("FAIRFEED_SCAN_CAP=", r.scenario.Store.ScanSlotsPerNode),
+		fmt.Sprintf("FAIRFEED_MEMORY_LIMIT=%.0fMiB", limits.MemoryGiB*1024), fmt.Sprintf("FAIRFEED_DISK_LIMIT=%.0fKiB", limits.DiskGiB*(1<<20)),
+	}
 	if limits.Zones > 0 {
 		args = append(args, "--zone", fmt.Sprint("zone-", index%limits.Zones))
 	}
@@ -180,7 +181,9 @@ func (r *pullerRole) add(index int) error {
 		args = append(args, "--insecure", "--allow-host", r.Host)
 	}
 	p.service = r.newService(name, func() *exec.Cmd {
-		return withCores(limits.Cores, r.PullerBin, slices.Concat(args, limits.Flags)...)
+		cmd := withCores(limits.Cores, r.PullerBin, slices.Concat(args, limits.Flags)...)
+		cmd.Env = append(cmd.Environ(), settings...)
+		return cmd
 	})
 	p.crashed = func(err error) {
 		r.printf("%v", err)
@@ -190,16 +193,6 @@ func (r *pullerRole) add(index int) error {
 	}
 	r.pullers[index] = p
 	return nil
-}
-
-// unlessGiven returns the pairs of a flag and its value that the scenario's own flags do not replace.
-func unlessGiven(own []string, pairs ...string) (kept []string) {
-	for pair := range slices.Chunk(pairs, 2) {
-		if !slices.ContainsFunc(own, func(word string) bool { return word == pair[0] || strings.HasPrefix(word, pair[0]+"=") }) {
-			kept = append(kept, pair...)
-		}
-	}
-	return kept
 }
 
 // caller tells another puller from a consumer.
