@@ -26,6 +26,7 @@ A replay, an import, skipped rows and a time with no sink leave it clear too. So
 
 In a rolling scan a change may stand in for a row, whose value is then never seen. So a sink also reads from each start, new epoch or clear until the next watermark.
 A part has at most 32 reads in flight, at the store's lowest priority, and one for each shard and commit. They take no scan slot.
+In single runs on a busy machine, a file sink caught up on 100 transactions of 1,000 inserts in 3.0 s with the reads and 1.8 s without, and on 10,000 of one insert in 2.4 and 2.0 s.
 
 The API's own `previous_value` is still empty for both.
 
