@@ -14,6 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 const (
@@ -93,7 +94,12 @@ type Batch struct {
 	Reassigned      *Keys
 	// Epoch is as in an Event. The version of Clear is (Epoch, ClearTS).
 	Epoch, ClearTS uint64
+	// These are for tables, and come first, in this order. Tables is nil except in a stream's first batch.
+	Tables       []*fairfeedv1.Table
+	ClearedIDs   []int64
+	TableChanges []*fairfeedv1.TableChange
 
+	tables *row.Tables
 	// chunks is nil once the batch has expired.
 	chunks *[]*chunk
 	guard  *batchGuard
@@ -147,12 +153,16 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 				b.err = errShed
 				break
 			}
-			b.split.short = nil
+			b.split.short, b.preface.ClearedIDs = nil, append(b.preface.ClearedIDs, event.ClearedIDs...)
 		}
 		switch event.Kind {
 		case Opened:
 			b.held.dropAll()
 			b.preface, b.replanTS = Batch{}, event.replanTS
+		case Tables:
+			b.preface.Tables = append([]*fairfeedv1.Table{}, event.Tables...)
+		case SchemaChange:
+			b.preface.TableChanges = event.TableChanges
 		case Clear:
 			b.preface.Clear, b.preface.ClearTS = append(b.preface.Clear, *event.Keys), event.TS
 		case ClearOwn:
@@ -167,7 +177,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			if b.maySplit && err != nil {
 				b.split.overflow(b.held.newest(), b.replanTS)
 				b.preface.SplitCause = err
-				return b.hand(ctx, Event{TS: b.split.endTS, Epoch: event.Epoch})
+				return b.hand(ctx, Event{TS: b.split.endTS, Epoch: event.Epoch, tables: event.tables})
 			}
 			b.err = err
 		case Rewind:
@@ -216,7 +226,7 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 			return nil, b.err
 		}
 	}
-	batch.After = b.position
+	batch.After, batch.tables = b.position, checkpoint.tables
 	if checkpoint.Position != nil {
 		b.position = checkpoint.Position
 	}

@@ -23,7 +23,10 @@ func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryByte
 	out := pipeline.Output{
 		Changes: func(encoded []byte) error { return s.push(ctx, Event{Kind: Rows, encoded: encoded}) },
 		Event: func(response *fairfeedv1.SubscribeResponse) error {
-			event := newEvent(response)
+			event, whole := s.tables.join(response)
+			if !whole {
+				return nil
+			}
 			if event.Kind == Opened {
 				event.replanTS = plan.ReplanTs
 			}

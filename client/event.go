@@ -6,6 +6,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Kind says which fields of an Event are set.
@@ -15,7 +16,7 @@ type Kind int
 const (
 	// Opened begins a stream, and each reconnection: changes above TS follow.
 	Opened Kind = iota + 1
-	// Rows carries changes; see Event.Changes.
+	// Rows carries changes; see Event.Changes, and for tables Event.Rows.
 	Rows
 	// Checkpoint carries a Position that resumes above TS, and perhaps a Watermark.
 	Checkpoint
@@ -33,6 +34,10 @@ const (
 	Reassigned
 	// ClearOwn is Clear for just the rows that this subscription wrote. It comes only if the spec says that the copy is shared.
 	ClearOwn
+	// Tables lists every table that is followed. It follows Opened. Drop any others from your copy.
+	Tables
+	// SchemaChange has the TableChanges that commit at TS. Apply them as a whole, since tables can swap names.
+	SchemaChange
 )
 
 // Event is one step of a stream.
@@ -55,9 +60,15 @@ type Event struct {
 	// (Epoch, CommitTS). A copy is right in any order of arrival if the highest version wins, and a Clear removes only lower ones.
 	Epoch uint64
 	Keys  *Keys
+	// ClearedIDs, on a Clear of tables, lists the partitions, and the tables that have none, of which it covers all of the part's rows.
+	ClearedIDs   []int64
+	Tables       []*fairfeedv1.Table
+	TableChanges []*fairfeedv1.TableChange
 
 	encoded []byte
 	handout *handout
+	// tables is nil unless the subscription follows some.
+	tables *row.Tables
 	// replanTS, on Opened and unless 0, says that another Opened follows the first checkpoint at or above it.
 	replanTS uint64
 }
@@ -106,9 +117,13 @@ func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	case *fairfeedv1.SubscribeResponse_Rewind:
 		return Event{Kind: Rewind, TS: e.Rewind.Ts, Ranges: e.Rewind.Ranges}
 	case *fairfeedv1.SubscribeResponse_Clear:
-		return Event{Kind: Clear, TS: e.Clear.BeforeTs, Keys: new(keys.ShareFromProto(e.Clear))}
+		return Event{Kind: Clear, TS: e.Clear.BeforeTs, Keys: new(keys.ShareFromProto(e.Clear)), ClearedIDs: e.Clear.Ids}
 	case *fairfeedv1.SubscribeResponse_ClearOwn:
-		return Event{Kind: ClearOwn, Keys: new(keys.ShareFromProto(e.ClearOwn))}
+		return Event{Kind: ClearOwn, Keys: new(keys.ShareFromProto(e.ClearOwn)), ClearedIDs: e.ClearOwn.Ids}
+	case *fairfeedv1.SubscribeResponse_Tables:
+		return Event{Kind: Tables, Tables: e.Tables.Tables}
+	case *fairfeedv1.SubscribeResponse_SchemaChange:
+		return Event{Kind: SchemaChange, TS: e.SchemaChange.Ts, TableChanges: e.SchemaChange.Tables}
 	case *fairfeedv1.SubscribeResponse_Reassigned:
 		return Event{Kind: Reassigned, Keys: new(keys.ShareFromProto(e.Reassigned))}
 	default:

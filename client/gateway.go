@@ -52,7 +52,9 @@ func (c *Client) readThrough(ctx context.Context, address string, s *Stream, pat
 		var response *fairfeedv1.SubscribeResponse
 		if watchdog.Await(func() { response, err = stream.Recv() }); err == nil {
 			pipeline.ResumeAfter(s.request, response)
-			err = s.push(ctx, newEvent(response))
+			if event, whole := s.tables.join(response); whole {
+				err = s.push(ctx, event)
+			}
 		}
 	}
 	return cmp.Or(context.Cause(call), err)

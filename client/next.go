@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Next blocks for the next event. An error other than ctx's is final, and is a gRPC status.
@@ -21,7 +22,7 @@ func (s *Stream) Next(ctx context.Context) (Event, error) {
 		return Event{}, err
 	}
 	if rest := s.latest.settle(); len(rest) > 0 {
-		s.pending = &Event{Kind: Rows, Epoch: s.latest.epoch, encoded: rest}
+		s.pending = &Event{Kind: Rows, Epoch: s.latest.epoch, encoded: rest, tables: s.latest.tables}
 	}
 	s.latest = nil
 	event, err := s.receive(ctx)
@@ -39,7 +40,7 @@ func (s *Stream) Next(ctx context.Context) (Event, error) {
 		}
 		return Event{Kind: Heartbeat, WaitingFor: waitingFor}, nil
 	case event.Kind == Rows:
-		s.latest = &handout{stream: s, epoch: event.Epoch, encoded: event.encoded}
+		s.latest = &handout{stream: s, epoch: event.Epoch, tables: event.tables, encoded: event.encoded}
 		event.handout = s.latest
 	}
 	return event, nil
@@ -120,6 +121,7 @@ func (s *Stream) release() {
 type handout struct {
 	stream *Stream
 	epoch  uint64
+	tables *row.Tables
 
 	mu      sync.Mutex
 	encoded []byte

@@ -73,7 +73,8 @@ type Stream struct {
 	// request resumes the stream after the last event that was buffered. The reading worker owns it.
 	request *fairfeedv1.SubscribeRequest
 	// epoch is that of the last Opened that was buffered. The reading worker owns it too.
-	epoch uint64
+	epoch  uint64
+	tables tableEvents
 
 	// lease is nil for a peek.
 	lease  *lease
@@ -198,6 +199,7 @@ func (s *Stream) push(ctx context.Context, event Event) error {
 		s.epoch = event.Epoch
 	}
 	event.Epoch = s.epoch
+	event.tables = s.tables.current()
 	select {
 	case s.events <- event:
 		return nil

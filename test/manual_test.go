@@ -60,7 +60,7 @@ func playPage(t *testing.T, page string, addresses ...string) {
 
 // It runs alone, because the manual changes the whole cluster's settings.
 func TestManualCommandsWork(t *testing.T) {
-	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/sinks.md", "docs/reference.md", "docs/operating.md", "docs/http.md", "docs/monitoring.md"} {
+	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/tables.md", "docs/sinks.md", "docs/reference.md", "docs/operating.md", "docs/http.md", "docs/monitoring.md"} {
 		playPage(t, page)
 	}
 }

@@ -24,13 +24,14 @@ A change of parts ends their streams.`,
 	request := &fairfeedv1.ChangeSubscriptionRequest{
 		Add: keyFlags(flags, "add-", "follow"), Remove: keyFlags(flags, "remove-", "stop following"), Rescan: keyFlags(flags, "rescan-", "scan again"),
 	}
+	tableFlag(flags, "rescan-table", "scan again", &request.RescanTables)
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
 	flags.BoolVar(&request.Snapshot, "snapshot", false, "scan the keys that are added or change parts, although the subscription began with no snapshot")
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name = args[0]
-		clears := hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || request.GetParts() > 0 && !request.GetChangesOnly()
+		clears := hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")
@@ -47,7 +48,7 @@ A change of parts ends their streams.`,
 		}
 		return in.show(sub, func(p page) {
 			p.linef("Subscription %s is %s, and keeps its position.", args[0], state(sub))
-			p.keys(sub.GetSpec().GetRanges())
+			p.followed(sub)
 			p.row("Parts:", len(sub.GetParts()))
 			if hasKeys(request.GetAdd()) && sub.GetScan() == nil && !request.GetSnapshot() && snapshotPromises[sub.GetSpec().GetStart()] == noSnapshotComes {
 				p.row("Snapshot:", "none, so the added keys' existing rows do not come; a rescan asks for them")

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,6 +34,8 @@ type consumer struct {
 	printer  *printer.Printer
 	opened   bool
 	openedTS uint64
+	// typed says that the subscription follows tables.
+	typed bool
 	// isNew says that the subscription is the first of its name, and was never changed or sought.
 	isNew bool
 	// kept is what the Reassigned events so far leave the part. Its lines are printed as one list.
@@ -47,7 +51,8 @@ func newConsumeCommand() *cobra.Command {
 		Use:   "consume NAME",
 		Short: "Print a subscription's changes",
 		Long: `Print a subscription's changes from its acknowledged position, one to a line:
-time, timestamp, operation, key and value, separated by tabs.
+time, timestamp, operation, key and value, separated by tabs. For TiDB's
+tables the last two are the table and its row.
 
 Without --ack this only peeks, and disturbs no other consumer.`,
 		Example: `  fairfeed consume orders -n 10
@@ -157,10 +162,38 @@ func (c *consumer) print(ctx context.Context) error {
 			return err
 		}
 		c.handle(event)
+		if err := c.printRows(event, event.Changes()); err != nil {
+			return err
+		}
 		if err := c.write(ctx, event); err != nil {
 			return err
 		}
 		c.reached = c.until.set && event.Watermark >= c.until.ts
+	}
+	return nil
+}
+
+// printRows prints as many of changes as are still wanted.
+func (c *consumer) printRows(event client.Event, changes iter.Seq[client.Change]) error {
+	wanted := func(yield func(client.Change) bool) {
+		for change := range changes {
+			if c.rowsLeft == 0 || !yield(change) {
+				return
+			}
+			c.rowsLeft--
+		}
+	}
+	if !c.typed {
+		for change := range wanted {
+			c.printer.Change(&change)
+		}
+		return nil
+	}
+	for row, err := range event.Decode(wanted) {
+		if err != nil {
+			return err
+		}
+		c.printer.Row(row)
 	}
 	return nil
 }
@@ -195,10 +228,10 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 		return client.Event{}, nil
 	case client.Checkpoint:
 		rows := c.oldest.release(event.TS, c.rowsLeft)
-		for i := range rows {
-			c.printer.Change(&rows[i])
+		c.rowsLeft = max(c.rowsLeft, uint64(len(rows)))
+		if err := c.printRows(event, slices.Values(rows)); err != nil {
+			return event, err
 		}
-		c.rowsLeft -= min(uint64(len(rows)), c.rowsLeft)
 		c.handle(c.oldest.takeFinished())
 		return c.oldest.narrow(event)
 	default:
@@ -212,14 +245,11 @@ func (c *consumer) handle(event client.Event) {
 		c.kept = nil
 	}
 	switch event.Kind {
-	case client.Rows:
-		for change := range event.Changes() {
-			if c.rowsLeft == 0 {
-				return
-			}
-			c.printer.Change(&change)
-			c.rowsLeft--
-		}
+	case client.Tables:
+		c.typed = true
+		c.printer.Tables(event.Tables, c.openedTS)
+	case client.SchemaChange:
+		c.printer.SchemaChange(event.TableChanges, event.TS)
 	case client.Opened:
 		// A reconnection may repeat rows, so it is always shown.
 		if c.opened || c.watermarks {
@@ -231,6 +261,7 @@ func (c *consumer) handle(event client.Event) {
 	case client.Clear:
 		if c.watermarks || !c.isNew { // A pipeline that wants only rows would trip over it.
 			c.printer.Keys("clear", event.Keys, c.openedTS)
+			c.printer.ClearedIDs(event.ClearedIDs, c.openedTS)
 		}
 	case client.ClearOwn:
 		c.printer.Keys("clear_own", event.Keys, c.openedTS)

@@ -15,11 +15,12 @@ func newCreateCommand() *cobra.Command {
 		Use:     "create [NAME]",
 		Aliases: []string{"add"},
 		Short:   "Create a subscription",
-		Long: `Create a subscription to the union of some key ranges and prefixes.
+		Long: `Create a subscription to TiDB's tables, or to the union of some key ranges and prefixes.
 
 By default it delivers the present rows, then every later change. Repeating an
 identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGITS.`,
 		Example: `  fairfeed subscription create orders --prefix order/
+  fairfeed subscription create billing --table 'shop.order*' --table '!shop.orders_tmp'
   fairfeed subscription create events --prefix order/ --sink kafka://kafka1:9092/orders
   fairfeed subscription create lake --range .. --snapshot=rolling
   fairfeed subscription create recent --range a..m --range hex:7480..hex:7481 --start 10m
@@ -64,7 +65,7 @@ func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error
 	}
 	return in.show(sub, func(p page) {
 		p.linef("Subscription %s is %s, from %s.", spec.GetName(), state(sub), notation.Timestamp(sub.GetStartTs()))
-		p.keys(sub.GetSpec().GetRanges())
+		p.followed(sub)
 		p.row("Snapshot:", snapshotPromises[spec.GetStart()])
 		p.forecast(sub)
 		if spec.GetSink() != "" {

@@ -84,7 +84,7 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 	if reason := sub.GetStateReason(); reason != "" {
 		p.row("Reason:", reason)
 	}
-	p.keys(spec.GetRanges())
+	p.followed(sub)
 	if spec.GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED {
 		p.row("Copy:", strings.ToLower(spec.GetCopy().String()))
 	}
@@ -96,6 +96,16 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 
 func (p page) priority(spec *fairfeedv1.SubscriptionSpec) {
 	p.row("Priority:", strings.ToLower(spec.GetPriority().String()))
+}
+
+func (p page) followed(sub *fairfeedv1.Subscription) {
+	p.keys(sub.GetSpec().GetRanges())
+	if rules := sub.GetSpec().GetTables(); len(rules) > 0 {
+		p.row("Tables:", listed(rules, strings.TrimSpace))
+	}
+	if sub.TableCount != nil {
+		p.row("Tables that match now:", sub.GetTableCount())
+	}
 }
 
 // keys shows as prefixes the ranges that are, since the cluster keeps only ranges.

@@ -16,6 +16,7 @@ type draft struct {
 
 func newDraft(flags *pflag.FlagSet) *draft {
 	d := &draft{spec: &fairfeedv1.SubscriptionSpec{}, keys: keyFlags(flags, "", "follow")}
+	tableFlag(flags, "table", "follow", &d.spec.Tables)
 	flags.Func("start", "`TIME` above which changes are delivered: "+timeHelp, d.start.parse)
 	flags.BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default yes, but rolling with --sink, and no with --start)", d.snapshot.parse)
 	flags.BoolFunc("previous-values", "deliver the value that each change replaced", func(text string) (err error) {
@@ -42,8 +43,8 @@ func (d *draft) finish(args []string) (*fairfeedv1.SubscriptionSpec, error) {
 	if spec.GetName() == "" {
 		return nil, usagef("missing the subscription's NAME")
 	}
-	if !hasKeys(d.keys) {
-		return nil, usagef("no keys to follow: give --prefix KEY or --range START..END (--range .. is every key)")
+	if !hasKeys(d.keys) && len(spec.Tables) == 0 {
+		return nil, usagef("no keys to follow: give --table DATABASE.TABLE, --prefix KEY or --range START..END (--range .. is every key)")
 	}
 	if spec.GetParts() == 0 {
 		return nil, usagef("--parts must be at least 1")

@@ -21,6 +21,7 @@ var fileFields = map[string]struct {
 	list bool
 }{
 	"name":            {},
+	"tables":          {flag: "table", list: true},
 	"prefixes":        {flag: "prefix", list: true},
 	"ranges":          {flag: "range", list: true},
 	"start":           {flag: "start"},
@@ -107,6 +108,9 @@ func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
 	}
 	for _, item := range items {
 		var text string
+		if field.flag == "table" && item.Style&yaml.TaggedStyle != 0 {
+			return fmt.Errorf("line %d: YAML reads a leading ! as a tag; put the rule in single quotes", item.Line)
+		}
 		if item.Decode(&text) != nil || item.ShortTag() == "!!null" {
 			return fmt.Errorf("line %d: %s: expected one value, such as order/, a..m or 10m", item.Line, name.Value)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/textfile"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 )
 
@@ -34,6 +35,20 @@ func keyFlags(flags *pflag.FlagSet, stem, verb string) *fairfeedv1.Keys {
 		return err
 	})
 	return gathered
+}
+
+// tableFlag adds a flag that gathers rules for tables.
+func tableFlag(flags *pflag.FlagSet, name, verb string, rules *[]string) {
+	flags.Func(name, verb+" the tables that `RULE` picks, such as 'shop.*'; !RULE excludes, and @FILE has a rule on each line; may be repeated", func(text string) error {
+		path, isFile := strings.CutPrefix(text, "@")
+		if !isFile {
+			*rules = append(*rules, text)
+			return nil
+		}
+		lines, err := textfile.Read(path)
+		*rules = append(*rules, strings.FieldsFunc(string(lines), func(r rune) bool { return r == '\n' || r == '\r' })...)
+		return err
+	})
 }
 
 func hasKeys(keys *fairfeedv1.Keys) bool { return len(keys.GetRanges())+len(keys.GetPrefixes()) > 0 }

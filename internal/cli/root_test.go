@@ -44,7 +44,7 @@ func TestUsageErrorsSayWhatToTry(t *testing.T) {
 }
 
 func TestNoFlagDropsItsFirstValue(t *testing.T) {
-	ofKeys := regexp.MustCompile(`(prefix|range)$`)
+	ofKeys := regexp.MustCompile(`(prefix|range|table)$`)
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {

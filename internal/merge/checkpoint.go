@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -40,9 +41,11 @@ func (m *merger) countedAt(ts uint64) int {
 
 // moved reports whether a checkpoint would say anything new.
 func (m *merger) moved() bool {
-	ts := m.slowest().merged.ts
-	return ts > m.at.TS || m.countedAt(ts) > 0
+	ts := m.reached()
+	return ts > m.at.TS || m.countedAt(ts) > 0 || m.inSnapshot && len(m.at.Unscanned) == 0
 }
+
+func (m *merger) reached() uint64 { return min(m.slowest().merged.ts, m.limit) }
 
 // affordsCheckpoint reports whether enough has been delivered since the last checkpoint to be worth a snapshot's position, which can be large.
 // Checkpoints are not spaced by time alone, since a consumer whose connections are shorter than that would never get one.
@@ -53,7 +56,7 @@ func (m *merger) affordsCheckpoint() bool {
 // checkpoint reports the position. It is the same for every piece, however far
 // ahead some are, so that it promises a consumer no more than its watermark does.
 func (m *merger) checkpoint() error {
-	m.at.TS = m.slowest().merged.ts
+	m.at.TS = m.reached()
 	counted := m.countedAt(m.at.TS)
 	var scanned []keys.Range
 	for _, pages := range m.scanned[:counted] {
@@ -63,11 +66,12 @@ func (m *merger) checkpoint() error {
 	if len(scanned) > 0 && len(m.at.Unscanned) > 0 {
 		// An outline keeps the position small, however many ranges the subscription has.
 		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(keys.NewSet(scanned...)))
-		if len(m.at.Unscanned) == 0 {
-			finished := &fairfeedv1.SnapshotFinished{SnapshotTs: min(m.snapshotTS, m.at.TS)}
-			if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: finished}}); err != nil {
-				return err
-			}
+	}
+	if m.inSnapshot && len(m.at.Unscanned) == 0 {
+		m.inSnapshot = false
+		finished := &fairfeedv1.SnapshotFinished{SnapshotTs: min(cmp.Or(m.snapshotTS, m.at.TS), m.at.TS)}
+		if err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SnapshotFinished{SnapshotFinished: finished}}); err != nil {
+			return err
 		}
 	}
 

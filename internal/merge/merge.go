@@ -11,6 +11,7 @@ package merge
 
 import (
 	"context"
+	"math"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -44,6 +45,9 @@ type Config struct {
 	Plain bool
 	// Spare, if set, returns once there is room to pass on so many bytes of a newcomer's from that puller.
 	Spare func(ctx context.Context, puller string, bytes int) error
+	// Selection is passed on to every leg. A Guide, if set, changes it as the stream goes.
+	Selection *pullerv1.Selection
+	Guide     Guide
 	// Changes takes encoded changes, which it may keep but not write to. Event takes
 	// everything else. They are called in order, and may block to slow the stream.
 	Changes func(encoded []byte) error
@@ -74,6 +78,11 @@ type merger struct {
 	minimum minimum
 
 	at position.Position
+	// limit is how far at may go, and limitedBy says why.
+	limit     uint64
+	limitedBy string
+	// inSnapshot says that SnapshotFinished is still to come, and established that some leg has been found to be live.
+	inSnapshot, established bool
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
 	scanned    []scannedPages
 	snapshotTS uint64
@@ -88,7 +97,7 @@ type merger struct {
 func Run(ctx context.Context, config Config) error {
 	plan := config.Plan
 	m := &merger{
-		Config: config, reports: make(chan report), heartbeat: time.NewTimer(HeartbeatAfter),
+		Config: config, reports: make(chan report), heartbeat: time.NewTimer(HeartbeatAfter), limit: math.MaxUint64, established: plan.Established,
 		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
 	_, from, _ := position.Decode(plan.Position) // A plan with none owes nothing that was widened.
@@ -100,14 +109,12 @@ func Run(ctx context.Context, config Config) error {
 		m.ranges = keys.SetFromProto(plan.Ranges)
 	}
 	m.at.Unscanned = m.ranges.Outline(m.at.Unscanned)
+	m.inSnapshot = len(m.at.Unscanned) > 0
 	ctx, cancel := context.WithCancel(ctx)
 	m.layouts = newLayoutWatcher(ctx, config.Cluster, plan.Layout)
 	defer func() {
 		cancel()
-		for _, p := range m.pieces {
-			p.stop()
-			p.delivered.release()
-		}
+		m.retire(m.pieces)
 		m.layouts.fetching.Wait()
 	}()
 
@@ -115,13 +122,21 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	m.minimum.advance(m.at.TS)
+	if m.Guide == nil {
+		m.begin(ctx)
+	}
+	return m.loop(ctx)
+}
+
+// begin reads from the position on, with new pieces.
+func (m *merger) begin(ctx context.Context) {
+	plan := m.Plan
 	whole := progress{
-		Progress: keys.Progress{TS: m.at.TS}, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: plan.MinPageTs, established: plan.Established,
+		Progress: keys.Progress{TS: m.at.TS}, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: plan.MinPageTs, established: m.established,
 		probeRest: time.Duration(plan.ProbeRestMs) * time.Millisecond,
 	}
 	m.pieces = []*piece{m.newPiece(m.ranges, whole)}
-	m.recut(ctx, plan.Layout)
-	return m.loop(ctx)
+	m.recut(ctx, m.layouts.current.Load(), nil)
 }
 
 // announce sends Opened, and what the consumer must delete before it goes on.
@@ -129,7 +144,7 @@ func (m *merger) announce() error {
 	reader := m.Plan.Reader
 	opened := &fairfeedv1.Opened{
 		Session: reader.Session, Generation: reader.Generation, Edition: reader.Edition, Epoch: reader.Epoch,
-		ResumeTs: m.at.TS, Snapshot: len(m.at.Unscanned) > 0,
+		ResumeTs: m.at.TS, Snapshot: m.inSnapshot, PreviousValues: m.Plan.PreviousValues,
 	}
 	err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: opened}})
 	for i := 0; i < len(m.Plan.Preface) && err == nil; i++ {
@@ -139,7 +154,14 @@ func (m *merger) announce() error {
 }
 
 func (m *merger) loop(ctx context.Context) (err error) {
+	var news <-chan struct{}
+	if m.Guide != nil {
+		news = m.Guide.News()
+	}
 	for err == nil {
+		if err = m.steer(ctx); err != nil {
+			break
+		}
 		// A busy consumer gets the slowest piece's changes first. Other pieces' would move no watermark, and be sent again after a crash.
 		reports, slowest := m.reports, m.slowest()
 		if slowest.offers.Load() > 0 {
@@ -150,7 +172,8 @@ func (m *merger) loop(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case layout := <-m.layouts.changed:
-			m.recut(ctx, layout)
+			m.recut(ctx, layout, nil)
+		case <-news:
 		case r := <-reports:
 			err = m.handle(r)
 		case <-m.heartbeat.C:
@@ -172,6 +195,7 @@ func (m *merger) handle(r report) error {
 	}
 	message, merged := r.message, &r.piece.merged
 	merged.waitingFor, merged.resolved = message.WaitingFor, message.ResolvedTs != 0
+	m.established = m.established || message.Established && !m.inSnapshot
 	if len(message.Changes) > 0 {
 		m.lastChanges, m.unpaidBytes = time.Now(), m.unpaidBytes-len(message.Changes)
 		if err := m.Changes(message.Changes); err != nil {
@@ -210,6 +234,8 @@ func (m *merger) beat() error {
 	slowest := &m.slowest().merged
 	heartbeat := &fairfeedv1.Heartbeat{WaitingFor: slowest.waitingFor}
 	switch {
+	case m.limit < slowest.ts:
+		heartbeat.WaitingFor = m.limitedBy
 	case heartbeat.WaitingFor != "":
 	case slowest.resolved: // its leg says more only if the next one is late
 		heartbeat.WaitingFor, slowest.resolved = "the store's next resolved timestamp", false

@@ -25,7 +25,8 @@ type piece struct {
 	ranges keys.Set
 	span   keys.Range
 	// pullers lists the slice's owner, then its heir.
-	pullers atomic.Pointer[[]string]
+	pullers   atomic.Pointer[[]string]
+	selection atomic.Pointer[pullerv1.Selection]
 
 	// The merger takes reports from urgent alone while this piece is the slowest, and offers says that one is waiting.
 	urgent chan report
@@ -164,6 +165,7 @@ func (p *piece) read(ctx context.Context) (place, error) {
 func (p *piece) leg(at place) *pullerv1.Leg {
 	return &pullerv1.Leg{
 		Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: at.progress.TS, Ahead: at.progress.Ahead.Proto(), Established: at.established,
+		Selection: p.selection.Load(),
 	}
 }
 
@@ -182,6 +184,9 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) err
 	}
 	if message.InStep {
 		p.merger.minimum.await(ctx, p.progress.previousTS)
+	}
+	if guide := p.merger.Guide; guide != nil {
+		guide.Await(ctx, p.progress.TS)
 	}
 	if !message.Snapshot {
 		if err := p.dropRepeats(ctx, message); err != nil {

@@ -9,26 +9,25 @@ import (
 )
 
 // recut makes one piece per slice. A piece whose keys are unchanged carries on;
-// the others stop, and their successors take over their progress.
-func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
-	var pieces, retired []*piece
+// the others stop, and their successors take over their progress. added has that of the keys which no piece had.
+func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout, added keys.Timeline) {
+	var pieces []*piece
 	for _, slice := range layout.Slices {
 		ranges := m.ranges.Clip(keys.FromProto(slice.Range))
 		if len(ranges) == 0 {
 			continue
 		}
 		parents := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return !ranges.Overlaps(p.span) })
-		p := parents[0]
-		if p.span != ranges.Span() {
-			retired = append(retired, parents...)
-			p = m.succeed(ranges, parents)
+		var p *piece
+		if len(parents) == 1 && slices.Equal(parents[0].ranges, ranges) {
+			p = parents[0]
+		} else {
+			p = m.succeed(ranges, parents, added.Clip(ranges.Span()))
 		}
 		p.pullers.Store(&slice.Pullers)
 		pieces = append(pieces, p)
 	}
-	for _, p := range retired {
-		p.delivered.release()
-	}
+	m.retire(slices.DeleteFunc(m.pieces, func(p *piece) bool { return slices.Contains(pieces, p) }))
 	m.pieces = pieces
 	for _, p := range pieces {
 		if p.cancel == nil {
@@ -37,18 +36,30 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout) {
 	}
 }
 
+func (m *merger) retire(pieces []*piece) {
+	for _, p := range pieces {
+		p.stop()
+		p.delivered.release()
+	}
+}
+
 func (m *merger) newPiece(ranges keys.Set, from progress) *piece {
 	p := &piece{merger: m, urgent: make(chan report), ranges: ranges, span: ranges.Span(), progress: from, delivered: delivered{memory: m.Memory}}
 	p.merged.ts, p.merged.scanning = from.TS, len(from.unscanned) > 0
+	p.selection.Store(m.Selection)
 	return p
 }
 
 // succeed stops parents, and returns a piece that carries on from them within ranges.
-func (m *merger) succeed(ranges keys.Set, parents []*piece) *piece {
-	var from progress
+func (m *merger) succeed(ranges keys.Set, parents []*piece, added keys.Timeline) *piece {
+	from := progress{established: len(parents) == 0 && m.established}
 	for _, parent := range parents {
 		parent.stop()
 		from.absorb(&parent.progress, parent.span.Intersect(ranges.Span()))
+	}
+	from.unscanned = from.unscanned.Intersect(ranges)
+	if len(added) > 0 {
+		from.Ahead = from.Ahead.Only(keys.Set{keys.Everything}.Subtract(added.Reached(1))).Join(added)
 	}
 	from.Progress = from.Advance(from.Min(ranges), nil)
 	p := m.newPiece(ranges, from)

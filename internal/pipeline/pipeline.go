@@ -26,6 +26,9 @@ type Source struct {
 // again at its last checkpoint. It keeps request such that it would resume there.
 func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan, out Output) error {
 	config := s.Merge
+	if plan.Tables && config.Plain { // The Go client decodes for itself.
+		out = decoding(out)
+	}
 	config.Plan, config.Changes = plan, out.Changes
 	config.Event = func(event *fairfeedv1.SubscribeResponse) error {
 		ResumeAfter(request, event)
@@ -34,7 +37,11 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 	for {
 		plan := config.Plan
 		ResumeAtStart(request, plan)
-		err := merge.Run(ctx, config)
+		run := merge.Run
+		if plan.Tables {
+			run = mergeTables
+		}
+		err := run(ctx, config)
 		if !position.IsChanged(err) {
 			return err
 		}

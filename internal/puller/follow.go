@@ -45,9 +45,9 @@ func (p *Puller) followCluster(ctx context.Context) {
 		wantedLately = wantedLately.Union(wanted)
 	}
 	var view *cluster.View
-	var viewChanged, catalogChanged <-chan struct{}
+	var viewChanged, catalogChanged, tablesChanged <-chan struct{}
 	assign := func() {
-		catalogChanged, viewChanged = p.catalog.Changed(), p.member.Changed()
+		catalogChanged, tablesChanged, viewChanged = p.catalog.Changed(), p.tables.Changed(), p.member.Changed()
 		view = p.member.View()
 		first, inherited = p.assignment(view)
 		second = second.Intersect(inherited)
@@ -85,6 +85,8 @@ func (p *Puller) followCluster(ctx context.Context) {
 			viewChanged, catalogChanged, rested = nil, nil, time.After(0)
 		case <-catalogChanged:
 			catalogChanged, rested = nil, time.After(restMultiple*p.followCost)
+		case <-tablesChanged:
+			tablesChanged, rested = nil, time.After(restMultiple*p.followCost)
 		}
 	}
 }
@@ -92,7 +94,7 @@ func (p *Puller) followCluster(ctx context.Context) {
 // assignment takes in the layout and the catalog. It returns the slices that this puller must follow even with no stream open, and those that it is only heir to.
 func (p *Puller) assignment(view *cluster.View) (first, inherited keys.Set) {
 	began := time.Now()
-	subs := p.catalog.All()
+	subs := p.tables.All()
 	members := make([]string, len(view.Members))
 	for i, member := range view.Members {
 		members[i] = member.Address
@@ -117,6 +119,13 @@ func (p *Puller) assignment(view *cluster.View) (first, inherited keys.Set) {
 	first = p.firstCopies(view)
 	p.followCost = time.Since(began)
 	return first, view.Inherited(p.config.Advertise).Subtract(first)
+}
+
+// followUpcoming starts on the keys of a table whose definition has committed, a round before any stream can ask for them.
+func (p *Puller) followUpcoming(set keys.Set, ts uint64) {
+	if owned := set.Intersect(p.member.View().Owned(p.config.Advertise)); len(owned) > 0 {
+		p.feed.Follow(owned, ts)
+	}
 }
 
 // offers returns why the puller would not yet take over the legs in span, or nil.

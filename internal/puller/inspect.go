@@ -32,7 +32,7 @@ func (i inspector) Load(_ context.Context, request *peerv1.LoadRequest) (*peerv1
 		}
 	}
 	if !request.WithoutReaders {
-		countReaders(samples, p.catalog.All())
+		countReaders(samples, p.tables.All())
 	}
 	return &peerv1.LoadResponse{Samples: samples}, nil
 }
@@ -80,7 +80,7 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 		if err != nil {
 			continue
 		}
-		if report := p.report(sub, owned, listed, int(request.Slowest)); len(report.Resolved)+len(report.Legs)+len(report.Relays) > 0 {
+		if report := p.report(p.tables.Narrow(sub), owned, listed, int(request.Slowest)); len(report.Resolved)+len(report.Legs)+len(report.Relays) > 0 {
 			response.Subscriptions = append(response.Subscriptions, report)
 		}
 	}

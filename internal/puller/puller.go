@@ -36,6 +36,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
+	"github.com/fairfeed/fairfeed/internal/deliver/tables"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -108,6 +109,7 @@ type Puller struct {
 	backfill  *backfill.Pool
 	refills   *refill.Shelf
 	legs      *leg.Service
+	tables    *tables.Service
 	consumers consumers
 	gateway   *gateway
 	sinks     *sink.Host
@@ -226,14 +228,21 @@ func (p *Puller) assemble(now uint64) {
 	layout := func() *pullerv1.Layout { return p.member.View().Layout }
 	p.starts, p.started = start.New(p.feed, p.catalog, layout), time.Now()
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})
+	p.tables = tables.New(tables.Config{
+		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, Logger: config.Logger,
+		Read: func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
+			return p.legs.ReadOwn(ctx, set, ts, snapshot, take)
+		},
+	})
 	p.legs = leg.NewService(leg.Config{
 		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Refills: p.refills, Sends: p.headroom.Sends, Metrics: config.Metrics,
 		Logger: config.Logger, Sockets: &p.sockets, Self: config.Advertise, Starts: p.starts, Offers: p.offers, Layout: layout, CheckListed: leases.CheckListed,
+		Selector: p.tables,
 	})
 	p.sinks = p.newSinkHost(sinkShare, p.backfill.Disk)
 	p.consumers = consumers{p.legs, p.catalog, leases}
 	p.gateway = newGateway(p, admin.New(admin.Config{
-		Sinks: adminSinks{p.sinks}, AwaitHeard: leases.AwaitHeard,
+		Sinks: adminSinks{p.sinks}, AwaitHeard: leases.AwaitHeard, Tables: p.tables,
 		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,
 	}))
 
@@ -272,7 +281,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.headroom.Run, p.followCluster, p.survey, p.collectGarbage, p.keepContacts} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.tables.Run, p.headroom.Run, p.followCluster, p.survey, p.collectGarbage, p.keepContacts} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -358,6 +358,304 @@ func (Change_Op) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
 }
 
+type Row_Op int32
+
+const (
+	Row_OP_UNSPECIFIED Row_Op = 0
+	Row_INSERT         Row_Op = 1
+	Row_UPDATE         Row_Op = 2
+	Row_DELETE         Row_Op = 3
+	// As in a Change.
+	Row_SNAPSHOT Row_Op = 4
+)
+
+// Enum value maps for Row_Op.
+var (
+	Row_Op_name = map[int32]string{
+		0: "OP_UNSPECIFIED",
+		1: "INSERT",
+		2: "UPDATE",
+		3: "DELETE",
+		4: "SNAPSHOT",
+	}
+	Row_Op_value = map[string]int32{
+		"OP_UNSPECIFIED": 0,
+		"INSERT":         1,
+		"UPDATE":         2,
+		"DELETE":         3,
+		"SNAPSHOT":       4,
+	}
+)
+
+func (x Row_Op) Enum() *Row_Op {
+	p := new(Row_Op)
+	*p = x
+	return p
+}
+
+func (x Row_Op) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Row_Op) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
+}
+
+func (Row_Op) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
+}
+
+func (x Row_Op) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Row_Op.Descriptor instead.
+func (Row_Op) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41, 0}
+}
+
+// What follows the table's or partition's id in a row's key.
+type Table_Handle int32
+
+const (
+	// The hidden _tidb_rowid.
+	Table_ROW_ID Table_Handle = 0
+	// The primary key, which is one integer.
+	Table_INTEGER Table_Handle = 1
+	// The columns of any other clustered primary key.
+	Table_COMMON Table_Handle = 2
+)
+
+// Enum value maps for Table_Handle.
+var (
+	Table_Handle_name = map[int32]string{
+		0: "ROW_ID",
+		1: "INTEGER",
+		2: "COMMON",
+	}
+	Table_Handle_value = map[string]int32{
+		"ROW_ID":  0,
+		"INTEGER": 1,
+		"COMMON":  2,
+	}
+)
+
+func (x Table_Handle) Enum() *Table_Handle {
+	p := new(Table_Handle)
+	*p = x
+	return p
+}
+
+func (x Table_Handle) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+}
+
+func (Table_Handle) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+}
+
+func (x Table_Handle) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Table_Handle.Descriptor instead.
+func (Table_Handle) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46, 0}
+}
+
+type Column_Type int32
+
+const (
+	// A type that fairfeed does not know. The table's rows cannot be decoded.
+	Column_TYPE_UNSPECIFIED Column_Type = 0
+	Column_TINYINT          Column_Type = 1
+	Column_SMALLINT         Column_Type = 2
+	Column_MEDIUMINT        Column_Type = 3
+	Column_INT              Column_Type = 4
+	Column_BIGINT           Column_Type = 5
+	Column_FLOAT            Column_Type = 6
+	Column_DOUBLE           Column_Type = 7
+	Column_DECIMAL          Column_Type = 8
+	Column_BIT              Column_Type = 9
+	Column_YEAR             Column_Type = 10
+	Column_DATE             Column_Type = 11
+	Column_DATETIME         Column_Type = 12
+	Column_TIMESTAMP        Column_Type = 13
+	Column_TIME             Column_Type = 14
+	Column_CHAR             Column_Type = 15
+	Column_VARCHAR          Column_Type = 16
+	Column_TINYTEXT         Column_Type = 17
+	Column_TEXT             Column_Type = 18
+	Column_MEDIUMTEXT       Column_Type = 19
+	Column_LONGTEXT         Column_Type = 20
+	Column_BINARY           Column_Type = 21
+	Column_VARBINARY        Column_Type = 22
+	Column_TINYBLOB         Column_Type = 23
+	Column_BLOB             Column_Type = 24
+	Column_MEDIUMBLOB       Column_Type = 25
+	Column_LONGBLOB         Column_Type = 26
+	Column_ENUM             Column_Type = 27
+	Column_SET              Column_Type = 28
+	Column_JSON             Column_Type = 29
+	Column_VECTOR           Column_Type = 30
+)
+
+// Enum value maps for Column_Type.
+var (
+	Column_Type_name = map[int32]string{
+		0:  "TYPE_UNSPECIFIED",
+		1:  "TINYINT",
+		2:  "SMALLINT",
+		3:  "MEDIUMINT",
+		4:  "INT",
+		5:  "BIGINT",
+		6:  "FLOAT",
+		7:  "DOUBLE",
+		8:  "DECIMAL",
+		9:  "BIT",
+		10: "YEAR",
+		11: "DATE",
+		12: "DATETIME",
+		13: "TIMESTAMP",
+		14: "TIME",
+		15: "CHAR",
+		16: "VARCHAR",
+		17: "TINYTEXT",
+		18: "TEXT",
+		19: "MEDIUMTEXT",
+		20: "LONGTEXT",
+		21: "BINARY",
+		22: "VARBINARY",
+		23: "TINYBLOB",
+		24: "BLOB",
+		25: "MEDIUMBLOB",
+		26: "LONGBLOB",
+		27: "ENUM",
+		28: "SET",
+		29: "JSON",
+		30: "VECTOR",
+	}
+	Column_Type_value = map[string]int32{
+		"TYPE_UNSPECIFIED": 0,
+		"TINYINT":          1,
+		"SMALLINT":         2,
+		"MEDIUMINT":        3,
+		"INT":              4,
+		"BIGINT":           5,
+		"FLOAT":            6,
+		"DOUBLE":           7,
+		"DECIMAL":          8,
+		"BIT":              9,
+		"YEAR":             10,
+		"DATE":             11,
+		"DATETIME":         12,
+		"TIMESTAMP":        13,
+		"TIME":             14,
+		"CHAR":             15,
+		"VARCHAR":          16,
+		"TINYTEXT":         17,
+		"TEXT":             18,
+		"MEDIUMTEXT":       19,
+		"LONGTEXT":         20,
+		"BINARY":           21,
+		"VARBINARY":        22,
+		"TINYBLOB":         23,
+		"BLOB":             24,
+		"MEDIUMBLOB":       25,
+		"LONGBLOB":         26,
+		"ENUM":             27,
+		"SET":              28,
+		"JSON":             29,
+		"VECTOR":           30,
+	}
+)
+
+func (x Column_Type) Enum() *Column_Type {
+	p := new(Column_Type)
+	*p = x
+	return p
+}
+
+func (x Column_Type) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
+}
+
+func (Column_Type) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
+}
+
+func (x Column_Type) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Column_Type.Descriptor instead.
+func (Column_Type) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47, 0}
+}
+
+type Partitioning_Method int32
+
+const (
+	Partitioning_METHOD_UNSPECIFIED Partitioning_Method = 0
+	Partitioning_RANGE              Partitioning_Method = 1
+	Partitioning_HASH               Partitioning_Method = 2
+	Partitioning_LIST               Partitioning_Method = 3
+	Partitioning_KEY                Partitioning_Method = 4
+)
+
+// Enum value maps for Partitioning_Method.
+var (
+	Partitioning_Method_name = map[int32]string{
+		0: "METHOD_UNSPECIFIED",
+		1: "RANGE",
+		2: "HASH",
+		3: "LIST",
+		4: "KEY",
+	}
+	Partitioning_Method_value = map[string]int32{
+		"METHOD_UNSPECIFIED": 0,
+		"RANGE":              1,
+		"HASH":               2,
+		"LIST":               3,
+		"KEY":                4,
+	}
+)
+
+func (x Partitioning_Method) Enum() *Partitioning_Method {
+	p := new(Partitioning_Method)
+	*p = x
+	return p
+}
+
+func (x Partitioning_Method) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
+}
+
+func (Partitioning_Method) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
+}
+
+func (x Partitioning_Method) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Partitioning_Method.Descriptor instead.
+func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
+}
+
 type LossForecast_Verdict int32
 
 const (
@@ -392,11 +690,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -405,7 +703,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -523,7 +821,10 @@ type PartKeys struct {
 	Part         uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	Parts        uint32                 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
 	// In a clear, this and Opened.epoch are its version. It is 0 unless the keys are scanned again on request.
-	BeforeTs      uint64 `protobuf:"varint,5,opt,name=before_ts,json=beforeTs,proto3" json:"before_ts,omitempty"`
+	BeforeTs uint64 `protobuf:"varint,5,opt,name=before_ts,json=beforeTs,proto3" json:"before_ts,omitempty"`
+	// In a clear of tables: the partitions, and the tables that have none, of which it covers all of the part's rows.
+	// A copy that does not keep the rows' keys need clear only these.
+	Ids           []int64 `protobuf:"varint,6,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +894,13 @@ func (x *PartKeys) GetBeforeTs() uint64 {
 	return 0
 }
 
+func (x *PartKeys) GetIds() []int64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type SubscriptionSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -609,7 +917,9 @@ type SubscriptionSpec struct {
 	ScanRowsPerSecond uint64 `protobuf:"varint,8,opt,name=scan_rows_per_second,json=scanRowsPerSecond,proto3" json:"scan_rows_per_second,omitempty"`
 	// The URI of a destination to which the cluster delivers, as docs/sinks.md describes.
 	// Other consumers may then only peek. ROLLING is the start that suits a sink.
-	Sink          string                    `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
+	Sink string `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
+	// In place of ranges and prefixes: rules that pick TiDB's tables by name, such as "shop.*" and "!shop.tmp".
+	Tables        []string                  `protobuf:"bytes,20,rep,name=tables,proto3" json:"tables,omitempty"`
 	Copy          SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
 	Priority      SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -709,6 +1019,13 @@ func (x *SubscriptionSpec) GetSink() string {
 	return ""
 }
 
+func (x *SubscriptionSpec) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 func (x *SubscriptionSpec) GetCopy() SubscriptionSpec_Copy {
 	if x != nil {
 		return x.Copy
@@ -764,7 +1081,9 @@ type Subscription struct {
 	// Set while a puller that serves it, or the one that answers, can store no position. No consumer is then called stalled.
 	EtcdError string `protobuf:"bytes,36,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
 	// Its takeover_seconds are for the loss of the puller that would take longest. Unset while its shards cannot be counted.
-	Protection    *Protection `protobuf:"bytes,37,opt,name=protection,proto3" json:"protection,omitempty"`
+	Protection *Protection `protobuf:"bytes,37,opt,name=protection,proto3" json:"protection,omitempty"`
+	// How many tables it follows now. Unset if it follows keys, or the puller has yet to read the definitions.
+	TableCount    *uint32 `protobuf:"varint,50,opt,name=table_count,json=tableCount,proto3,oneof" json:"table_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +1270,13 @@ func (x *Subscription) GetProtection() *Protection {
 		return x.Protection
 	}
 	return nil
+}
+
+func (x *Subscription) GetTableCount() uint32 {
+	if x != nil && x.TableCount != nil {
+		return *x.TableCount
+	}
+	return 0
 }
 
 // One consumer's share of a subscription. A key stays in its part until the parts are divided again.
@@ -1950,6 +2276,8 @@ type ChangeSubscriptionRequest struct {
 	Remove *Keys `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Keys that consumers are told to clear, and whose rows then come again.
 	Rescan *Keys `protobuf:"bytes,4,opt,name=rescan,proto3" json:"rescan,omitempty"`
+	// For a subscription to tables, in place of rescan: rules that pick those to scan again.
+	RescanTables []string `protobuf:"bytes,20,rep,name=rescan_tables,json=rescanTables,proto3" json:"rescan_tables,omitempty"`
 	// If not 0, divides the keys anew among this many parts. Those that change parts are scanned again.
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither the keys that are added nor those that change parts. Once the call has
@@ -2018,6 +2346,13 @@ func (x *ChangeSubscriptionRequest) GetRemove() *Keys {
 func (x *ChangeSubscriptionRequest) GetRescan() *Keys {
 	if x != nil {
 		return x.Rescan
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetRescanTables() []string {
+	if x != nil {
+		return x.RescanTables
 	}
 	return nil
 }
@@ -3342,6 +3677,9 @@ type SubscribeResponse struct {
 	//	*SubscribeResponse_Clear
 	//	*SubscribeResponse_Reassigned
 	//	*SubscribeResponse_ClearOwn
+	//	*SubscribeResponse_Rows
+	//	*SubscribeResponse_Tables
+	//	*SubscribeResponse_SchemaChange
 	Event         isSubscribeResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3465,6 +3803,33 @@ func (x *SubscribeResponse) GetClearOwn() *PartKeys {
 	return nil
 }
 
+func (x *SubscribeResponse) GetRows() *Rows {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_Rows); ok {
+			return x.Rows
+		}
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetTables() *Tables {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_Tables); ok {
+			return x.Tables
+		}
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetSchemaChange() *SchemaChange {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_SchemaChange); ok {
+			return x.SchemaChange
+		}
+	}
+	return nil
+}
+
 type isSubscribeResponse_Event interface {
 	isSubscribeResponse_Event()
 }
@@ -3511,6 +3876,20 @@ type SubscribeResponse_ClearOwn struct {
 	ClearOwn *PartKeys `protobuf:"bytes,15,opt,name=clear_own,json=clearOwn,proto3,oneof"`
 }
 
+type SubscribeResponse_Rows struct {
+	// These three are for TiDB's tables, whose rows come in place of changes.
+	Rows *Rows `protobuf:"bytes,9,opt,name=rows,proto3,oneof"`
+}
+
+type SubscribeResponse_Tables struct {
+	// Every table that is followed as of resume_ts. It follows Opened. Drop any others from your copy.
+	Tables *Tables `protobuf:"bytes,10,opt,name=tables,proto3,oneof"`
+}
+
+type SubscribeResponse_SchemaChange struct {
+	SchemaChange *SchemaChange `protobuf:"bytes,11,opt,name=schema_change,json=schemaChange,proto3,oneof"`
+}
+
 func (*SubscribeResponse_Opened) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Changes) isSubscribeResponse_Event() {}
@@ -3529,6 +3908,12 @@ func (*SubscribeResponse_Reassigned) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_ClearOwn) isSubscribeResponse_Event() {}
 
+func (*SubscribeResponse_Rows) isSubscribeResponse_Event() {}
+
+func (*SubscribeResponse_Tables) isSubscribeResponse_Event() {}
+
+func (*SubscribeResponse_SchemaChange) isSubscribeResponse_Event() {}
+
 // The first event of every stream. It comes again after a change in place.
 type Opened struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3543,9 +3928,11 @@ type Opened struct {
 	// When the subscription was last created, sought, changed in place or imported. It only rises.
 	// A row's version is (epoch, commit_ts), and a clear's is (epoch, before_ts). A copy is right in any
 	// order of arrival if the highest version of a key wins, and a clear removes only lower ones.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in the spec.
+	PreviousValues bool `protobuf:"varint,10,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
@@ -3618,6 +4005,13 @@ func (x *Opened) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Opened) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
 }
 
 type Changes struct {
@@ -3957,6 +4351,981 @@ func (x *Heartbeat) GetWaitingFor() string {
 	return ""
 }
 
+type Rows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rows) Reset() {
+	*x = Rows{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rows) ProtoMessage() {}
+
+func (x *Rows) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rows.ProtoReflect.Descriptor instead.
+func (*Rows) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Rows) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// A change of one of a table's rows.
+type Row struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the latest Table with this id on the stream.
+	TableId int64 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// 0 unless the table is partitioned.
+	PartitionId int64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// The row's key in the store. It tells rows apart even if the table has no primary key.
+	Key      []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Op       Row_Op `protobuf:"varint,4,opt,name=op,proto3,enum=fairfeed.v1.Row_Op" json:"op,omitempty"`
+	StartTs  uint64 `protobuf:"fixed64,5,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	CommitTs uint64 `protobuf:"fixed64,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// One for each of the table's columns. A delete has those of the row that it removed.
+	Values []*Value `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
+	// In an update, the row before it, if the subscription asks for previous values.
+	PreviousValues []*Value `protobuf:"bytes,8,rep,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Row) GetTableId() int64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *Row) GetPartitionId() int64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Row) GetOp() Row_Op {
+	if x != nil {
+		return x.Op
+	}
+	return Row_OP_UNSPECIFIED
+}
+
+func (x *Row) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *Row) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+func (x *Row) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Row) GetPreviousValues() []*Value {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return nil
+}
+
+// A column's value. With none of these set, it is NULL.
+type Value struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Value:
+	//
+	//	*Value_Int
+	//	*Value_Uint
+	//	*Value_Float
+	//	*Value_Double
+	//	*Value_Text
+	//	*Value_Binary
+	Value         isValue_Value `protobuf_oneof:"value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Value) Reset() {
+	*x = Value{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Value) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Value) ProtoMessage() {}
+
+func (x *Value) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Value.ProtoReflect.Descriptor instead.
+func (*Value) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Value) GetValue() isValue_Value {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Value) GetInt() int64 {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Int); ok {
+			return x.Int
+		}
+	}
+	return 0
+}
+
+func (x *Value) GetUint() uint64 {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Uint); ok {
+			return x.Uint
+		}
+	}
+	return 0
+}
+
+func (x *Value) GetFloat() float32 {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Float); ok {
+			return x.Float
+		}
+	}
+	return 0
+}
+
+func (x *Value) GetDouble() float64 {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Double); ok {
+			return x.Double
+		}
+	}
+	return 0
+}
+
+func (x *Value) GetText() string {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+func (x *Value) GetBinary() []byte {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Binary); ok {
+			return x.Binary
+		}
+	}
+	return nil
+}
+
+type isValue_Value interface {
+	isValue_Value()
+}
+
+type Value_Int struct {
+	// Signed integers, and YEAR.
+	Int int64 `protobuf:"zigzag64,1,opt,name=int,proto3,oneof"`
+}
+
+type Value_Uint struct {
+	// Unsigned integers, and BIT.
+	Uint uint64 `protobuf:"varint,2,opt,name=uint,proto3,oneof"`
+}
+
+type Value_Float struct {
+	Float float32 `protobuf:"fixed32,3,opt,name=float,proto3,oneof"`
+}
+
+type Value_Double struct {
+	Double float64 `protobuf:"fixed64,4,opt,name=double,proto3,oneof"`
+}
+
+type Value_Text struct {
+	// Every other type, as SQL prints it. TIMESTAMP is in UTC.
+	Text string `protobuf:"bytes,5,opt,name=text,proto3,oneof"`
+}
+
+type Value_Binary struct {
+	// Binary strings, and text that is not UTF-8.
+	Binary []byte `protobuf:"bytes,6,opt,name=binary,proto3,oneof"`
+}
+
+func (*Value_Int) isValue_Value() {}
+
+func (*Value_Uint) isValue_Value() {}
+
+func (*Value_Float) isValue_Value() {}
+
+func (*Value_Double) isValue_Value() {}
+
+func (*Value_Text) isValue_Value() {}
+
+func (*Value_Binary) isValue_Value() {}
+
+type Tables struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The list goes on in the next event.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tables) Reset() {
+	*x = Tables{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tables) ProtoMessage() {}
+
+func (x *Tables) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tables.ProtoReflect.Descriptor instead.
+func (*Tables) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Tables) GetTables() []*Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Tables) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// What one commit did to the tables' definitions. Apply it as a whole, since tables can swap names.
+// All changes from before ts have come before it, with a checkpoint at ts - 1, and all others follow it.
+type SchemaChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ts     uint64                 `protobuf:"fixed64,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	Tables []*TableChange         `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The list goes on in the next event.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaChange) Reset() {
+	*x = SchemaChange{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaChange) ProtoMessage() {}
+
+func (x *SchemaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
+func (*SchemaChange) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *SchemaChange) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *SchemaChange) GetTables() []*TableChange {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *SchemaChange) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type TableChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the table is created, or begins to be followed.
+	Before *Table `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	// Unset if it is dropped, or no longer followed. Its id may be another.
+	After *Table `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Delete all of its rows from your copy, or those of these partitions.
+	Emptied           bool    `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	EmptiedPartitions []int64 `protobuf:"varint,4,rep,packed,name=emptied_partitions,json=emptiedPartitions,proto3" json:"emptied_partitions,omitempty"`
+	// It has rows that no change brings, and they follow as a snapshot.
+	Snapshot      bool `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableChange) Reset() {
+	*x = TableChange{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableChange) ProtoMessage() {}
+
+func (x *TableChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
+func (*TableChange) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *TableChange) GetBefore() *Table {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *TableChange) GetAfter() *Table {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *TableChange) GetEmptied() bool {
+	if x != nil {
+		return x.Emptied
+	}
+	return false
+}
+
+func (x *TableChange) GetEmptiedPartitions() []int64 {
+	if x != nil {
+		return x.EmptiedPartitions
+	}
+	return nil
+}
+
+func (x *TableChange) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+// The definition of one of TiDB's tables, with only what SQL can see.
+type Table struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It stays through a rename, and changes when the table is truncated.
+	Id       int64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Database string `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
+	Name     string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// The columns that rows have.
+	Columns []*Column `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	// Generated columns that are not stored.
+	VirtualColumns []*Column `protobuf:"bytes,5,rep,name=virtual_columns,json=virtualColumns,proto3" json:"virtual_columns,omitempty"`
+	// The primary key, if there is one, is the first.
+	Indexes       []*Index      `protobuf:"bytes,6,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Handle        Table_Handle  `protobuf:"varint,7,opt,name=handle,proto3,enum=fairfeed.v1.Table_Handle" json:"handle,omitempty"`
+	Partitioning  *Partitioning `protobuf:"bytes,8,opt,name=partitioning,proto3" json:"partitioning,omitempty"`
+	Charset       string        `protobuf:"bytes,9,opt,name=charset,proto3" json:"charset,omitempty"`
+	Collation     string        `protobuf:"bytes,10,opt,name=collation,proto3" json:"collation,omitempty"`
+	Comment       string        `protobuf:"bytes,11,opt,name=comment,proto3" json:"comment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Table) Reset() {
+	*x = Table{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Table) ProtoMessage() {}
+
+func (x *Table) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Table.ProtoReflect.Descriptor instead.
+func (*Table) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Table) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Table) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Table) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Table) GetColumns() []*Column {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Table) GetVirtualColumns() []*Column {
+	if x != nil {
+		return x.VirtualColumns
+	}
+	return nil
+}
+
+func (x *Table) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Table) GetHandle() Table_Handle {
+	if x != nil {
+		return x.Handle
+	}
+	return Table_ROW_ID
+}
+
+func (x *Table) GetPartitioning() *Partitioning {
+	if x != nil {
+		return x.Partitioning
+	}
+	return nil
+}
+
+func (x *Table) GetCharset() string {
+	if x != nil {
+		return x.Charset
+	}
+	return ""
+}
+
+func (x *Table) GetCollation() string {
+	if x != nil {
+		return x.Collation
+	}
+	return ""
+}
+
+func (x *Table) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
+type Column struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It stays through a rename, and changes when the column's values are converted.
+	Id   int64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Its place in the table, from 0, counting virtual columns too.
+	Position uint32      `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Type     Column_Type `protobuf:"varint,4,opt,name=type,proto3,enum=fairfeed.v1.Column_Type" json:"type,omitempty"`
+	Unsigned bool        `protobuf:"varint,5,opt,name=unsigned,proto3" json:"unsigned,omitempty"`
+	Nullable bool        `protobuf:"varint,6,opt,name=nullable,proto3" json:"nullable,omitempty"`
+	// The first number of its type, as in VARCHAR(20), BIT(3), VECTOR(768) or DECIMAL(12,2).
+	Length *uint32 `protobuf:"varint,7,opt,name=length,proto3,oneof" json:"length,omitempty"`
+	// The digits after the point, in a number or in a time's seconds.
+	Scale     *uint32 `protobuf:"varint,8,opt,name=scale,proto3,oneof" json:"scale,omitempty"`
+	Charset   string  `protobuf:"bytes,9,opt,name=charset,proto3" json:"charset,omitempty"`
+	Collation string  `protobuf:"bytes,10,opt,name=collation,proto3" json:"collation,omitempty"`
+	// Those of an ENUM or a SET.
+	Members []string `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
+	// What an insert that omits it gets: a constant, or else an SQL expression.
+	DefaultValue      *string `protobuf:"bytes,12,opt,name=default_value,json=defaultValue,proto3,oneof" json:"default_value,omitempty"`
+	DefaultExpression string  `protobuf:"bytes,13,opt,name=default_expression,json=defaultExpression,proto3" json:"default_expression,omitempty"`
+	// The constant that it has in rows from before it was added. In both constants, a BIT is a decimal number.
+	OriginalDefault *string `protobuf:"bytes,14,opt,name=original_default,json=originalDefault,proto3,oneof" json:"original_default,omitempty"`
+	// Set for a TIMESTAMP from before TiDB 3.0. Its constants are in the zone of some server, and not in UTC.
+	LocalDefaults            bool   `protobuf:"varint,15,opt,name=local_defaults,json=localDefaults,proto3" json:"local_defaults,omitempty"`
+	GeneratedExpression      string `protobuf:"bytes,16,opt,name=generated_expression,json=generatedExpression,proto3" json:"generated_expression,omitempty"`
+	AutoIncrement            bool   `protobuf:"varint,17,opt,name=auto_increment,json=autoIncrement,proto3" json:"auto_increment,omitempty"`
+	OnUpdateCurrentTimestamp bool   `protobuf:"varint,18,opt,name=on_update_current_timestamp,json=onUpdateCurrentTimestamp,proto3" json:"on_update_current_timestamp,omitempty"`
+	Zerofill                 bool   `protobuf:"varint,19,opt,name=zerofill,proto3" json:"zerofill,omitempty"`
+	Comment                  string `protobuf:"bytes,20,opt,name=comment,proto3" json:"comment,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *Column) Reset() {
+	*x = Column{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Column) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Column) ProtoMessage() {}
+
+func (x *Column) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Column.ProtoReflect.Descriptor instead.
+func (*Column) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Column) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Column) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Column) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Column) GetType() Column_Type {
+	if x != nil {
+		return x.Type
+	}
+	return Column_TYPE_UNSPECIFIED
+}
+
+func (x *Column) GetUnsigned() bool {
+	if x != nil {
+		return x.Unsigned
+	}
+	return false
+}
+
+func (x *Column) GetNullable() bool {
+	if x != nil {
+		return x.Nullable
+	}
+	return false
+}
+
+func (x *Column) GetLength() uint32 {
+	if x != nil && x.Length != nil {
+		return *x.Length
+	}
+	return 0
+}
+
+func (x *Column) GetScale() uint32 {
+	if x != nil && x.Scale != nil {
+		return *x.Scale
+	}
+	return 0
+}
+
+func (x *Column) GetCharset() string {
+	if x != nil {
+		return x.Charset
+	}
+	return ""
+}
+
+func (x *Column) GetCollation() string {
+	if x != nil {
+		return x.Collation
+	}
+	return ""
+}
+
+func (x *Column) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Column) GetDefaultValue() string {
+	if x != nil && x.DefaultValue != nil {
+		return *x.DefaultValue
+	}
+	return ""
+}
+
+func (x *Column) GetDefaultExpression() string {
+	if x != nil {
+		return x.DefaultExpression
+	}
+	return ""
+}
+
+func (x *Column) GetOriginalDefault() string {
+	if x != nil && x.OriginalDefault != nil {
+		return *x.OriginalDefault
+	}
+	return ""
+}
+
+func (x *Column) GetLocalDefaults() bool {
+	if x != nil {
+		return x.LocalDefaults
+	}
+	return false
+}
+
+func (x *Column) GetGeneratedExpression() string {
+	if x != nil {
+		return x.GeneratedExpression
+	}
+	return ""
+}
+
+func (x *Column) GetAutoIncrement() bool {
+	if x != nil {
+		return x.AutoIncrement
+	}
+	return false
+}
+
+func (x *Column) GetOnUpdateCurrentTimestamp() bool {
+	if x != nil {
+		return x.OnUpdateCurrentTimestamp
+	}
+	return false
+}
+
+func (x *Column) GetZerofill() bool {
+	if x != nil {
+		return x.Zerofill
+	}
+	return false
+}
+
+func (x *Column) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
+type Index struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Primary       bool                   `protobuf:"varint,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	Unique        bool                   `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`
+	Parts         []*Index_Part          `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	Invisible     bool                   `protobuf:"varint,5,opt,name=invisible,proto3" json:"invisible,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Index) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Index) GetPrimary() bool {
+	if x != nil {
+		return x.Primary
+	}
+	return false
+}
+
+func (x *Index) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+func (x *Index) GetParts() []*Index_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Index) GetInvisible() bool {
+	if x != nil {
+		return x.Invisible
+	}
+	return false
+}
+
+type Partitioning struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Method Partitioning_Method    `protobuf:"varint,1,opt,name=method,proto3,enum=fairfeed.v1.Partitioning_Method" json:"method,omitempty"`
+	// At most one of these two is set.
+	Expression    string                    `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
+	Columns       []string                  `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	Partitions    []*Partitioning_Partition `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partitioning) Reset() {
+	*x = Partitioning{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partitioning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partitioning) ProtoMessage() {}
+
+func (x *Partitioning) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
+func (*Partitioning) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Partitioning) GetMethod() Partitioning_Method {
+	if x != nil {
+		return x.Method
+	}
+	return Partitioning_METHOD_UNSPECIFIED
+}
+
+func (x *Partitioning) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *Partitioning) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Partitioning) GetPartitions() []*Partitioning_Partition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
 type AckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3967,7 +5336,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +5348,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +5361,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AckRequest) GetName() string {
@@ -4017,7 +5386,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +5398,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +5411,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 type GetClusterStatusRequest struct {
@@ -4056,7 +5425,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +5437,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +5450,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -4101,7 +5470,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +5482,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +5495,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -4158,7 +5527,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +5539,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +5552,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -4276,7 +5645,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4288,7 +5657,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4301,7 +5670,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -4355,7 +5724,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +5736,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +5749,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -4509,7 +5878,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +5890,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +5903,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -4569,7 +5938,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +5950,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +5963,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -4626,7 +5995,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4638,7 +6007,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4651,7 +6020,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4708,7 +6077,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +6089,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +6102,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -4764,6 +6133,129 @@ func (x *QueueStatus) GetOldestWaitSeconds() float64 {
 	return 0
 }
 
+type Index_Part struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of these two is set.
+	Column     string `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	Expression string `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
+	// If not 0, only so many of a string's characters are indexed.
+	PrefixLength  uint32 `protobuf:"varint,3,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index_Part) Reset() {
+	*x = Index_Part{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index_Part) ProtoMessage() {}
+
+func (x *Index_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
+func (*Index_Part) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48, 0}
+}
+
+func (x *Index_Part) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
+func (x *Index_Part) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *Index_Part) GetPrefixLength() uint32 {
+	if x != nil {
+		return x.PrefixLength
+	}
+	return 0
+}
+
+type Partitioning_Partition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// In SQL, what follows VALUES, such as "LESS THAN (100)". HASH and KEY have none.
+	Values        string `protobuf:"bytes,3,opt,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partitioning_Partition) Reset() {
+	*x = Partitioning_Partition{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partitioning_Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partitioning_Partition) ProtoMessage() {}
+
+func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
+func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
+}
+
+func (x *Partitioning_Partition) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Partitioning_Partition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Partitioning_Partition) GetValues() string {
+	if x != nil {
+		return x.Values
+	}
+	return ""
+}
+
 type Headroom_Resource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "inbound link", "outbound link", "CPU" or "memory".
@@ -4788,7 +6280,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +6292,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +6305,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -4882,13 +6374,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"Q\n" +
 	"\x04Keys\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\fR\bprefixes\"\xbc\x01\n" +
+	"\bprefixes\x18\x02 \x03(\fR\bprefixes\"\xce\x01\n" +
 	"\bPartKeys\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
 	"\rhashed_ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
-	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\"\xe1\x04\n" +
+	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\x12\x10\n" +
+	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xf9\x04\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -4898,7 +6391,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0fprevious_values\x18\x06 \x01(\bR\x0epreviousValues\x12\x14\n" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12/\n" +
 	"\x14scan_rows_per_second\x18\b \x01(\x04R\x11scanRowsPerSecond\x12\x12\n" +
-	"\x04sink\x18\t \x01(\tR\x04sink\x126\n" +
+	"\x04sink\x18\t \x01(\tR\x04sink\x12\x16\n" +
+	"\x06tables\x18\x14 \x03(\tR\x06tables\x126\n" +
 	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12B\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\":\n" +
@@ -4916,7 +6410,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x02\"\xb7\b\n" +
+	"\x06SHARED\x10\x02\"\xed\b\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -4948,7 +6442,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"etcd_error\x18$ \x01(\tR\tetcdError\x127\n" +
 	"\n" +
 	"protection\x18% \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
-	"protection\"^\n" +
+	"protection\x12$\n" +
+	"\vtable_count\x182 \x01(\rH\x00R\n" +
+	"tableCount\x88\x01\x01\"^\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -4957,7 +6453,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PAUSED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\"\xb1\x02\n" +
+	"\x06FAILED\x10\x05B\x0e\n" +
+	"\f_table_count\"\xb1\x02\n" +
 	"\x04Part\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
 	"\rhashed_ranges\x18\v \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12#\n" +
@@ -5057,12 +6554,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
 	"\f_if_revisionB\v\n" +
-	"\t_priority\"\xac\x02\n" +
+	"\t_priority\"\xd1\x02\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
 	"\x06remove\x18\x03 \x01(\v2\x11.fairfeed.v1.KeysR\x06remove\x12)\n" +
-	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12\x14\n" +
+	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12#\n" +
+	"\rrescan_tables\x18\x14 \x03(\tR\frescanTables\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
@@ -5199,7 +6697,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01\x12)\n" +
 	"\x10unless_connected\x18\b \x01(\bR\x0funlessConnected\x12\x1a\n" +
 	"\bprotocol\x18\t \x01(\rR\bprotocolB\x13\n" +
-	"\x11_replaces_session\"\x8b\x04\n" +
+	"\x11_replaces_session\"\xa5\x05\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +
 	"\achanges\x18\x02 \x01(\v2\x14.fairfeed.v1.ChangesH\x00R\achanges\x129\n" +
@@ -5213,8 +6711,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"reassigned\x18\b \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\n" +
 	"reassigned\x124\n" +
-	"\tclear_own\x18\x0f \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\bclearOwnB\a\n" +
-	"\x05event\"\xab\x01\n" +
+	"\tclear_own\x18\x0f \x01(\v2\x15.fairfeed.v1.PartKeysH\x00R\bclearOwn\x12'\n" +
+	"\x04rows\x18\t \x01(\v2\x11.fairfeed.v1.RowsH\x00R\x04rows\x12-\n" +
+	"\x06tables\x18\n" +
+	" \x01(\v2\x13.fairfeed.v1.TablesH\x00R\x06tables\x12@\n" +
+	"\rschema_change\x18\v \x01(\v2\x19.fairfeed.v1.SchemaChangeH\x00R\fschemaChangeB\a\n" +
+	"\x05event\"\xd4\x01\n" +
 	"\x06Opened\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1e\n" +
 	"\n" +
@@ -5223,7 +6725,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\x12\x1a\n" +
 	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\x12\x18\n" +
 	"\aedition\x18\x05 \x01(\x04R\aedition\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"8\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0fprevious_values\x18\n" +
+	" \x01(\bR\x0epreviousValues\"8\n" +
 	"\aChanges\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.fairfeed.v1.ChangeR\achanges\"\xf4\x01\n" +
 	"\x06Change\x12\x10\n" +
@@ -5252,7 +6756,163 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\",\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
-	"waitingFor\"<\n" +
+	"waitingFor\",\n" +
+	"\x04Rows\x12$\n" +
+	"\x04rows\x18\x01 \x03(\v2\x10.fairfeed.v1.RowR\x04rows\"\xe7\x02\n" +
+	"\x03Row\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x03R\atableId\x12!\n" +
+	"\fpartition_id\x18\x02 \x01(\x03R\vpartitionId\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12#\n" +
+	"\x02op\x18\x04 \x01(\x0e2\x13.fairfeed.v1.Row.OpR\x02op\x12\x19\n" +
+	"\bstart_ts\x18\x05 \x01(\x06R\astartTs\x12\x1b\n" +
+	"\tcommit_ts\x18\x06 \x01(\x06R\bcommitTs\x12*\n" +
+	"\x06values\x18\a \x03(\v2\x12.fairfeed.v1.ValueR\x06values\x12;\n" +
+	"\x0fprevious_values\x18\b \x03(\v2\x12.fairfeed.v1.ValueR\x0epreviousValues\"J\n" +
+	"\x02Op\x12\x12\n" +
+	"\x0eOP_UNSPECIFIED\x10\x00\x12\n" +
+	"\n" +
+	"\x06INSERT\x10\x01\x12\n" +
+	"\n" +
+	"\x06UPDATE\x10\x02\x12\n" +
+	"\n" +
+	"\x06DELETE\x10\x03\x12\f\n" +
+	"\bSNAPSHOT\x10\x04\"\x9c\x01\n" +
+	"\x05Value\x12\x12\n" +
+	"\x03int\x18\x01 \x01(\x12H\x00R\x03int\x12\x14\n" +
+	"\x04uint\x18\x02 \x01(\x04H\x00R\x04uint\x12\x16\n" +
+	"\x05float\x18\x03 \x01(\x02H\x00R\x05float\x12\x18\n" +
+	"\x06double\x18\x04 \x01(\x01H\x00R\x06double\x12\x14\n" +
+	"\x04text\x18\x05 \x01(\tH\x00R\x04text\x12\x18\n" +
+	"\x06binary\x18\x06 \x01(\fH\x00R\x06binaryB\a\n" +
+	"\x05value\"H\n" +
+	"\x06Tables\x12*\n" +
+	"\x06tables\x18\x01 \x03(\v2\x12.fairfeed.v1.TableR\x06tables\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"d\n" +
+	"\fSchemaChange\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
+	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xc8\x01\n" +
+	"\vTableChange\x12*\n" +
+	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
+	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
+	"\aemptied\x18\x03 \x01(\bR\aemptied\x12-\n" +
+	"\x12emptied_partitions\x18\x04 \x03(\x03R\x11emptiedPartitions\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\"\xd5\x03\n" +
+	"\x05Table\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
+	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12-\n" +
+	"\acolumns\x18\x04 \x03(\v2\x13.fairfeed.v1.ColumnR\acolumns\x12<\n" +
+	"\x0fvirtual_columns\x18\x05 \x03(\v2\x13.fairfeed.v1.ColumnR\x0evirtualColumns\x12,\n" +
+	"\aindexes\x18\x06 \x03(\v2\x12.fairfeed.v1.IndexR\aindexes\x121\n" +
+	"\x06handle\x18\a \x01(\x0e2\x19.fairfeed.v1.Table.HandleR\x06handle\x12=\n" +
+	"\fpartitioning\x18\b \x01(\v2\x19.fairfeed.v1.PartitioningR\fpartitioning\x12\x18\n" +
+	"\acharset\x18\t \x01(\tR\acharset\x12\x1c\n" +
+	"\tcollation\x18\n" +
+	" \x01(\tR\tcollation\x12\x18\n" +
+	"\acomment\x18\v \x01(\tR\acomment\"-\n" +
+	"\x06Handle\x12\n" +
+	"\n" +
+	"\x06ROW_ID\x10\x00\x12\v\n" +
+	"\aINTEGER\x10\x01\x12\n" +
+	"\n" +
+	"\x06COMMON\x10\x02\"\x80\t\n" +
+	"\x06Column\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\rR\bposition\x12,\n" +
+	"\x04type\x18\x04 \x01(\x0e2\x18.fairfeed.v1.Column.TypeR\x04type\x12\x1a\n" +
+	"\bunsigned\x18\x05 \x01(\bR\bunsigned\x12\x1a\n" +
+	"\bnullable\x18\x06 \x01(\bR\bnullable\x12\x1b\n" +
+	"\x06length\x18\a \x01(\rH\x00R\x06length\x88\x01\x01\x12\x19\n" +
+	"\x05scale\x18\b \x01(\rH\x01R\x05scale\x88\x01\x01\x12\x18\n" +
+	"\acharset\x18\t \x01(\tR\acharset\x12\x1c\n" +
+	"\tcollation\x18\n" +
+	" \x01(\tR\tcollation\x12\x18\n" +
+	"\amembers\x18\v \x03(\tR\amembers\x12(\n" +
+	"\rdefault_value\x18\f \x01(\tH\x02R\fdefaultValue\x88\x01\x01\x12-\n" +
+	"\x12default_expression\x18\r \x01(\tR\x11defaultExpression\x12.\n" +
+	"\x10original_default\x18\x0e \x01(\tH\x03R\x0foriginalDefault\x88\x01\x01\x12%\n" +
+	"\x0elocal_defaults\x18\x0f \x01(\bR\rlocalDefaults\x121\n" +
+	"\x14generated_expression\x18\x10 \x01(\tR\x13generatedExpression\x12%\n" +
+	"\x0eauto_increment\x18\x11 \x01(\bR\rautoIncrement\x12=\n" +
+	"\x1bon_update_current_timestamp\x18\x12 \x01(\bR\x18onUpdateCurrentTimestamp\x12\x1a\n" +
+	"\bzerofill\x18\x13 \x01(\bR\bzerofill\x12\x18\n" +
+	"\acomment\x18\x14 \x01(\tR\acomment\"\x8a\x03\n" +
+	"\x04Type\x12\x14\n" +
+	"\x10TYPE_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aTINYINT\x10\x01\x12\f\n" +
+	"\bSMALLINT\x10\x02\x12\r\n" +
+	"\tMEDIUMINT\x10\x03\x12\a\n" +
+	"\x03INT\x10\x04\x12\n" +
+	"\n" +
+	"\x06BIGINT\x10\x05\x12\t\n" +
+	"\x05FLOAT\x10\x06\x12\n" +
+	"\n" +
+	"\x06DOUBLE\x10\a\x12\v\n" +
+	"\aDECIMAL\x10\b\x12\a\n" +
+	"\x03BIT\x10\t\x12\b\n" +
+	"\x04YEAR\x10\n" +
+	"\x12\b\n" +
+	"\x04DATE\x10\v\x12\f\n" +
+	"\bDATETIME\x10\f\x12\r\n" +
+	"\tTIMESTAMP\x10\r\x12\b\n" +
+	"\x04TIME\x10\x0e\x12\b\n" +
+	"\x04CHAR\x10\x0f\x12\v\n" +
+	"\aVARCHAR\x10\x10\x12\f\n" +
+	"\bTINYTEXT\x10\x11\x12\b\n" +
+	"\x04TEXT\x10\x12\x12\x0e\n" +
+	"\n" +
+	"MEDIUMTEXT\x10\x13\x12\f\n" +
+	"\bLONGTEXT\x10\x14\x12\n" +
+	"\n" +
+	"\x06BINARY\x10\x15\x12\r\n" +
+	"\tVARBINARY\x10\x16\x12\f\n" +
+	"\bTINYBLOB\x10\x17\x12\b\n" +
+	"\x04BLOB\x10\x18\x12\x0e\n" +
+	"\n" +
+	"MEDIUMBLOB\x10\x19\x12\f\n" +
+	"\bLONGBLOB\x10\x1a\x12\b\n" +
+	"\x04ENUM\x10\x1b\x12\a\n" +
+	"\x03SET\x10\x1c\x12\b\n" +
+	"\x04JSON\x10\x1d\x12\n" +
+	"\n" +
+	"\x06VECTOR\x10\x1eB\t\n" +
+	"\a_lengthB\b\n" +
+	"\x06_scaleB\x10\n" +
+	"\x0e_default_valueB\x13\n" +
+	"\x11_original_default\"\xff\x01\n" +
+	"\x05Index\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aprimary\x18\x02 \x01(\bR\aprimary\x12\x16\n" +
+	"\x06unique\x18\x03 \x01(\bR\x06unique\x12-\n" +
+	"\x05parts\x18\x04 \x03(\v2\x17.fairfeed.v1.Index.PartR\x05parts\x12\x1c\n" +
+	"\tinvisible\x18\x05 \x01(\bR\tinvisible\x1ac\n" +
+	"\x04Part\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\tR\x06column\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x02 \x01(\tR\n" +
+	"expression\x12#\n" +
+	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\"\xda\x02\n" +
+	"\fPartitioning\x128\n" +
+	"\x06method\x18\x01 \x01(\x0e2 .fairfeed.v1.Partitioning.MethodR\x06method\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x02 \x01(\tR\n" +
+	"expression\x12\x18\n" +
+	"\acolumns\x18\x03 \x03(\tR\acolumns\x12C\n" +
+	"\n" +
+	"partitions\x18\x04 \x03(\v2#.fairfeed.v1.Partitioning.PartitionR\n" +
+	"partitions\x1aG\n" +
+	"\tPartition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06values\x18\x03 \x01(\tR\x06values\"H\n" +
+	"\x06Method\x12\x16\n" +
+	"\x12METHOD_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05RANGE\x10\x01\x12\b\n" +
+	"\x04HASH\x10\x02\x12\b\n" +
+	"\x04LIST\x10\x03\x12\a\n" +
+	"\x03KEY\x10\x04\"<\n" +
 	"\n" +
 	"AckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -5365,8 +7025,8 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
@@ -5374,171 +7034,207 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(Subscription_State)(0),             // 3: fairfeed.v1.Subscription.State
 	(SinkStatus_State)(0),               // 4: fairfeed.v1.SinkStatus.State
 	(Change_Op)(0),                      // 5: fairfeed.v1.Change.Op
-	(LossForecast_Verdict)(0),           // 6: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 7: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 8: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 9: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 10: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 11: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 12: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 13: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 14: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 15: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 16: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 17: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 18: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 19: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 20: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 21: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 22: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 23: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 24: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 25: fairfeed.v1.ChangeSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 26: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 27: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 28: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 29: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 30: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 31: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 32: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 33: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 34: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 35: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 36: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 37: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 38: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 39: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 40: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 41: fairfeed.v1.Changes
-	(*Change)(nil),                      // 42: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 43: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 44: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 45: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 46: fairfeed.v1.Heartbeat
-	(*AckRequest)(nil),                  // 47: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 48: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 49: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 50: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 51: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 52: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 53: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 54: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 55: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 56: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 57: fairfeed.v1.QueueStatus
-	(*Headroom_Resource)(nil),           // 58: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 59: google.protobuf.Timestamp
+	(Row_Op)(0),                         // 6: fairfeed.v1.Row.Op
+	(Table_Handle)(0),                   // 7: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 8: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 9: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 10: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 11: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 12: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 13: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 14: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 15: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 16: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 17: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 18: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 19: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 20: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 21: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 22: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 23: fairfeed.v1.ShardStatus
+	(*CreateSubscriptionRequest)(nil),   // 24: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 25: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 26: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 27: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 28: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 29: fairfeed.v1.ChangeSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 30: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 31: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 32: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 33: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 34: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 35: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 36: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 37: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 38: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 39: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 40: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 41: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 42: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 43: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 44: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 45: fairfeed.v1.Changes
+	(*Change)(nil),                      // 46: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 47: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 48: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 49: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 50: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 51: fairfeed.v1.Rows
+	(*Row)(nil),                         // 52: fairfeed.v1.Row
+	(*Value)(nil),                       // 53: fairfeed.v1.Value
+	(*Tables)(nil),                      // 54: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 55: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 56: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 57: fairfeed.v1.Table
+	(*Column)(nil),                      // 58: fairfeed.v1.Column
+	(*Index)(nil),                       // 59: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 60: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 61: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 62: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 63: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 64: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 65: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 66: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 67: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 68: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 69: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 70: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 71: fairfeed.v1.QueueStatus
+	(*Index_Part)(nil),                  // 72: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 73: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 74: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 75: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	7,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
-	0,  // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
-	2,  // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,  // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	10, // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	59, // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
-	3,  // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	12, // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	15, // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	17, // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	19, // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	59, // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	14, // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	18, // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	7,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	4,  // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	59, // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	16, // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	7,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	7,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	10, // 25: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	11, // 26: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,  // 27: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,  // 28: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	8,  // 29: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	8,  // 30: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	8,  // 31: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	31, // 32: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	10, // 33: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	59, // 34: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	37, // 35: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	35, // 36: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	34, // 37: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	14, // 38: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	34, // 39: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	7,  // 40: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	7,  // 41: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,  // 42: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	32, // 43: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	33, // 44: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	7,  // 45: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	7,  // 46: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	7,  // 47: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	7,  // 48: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	7,  // 49: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	36, // 50: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	8,  // 51: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	7,  // 52: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	7,  // 53: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	40, // 54: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	41, // 55: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	43, // 56: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	44, // 57: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	45, // 58: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	46, // 59: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	9,  // 60: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	9,  // 61: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	9,  // 62: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	42, // 63: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	5,  // 64: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	7,  // 65: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	53, // 66: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	55, // 67: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	56, // 68: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	57, // 69: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	52, // 70: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	6,  // 71: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	17, // 72: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	54, // 73: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	18, // 74: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	17, // 75: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	58, // 76: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	7,  // 77: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	20, // 78: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	21, // 79: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	23, // 80: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	24, // 81: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	25, // 82: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	26, // 83: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	27, // 84: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	29, // 85: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	30, // 86: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	38, // 87: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	47, // 88: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	49, // 89: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	50, // 90: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	11, // 91: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	22, // 92: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	11, // 93: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	11, // 94: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	11, // 95: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	11, // 96: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	28, // 97: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	30, // 98: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	22, // 99: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	39, // 100: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	48, // 101: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	51, // 102: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	51, // 103: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	91, // [91:104] is the sub-list for method output_type
-	78, // [78:91] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	11,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	11,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	11,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	11,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	0,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
+	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	14,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	75,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
+	16,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	19,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	21,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	23,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	75,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	18,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	22,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	11,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	11,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	75,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	20,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	11,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	11,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	14,  // 25: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	15,  // 26: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,   // 27: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,   // 28: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	12,  // 29: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	12,  // 30: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	12,  // 31: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	35,  // 32: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	14,  // 33: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	75,  // 34: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	41,  // 35: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	39,  // 36: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	38,  // 37: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	18,  // 38: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	38,  // 39: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	11,  // 40: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	11,  // 41: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,   // 42: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	36,  // 43: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	37,  // 44: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	11,  // 45: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	11,  // 46: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	11,  // 47: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	11,  // 48: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	11,  // 49: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	40,  // 50: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	12,  // 51: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	11,  // 52: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	11,  // 53: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	44,  // 54: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	45,  // 55: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	47,  // 56: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	48,  // 57: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	49,  // 58: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	50,  // 59: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	13,  // 60: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	13,  // 61: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	13,  // 62: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	51,  // 63: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	54,  // 64: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	55,  // 65: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	46,  // 66: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	5,   // 67: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	11,  // 68: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	52,  // 69: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	6,   // 70: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	53,  // 71: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	53,  // 72: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	57,  // 73: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	56,  // 74: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	57,  // 75: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	57,  // 76: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	58,  // 77: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	58,  // 78: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	59,  // 79: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	7,   // 80: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	60,  // 81: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	8,   // 82: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	72,  // 83: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	9,   // 84: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	73,  // 85: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	67,  // 86: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	69,  // 87: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	70,  // 88: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	71,  // 89: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	66,  // 90: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	10,  // 91: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	21,  // 92: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	68,  // 93: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	22,  // 94: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	21,  // 95: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	74,  // 96: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	11,  // 97: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	24,  // 98: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	25,  // 99: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	27,  // 100: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	28,  // 101: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	29,  // 102: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	30,  // 103: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	31,  // 104: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	33,  // 105: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	34,  // 106: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	42,  // 107: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	61,  // 108: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	63,  // 109: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	64,  // 110: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	15,  // 111: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	26,  // 112: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	15,  // 113: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 114: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 115: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 116: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	32,  // 117: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	34,  // 118: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	26,  // 119: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	43,  // 120: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	62,  // 121: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	65,  // 122: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	65,  // 123: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	111, // [111:124] is the sub-list for method output_type
+	98,  // [98:111] is the sub-list for method input_type
+	98,  // [98:98] is the sub-list for extension type_name
+	98,  // [98:98] is the sub-list for extension extendee
+	0,   // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -5546,6 +7242,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	if File_fairfeed_v1_fairfeed_proto != nil {
 		return
 	}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[4].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[17].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
@@ -5564,15 +7261,27 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_Clear)(nil),
 		(*SubscribeResponse_Reassigned)(nil),
 		(*SubscribeResponse_ClearOwn)(nil),
+		(*SubscribeResponse_Rows)(nil),
+		(*SubscribeResponse_Tables)(nil),
+		(*SubscribeResponse_SchemaChange)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[43].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[42].OneofWrappers = []any{
+		(*Value_Int)(nil),
+		(*Value_Uint)(nil),
+		(*Value_Float)(nil),
+		(*Value_Double)(nil),
+		(*Value_Text)(nil),
+		(*Value_Binary)(nil),
+	}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[47].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   52,
+			NumEnums:      11,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -64,9 +64,7 @@ func (p *Printer) Change(c *client.Change) {
 		kind = "snapshot"
 	}
 	p.begin(kind, c.CommitTS)
-	if p.format.JSON && c.StartTS != 0 {
-		p.buffer = append(strconv.AppendUint(append(p.buffer, `,"start_ts":"`...), c.StartTS, 10), '"')
-	}
+	p.startTS(c.StartTS)
 	p.field(`,"key":"`, c.Key)
 	if c.Op != client.Delete || !p.format.JSON {
 		p.field(`,"value":"`, c.Value)
@@ -75,6 +73,12 @@ func (p *Printer) Change(c *client.Change) {
 		p.field(`,"previous_value":"`, c.PreviousValue)
 	}
 	p.end()
+}
+
+func (p *Printer) startTS(ts uint64) {
+	if p.format.JSON && ts != 0 {
+		p.buffer = append(strconv.AppendUint(append(p.buffer, `,"start_ts":"`...), ts, 10), '"')
+	}
 }
 
 // Marker prints an event that has only a timestamp.

@@ -36,7 +36,11 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 			continue
 		}
 		at := e.sub.shape.editions.advance(acked, reader.Edition)
-		next, moved := e.progress[reader.Part].accept(at, reader, e.sub.Parts[reader.Part], e.sub.Census)
+		stored := e.progress[reader.Part]
+		if len(e.sub.Tables) > 0 && at.TS > stored.TS { // A schema change since then may have brought rows.
+			stored.Owed = stored.Owed.Union(at.Unscanned)
+		}
+		next, moved := stored.accept(at, reader, e.sub.Parts[reader.Part], e.sub.Census)
 		next.receipt = e.receiptAfter(reader.Part, reader.Session, token)
 		done := fresh
 		if moved || next.receipt != e.progress[reader.Part].receipt {

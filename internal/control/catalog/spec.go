@@ -11,6 +11,8 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // The limits that docs/limits.md states.
@@ -31,6 +33,9 @@ const (
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// ErrTablesToSink refuses a subscription that has both.
+var ErrTablesToSink = invalid("sinks take only keys; read tables with a consumer")
 
 // Spec is a valid request for a subscription.
 type Spec struct {
@@ -67,8 +72,19 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	if err != nil {
 		return Spec{}, err
 	}
-	if len(ranges) == 0 {
-		return Spec{}, invalid("a subscription needs at least one range or prefix")
+	switch {
+	case len(spec.Tables) == 0 && len(ranges) == 0:
+		return Spec{}, invalid("a subscription needs at least one range or prefix, or some tables")
+	case len(spec.Tables) == 0:
+	case len(ranges) > 0:
+		return Spec{}, invalid("a subscription follows either tables or keys")
+	case spec.Sink != "":
+		return Spec{}, ErrTablesToSink
+	default:
+		if _, err := filter.Parse(spec.Tables); err != nil {
+			return Spec{}, invalid("%v", err)
+		}
+		ranges = keys.Set{row.AllTables}
 	}
 	return Spec{Name: spec.Name, Ranges: ranges, Options: &fairfeedv1.SubscriptionSpec{
 		Start:             spec.Start,
@@ -78,6 +94,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		Parts:             max(spec.Parts, 1),
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
 		Sink:              spec.Sink,
+		Tables:            spec.Tables,
 		Priority:          spec.Priority,
 	}}, nil
 }
@@ -157,6 +174,8 @@ func (s Spec) conflict(sub *Subscription) error {
 	switch {
 	case !asCreated && !slices.Equal(s.Ranges, sub.Ranges):
 		setting = "ranges"
+	case !slices.Equal(ours.Tables, theirs.Tables):
+		setting = "tables"
 	case ours.Start != theirs.Start || ours.StartTs != theirs.StartTs:
 		setting = "start"
 	case ours.PreviousValues != theirs.PreviousValues:

@@ -25,6 +25,8 @@ type Subscription struct {
 	Name   string
 	Ranges keys.Set
 	Parts  []Part
+	// Tables, if set, narrows Ranges to the tables that its rules pick at any one time.
+	Tables []string
 	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
 	StartTS                          uint64
 	Snapshot, PreviousValues, Paused bool
@@ -72,8 +74,9 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 	return &Subscription{
 		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Division: shape.editions.division,
 		Epoch: head.AcceptTs, Name: name, Ranges: shape.ranges, Parts: parts,
-		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, PreviousValues: head.Spec.PreviousValues,
-		Paused: head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,
+		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, Tables: head.Spec.Tables,
+		PreviousValues: head.Spec.PreviousValues || len(head.Spec.Tables) > 0, // A deleted row's key seldom has all of its primary key.
+		Paused:         head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
 		Learned: time.Now(), head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
 	}
@@ -88,6 +91,14 @@ func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 	spec := proto.CloneOf(s.head.Spec)
 	spec.Name, spec.ScanRowsPerSecond, spec.Priority = s.Name, s.ScanRowsPerSecond, s.Priority
 	return spec
+}
+
+// SpecRanges returns the keys that Options leaves out. A subscription to tables has none.
+func (s *Subscription) SpecRanges() []*fairfeedv1.KeyRange {
+	if len(s.Tables) > 0 {
+		return nil
+	}
+	return s.Ranges.Proto()
 }
 
 // ImportTS returns when s was last imported, or 0.

@@ -34,7 +34,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		Spec: sub.Options(), Id: sub.ID, CreateTime: timestamppb.New(sub.CreateTime),
 		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot, Rolling: sub.Rolling,
 	}
-	out.Spec.Ranges, out.SinkIdentity, out.HasStrays = sub.Ranges.Proto(), sub.SinkIdentity(), e.hasStrays()
+	out.Spec.Ranges, out.SinkIdentity, out.HasStrays = sub.SpecRanges(), sub.SinkIdentity(), e.hasStrays()
 	out.Hashed, out.CreatedDigest = sub.head.Hashed || sub.head.Edited, sub.head.CreatedDigest
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()

@@ -214,7 +214,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		FormerParts:    sub.FormerParts(tso.Add(at.TS, -lease.Grace)),
 		WatermarkFloor: floor, Layout: s.config.Layout(),
-		Rolling: start.Rolling, MinPageTs: start.MinPageTS,
+		Rolling: start.Rolling, MinPageTs: start.MinPageTS, Tables: len(sub.Tables) > 0, PreviousValues: sub.Options().PreviousValues,
 		Established: s.config.Starts.Established(sub, at), ProbeRestMs: s.probeRestMS(),
 	}, nil
 }

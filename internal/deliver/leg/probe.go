@@ -21,7 +21,11 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	if err != nil {
 		return nil, err
 	}
-	ranges, progress := legRanges(sub, request), keys.ProgressOf(request)
+	ranges, err := s.selected(ctx, sub, request, legRanges(sub, request))
+	if err != nil {
+		return nil, err
+	}
+	progress := keys.ProgressOf(request)
 	if err := cmp.Or(s.config.CheckListed(), s.config.Offers(ranges.Span())); err != nil {
 		return nil, err
 	}

@@ -80,9 +80,10 @@ type Config struct {
 	// Sends is where all but live changes wait to be sent.
 	Sends *headroom.Gate
 	// Sockets watches the connections of established legs. Self is the puller's address, by which a status names it.
-	Sockets *headroom.Sockets
-	Self    string
-	Starts  *start.Starter
+	Sockets  *headroom.Sockets
+	Self     string
+	Starts   *start.Starter
+	Selector Selector
 	// Offers returns why the puller does not offer to take over legs in span yet, or nil.
 	Offers func(span keys.Range) error
 	// CheckListed fails while a change in place would not wait for this puller to hear of it.
@@ -172,6 +173,9 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 		return err
 	}
 	l := newLeg(s, sub, request, send)
+	if l.ranges, err = s.selected(ctx, sub, request.Leg, l.ranges); err != nil {
+		return err
+	}
 	prepare(l)
 	if len(l.ranges) == 0 {
 		return status.Errorf(codes.InvalidArgument, "subscription %q has no keys in %s", sub.Name, keys.FromProto(request.Leg.Span))
@@ -183,6 +187,9 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 	l.scanPace = &open.scanPace
 	s.legCount.Add(1)
 	defer s.legCount.Add(-1)
+	if request.Leg.GetSelection().GetSchemas() {
+		return l.relaySchemas(ctx)
+	}
 	return l.run(ctx)
 }
 

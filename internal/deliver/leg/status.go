@@ -212,7 +212,7 @@ func (l *leg) waitingFor() string {
 }
 
 func (l *leg) addReport(to *peerv1.SubscriptionReport) {
-	if l.request.Leg.Reader.Session != 0 {
+	if l.request.Leg.Reader.Session != 0 && !l.request.Leg.GetSelection().GetSchemas() {
 		to.Legs = append(to.Legs, l.report())
 	}
 }

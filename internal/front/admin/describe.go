@@ -74,7 +74,7 @@ func (s *Service) describeAccepted(ctx context.Context, sub *catalog.Subscriptio
 }
 
 func withRanges(out *fairfeedv1.Subscription, sub *catalog.Subscription) *fairfeedv1.Subscription {
-	out.Spec.Ranges = sub.Ranges.Proto()
+	out.Spec.Ranges = sub.SpecRanges()
 	for i, part := range sub.Parts {
 		followed := part.Territory.Intersect(sub.Ranges)
 		out.Parts[i].Ranges, out.Parts[i].HashedRanges = followed.Ranges.Proto(), followed.HashedRanges.Proto()

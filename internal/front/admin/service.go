@@ -45,7 +45,8 @@ type Config struct {
 	Peers   interface {
 		Conn(addr string) grpc.ClientConnInterface
 	}
-	Sinks Sinks
+	Sinks  Sinks
+	Tables Tables
 	// AwaitHeard returns once no stream can go on without knowing of sub, or else says whom it waits for.
 	AwaitHeard func(ctx context.Context, sub *catalog.Subscription) error
 	// ScanCap is this puller's own, which applies while the catalog sets none.

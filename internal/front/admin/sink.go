@@ -100,6 +100,9 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	spec := sub.Options()
 	hadSink := spec.Sink != ""
 	spec.Sink = uri
+	if len(sub.Tables) > 0 {
+		return catalog.ErrTablesToSink
+	}
 	found, err := s.cfg.Sinks.Check(ctx, spec, sub.ID)
 	if err != nil {
 		return err
@@ -138,7 +141,7 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri s
 	if snapshot {
 		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, rolling, sub.ScanRowsPerSecond})
 	} else {
-		census, err = s.countOwed(ctx, sub, s.cfg.Catalog.Progress(sub).Slowest().TS)
+		census, err = s.countOwed(ctx, sub, sub.Ranges, s.cfg.Catalog.Progress(sub).Slowest().TS)
 	}
 	if err == nil {
 		sub, err = s.cfg.Catalog.MoveSink(ctx, sub, uri, snapshot, rolling, census)

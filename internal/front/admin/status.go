@@ -127,13 +127,17 @@ func (o *observation) blameRelays(relays []*peerv1.RelayReport) {
 // status leaves out the key ranges.
 func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint32) *fairfeedv1.Subscription {
 	sub := standing.Subscription
+	if len(sub.Tables) > 0 {
+		sub = s.cfg.Tables.Narrow(sub)
+	}
 	o := observe(sub, standing.Progress, in)
 	o.ackWait, o.etcdError = s.cfg.Catalog.AckWait(), cmp.Or(s.cfg.Catalog.EtcdError(), o.etcdError)
 	if uri, _ := sub.Sink(); uri != "" {
 		o.flushInterval = s.cfg.Sinks.FlushInterval(uri)
 	}
 	out := &fairfeedv1.Subscription{
-		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
+		TableCount: s.tableCount(sub),
+		Spec:       sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
 		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))], SilentPullers: o.silent, EtcdError: o.etcdError,
 	}

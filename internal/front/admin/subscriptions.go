@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/security"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // CreateSubscription replies with what is known at acceptance.
@@ -33,11 +34,13 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		return nil, s.refuse(err)
 	}
 	var census admission.Census
+	followed, err := s.followedKeys(ctx, spec.Options.Tables, spec.Ranges)
 	switch {
+	case err != nil:
 	case spec.Snapshot():
-		census, err = s.admit(ctx, snapshotRequest{spec.Ranges, spec.Rolling(), spec.Options.ScanRowsPerSecond})
+		census, err = s.admit(ctx, snapshotRequest{followed, spec.Rolling(), spec.Options.ScanRowsPerSecond})
 	case spec.Options.Parts > 1:
-		census, err = s.takeCensus(ctx, spec.Ranges)
+		census, err = s.takeCensus(ctx, followed)
 	}
 	if err == nil {
 		sub, err = s.cfg.Catalog.Create(ctx, spec, census)
@@ -62,11 +65,15 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	if err == nil && sub.Options().Sink != "" && sub.Failure != "" && !sub.Paused {
 		err = s.cfg.Sinks.CheckRoom(ctx, sub)
 	}
+	var followed keys.Set
+	if err == nil {
+		followed, err = s.followedKeys(ctx, sub.Tables, sub.Ranges)
+	}
 	var census admission.Census
 	if err == nil && (req.Snapshot || req.Rolling) {
-		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, req.Rolling, sub.ScanRowsPerSecond})
+		census, err = s.admit(ctx, snapshotRequest{followed, req.Rolling, sub.ScanRowsPerSecond})
 	} else if err == nil {
-		census, err = s.countOwed(ctx, sub, req.Ts)
+		census, err = s.countOwed(ctx, sub, followed, req.Ts)
 	}
 	if err == nil && req.Rolling {
 		sub, err = s.cfg.Catalog.SeekRolling(ctx, sub, req.Ts, census)
@@ -84,8 +91,8 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 }
 
 // countOwed takes the census of the rows that sub still owes if it begins again at ts. They were admitted once already.
-func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, ts uint64) (admission.Census, error) {
-	owed := s.cfg.Catalog.OwedAt(sub, ts)
+func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, followed keys.Set, ts uint64) (admission.Census, error) {
+	owed := s.cfg.Catalog.OwedAt(sub, ts).Intersect(followed)
 	if len(owed) == 0 {
 		return admission.Census{}, nil
 	}

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -179,7 +180,7 @@ func TestARecordsKeyComesBack(t *testing.T) {
 func TestAnyTextComesBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.OneOf(rapid.String(), rapid.StringMatching(`[a-z ]{0,20}["\\\x00-\x1f]?`))).Draw(t, "pieces"), "")
-		quoted := appendString(nil, []byte(text))
+		quoted := jsontext.AppendString(nil, []byte(text))
 		var got string
 		if err := json.Unmarshal(quoted, &got); err != nil || got != text || bytes.ContainsRune(quoted, '\n') {
 			t.Fatalf("%q became %s: %v", text, quoted, err)

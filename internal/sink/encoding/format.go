@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 )
 
 // Format is how a key's or a value's bytes are written.
@@ -82,7 +82,7 @@ func (f Format) appendJSON(dst, data []byte) ([]byte, error) {
 	case !utf8.Valid(data):
 		return dst, errNotText
 	case f == Text:
-		return appendString(dst, data), nil
+		return jsontext.AppendString(dst, data), nil
 	}
 	buffer := bytes.NewBuffer(dst)
 	if json.Compact(buffer, data) != nil {
@@ -110,37 +110,4 @@ func (f Format) readJSON(value []byte) (data []byte, ok bool) {
 		return nil, false
 	}
 	return cmp.Or(f, Base64).readPlain([]byte(text))
-}
-
-var escapes = func() (table [256]string) {
-	for control := range ' ' {
-		table[control] = fmt.Sprintf(`\u%04x`, control)
-	}
-	table['"'], table['\\'], table['\n'], table['\r'], table['\t'] = `\"`, `\\`, `\n`, `\r`, `\t`
-	return table
-}()
-
-// appendString appends UTF-8 text as a JSON string.
-func appendString(dst, text []byte) []byte {
-	dst = append(dst, '"')
-	copied := 0
-	for i := 0; i < len(text); {
-		if i+8 <= len(text) && !needsEscape(binary.LittleEndian.Uint64(text[i:])) {
-			i += 8
-			continue
-		}
-		for end := min(i+8, len(text)); i < end; i++ {
-			if escape := escapes[text[i]]; escape != "" {
-				dst, copied = append(append(dst, text[copied:i]...), escape...), i+1
-			}
-		}
-	}
-	return append(append(dst, text[copied:]...), '"')
-}
-
-// needsEscape reports whether any of a word's eight bytes is a control character, a quote or a backslash.
-func needsEscape(word uint64) bool {
-	const ones = 0x0101010101010101
-	anyBelow := func(x, limit uint64) uint64 { return (x - ones*limit) &^ x & (ones * 0x80) }
-	return anyBelow(word, ' ')|anyBelow(word^(ones*'"'), 1)|anyBelow(word^(ones*'\\'), 1) != 0
 }

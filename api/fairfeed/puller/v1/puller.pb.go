@@ -159,6 +159,9 @@ type Plan struct {
 	ReplanTs uint64 `protobuf:"varint,18,opt,name=replan_ts,json=replanTs,proto3" json:"replan_ts,omitempty"`
 	// Keys whose changes the given position covers beyond resume_ts. They come again, and Batches drops them.
 	Ahead *Timeline `protobuf:"bytes,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Of ranges, the stream has only the rows of some tables. A leg of schemas says which.
+	Tables         bool `protobuf:"varint,50,opt,name=tables,proto3" json:"tables,omitempty"`
+	PreviousValues bool `protobuf:"varint,51,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
 	// Set if keys have changed parts with no scan, and this stream repeats changes that these may have stored.
 	FormerParts   []*FormerPart `protobuf:"bytes,40,rep,name=former_parts,json=formerParts,proto3" json:"former_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -319,6 +322,20 @@ func (x *Plan) GetAhead() *Timeline {
 		return x.Ahead
 	}
 	return nil
+}
+
+func (x *Plan) GetTables() bool {
+	if x != nil {
+		return x.Tables
+	}
+	return false
+}
+
+func (x *Plan) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
 }
 
 func (x *Plan) GetFormerParts() []*FormerPart {
@@ -532,7 +549,9 @@ type Leg struct {
 	ProgressTs uint64    `protobuf:"varint,3,opt,name=progress_ts,json=progressTs,proto3" json:"progress_ts,omitempty"`
 	Ahead      *Timeline `protobuf:"bytes,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The stream has been live, so its changes go before any newcomer's work.
-	Established   bool `protobuf:"varint,5,opt,name=established,proto3" json:"established,omitempty"`
+	Established bool `protobuf:"varint,5,opt,name=established,proto3" json:"established,omitempty"`
+	// Set if the plan has tables.
+	Selection     *Selection `protobuf:"bytes,7,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +621,76 @@ func (x *Leg) GetEstablished() bool {
 	return false
 }
 
+func (x *Leg) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+// The tables that a subscription follows at any time from from_ts to to_ts, both included.
+type Selection struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	FromTs uint64                 `protobuf:"varint,1,opt,name=from_ts,json=fromTs,proto3" json:"from_ts,omitempty"`
+	ToTs   uint64                 `protobuf:"varint,2,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
+	// The leg carries their definitions as of from_ts, and then what each later commit does to them.
+	// Each is a change of its own key, whose value is a fairfeed.v1.TableChange.
+	Schemas       bool `protobuf:"varint,3,opt,name=schemas,proto3" json:"schemas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Selection) GetFromTs() uint64 {
+	if x != nil {
+		return x.FromTs
+	}
+	return 0
+}
+
+func (x *Selection) GetToTs() uint64 {
+	if x != nil {
+		return x.ToTs
+	}
+	return 0
+}
+
+func (x *Selection) GetSchemas() bool {
+	if x != nil {
+		return x.Schemas
+	}
+	return false
+}
+
 // Every change in range at or below ts is delivered.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +702,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +714,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +727,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetRange() *v1.KeyRange {
@@ -671,7 +760,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +772,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +785,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetLeg() *Leg {
@@ -769,7 +858,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +870,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +883,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResponse) GetChanges() []byte {
@@ -917,7 +1006,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1018,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1031,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
@@ -1016,7 +1105,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xbe\x06\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xff\x06\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -1036,7 +1125,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\apreface\x18\x10 \x03(\v2\x1e.fairfeed.v1.SubscribeResponseR\apreface\x12\x1a\n" +
 	"\bposition\x18\x11 \x01(\fR\bposition\x12\x1b\n" +
 	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
-	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12A\n" +
+	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x16\n" +
+	"\x06tables\x182 \x01(\bR\x06tables\x12'\n" +
+	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12A\n" +
 	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
 	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"S\n" +
 	"\n" +
@@ -1049,14 +1140,19 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"2\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\fR\x06starts\x12\x0e\n" +
-	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xe1\x01\n" +
+	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\x9e\x02\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
 	"\vprogress_ts\x18\x03 \x01(\x04R\n" +
 	"progressTs\x122\n" +
 	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12 \n" +
-	"\vestablished\x18\x05 \x01(\bR\vestablishedJ\x04\b\x04\x10\x05\"G\n" +
+	"\vestablished\x18\x05 \x01(\bR\vestablished\x12;\n" +
+	"\tselection\x18\a \x01(\v2\x1d.fairfeed.puller.v1.SelectionR\tselectionJ\x04\b\x04\x10\x05\"S\n" +
+	"\tSelection\x12\x17\n" +
+	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
+	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xdd\x01\n" +
@@ -1115,7 +1211,7 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
 	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
@@ -1124,48 +1220,50 @@ var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Layout)(nil),               // 4: fairfeed.puller.v1.Layout
 	(*Timeline)(nil),             // 5: fairfeed.puller.v1.Timeline
 	(*Leg)(nil),                  // 6: fairfeed.puller.v1.Leg
-	(*Progress)(nil),             // 7: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),          // 8: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),         // 9: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),        // 10: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),          // 11: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 12: fairfeed.v1.SubscribeResponse
-	(*v1.PartKeys)(nil),          // 13: fairfeed.v1.PartKeys
-	(*v1.Slice)(nil),             // 14: fairfeed.v1.Slice
-	(*v1.SubscribeRequest)(nil),  // 15: fairfeed.v1.SubscribeRequest
+	(*Selection)(nil),            // 7: fairfeed.puller.v1.Selection
+	(*Progress)(nil),             // 8: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),          // 9: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),         // 10: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),        // 11: fairfeed.puller.v1.ProbeResponse
+	(*v1.KeyRange)(nil),          // 12: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 13: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),          // 14: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),             // 15: fairfeed.v1.Slice
+	(*v1.SubscribeRequest)(nil),  // 16: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	11, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	11, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	12, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	12, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	12, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	13, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
 	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
 	2,  // 6: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	13, // 7: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	14, // 8: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	14, // 7: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	15, // 8: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
 	0,  // 9: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	11, // 10: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	12, // 10: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
 	5,  // 11: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	11, // 12: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 13: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	11, // 14: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	7,  // 15: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 16: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	11, // 17: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	15, // 18: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 19: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	8,  // 20: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 21: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 22: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 23: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	9,  // 24: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	10, // 25: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 12: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
+	12, // 13: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 14: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	12, // 15: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	8,  // 16: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 17: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	12, // 18: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	16, // 19: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 20: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	9,  // 21: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 22: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 23: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 24: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	10, // 25: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	11, // 26: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1180,7 +1278,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

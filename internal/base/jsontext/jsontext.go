@@ -1,0 +1,40 @@
+// Package jsontext writes JSON without allocating.
+package jsontext
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+var escapes = func() (table [256]string) {
+	for control := range ' ' {
+		table[control] = fmt.Sprintf(`\u%04x`, control)
+	}
+	table['"'], table['\\'], table['\n'], table['\r'], table['\t'] = `\"`, `\\`, `\n`, `\r`, `\t`
+	return table
+}()
+
+// AppendString appends UTF-8 text as a JSON string.
+func AppendString(dst, text []byte) []byte {
+	dst = append(dst, '"')
+	copied := 0
+	for i := 0; i < len(text); {
+		if i+8 <= len(text) && !needsEscape(binary.LittleEndian.Uint64(text[i:])) {
+			i += 8
+			continue
+		}
+		for end := min(i+8, len(text)); i < end; i++ {
+			if escape := escapes[text[i]]; escape != "" {
+				dst, copied = append(append(dst, text[copied:i]...), escape...), i+1
+			}
+		}
+	}
+	return append(append(dst, text[copied:]...), '"')
+}
+
+// needsEscape reports whether any of a word's eight bytes is a control character, a quote or a backslash.
+func needsEscape(word uint64) bool {
+	const ones = 0x0101010101010101
+	anyBelow := func(x, limit uint64) uint64 { return (x - ones*limit) &^ x & (ones * 0x80) }
+	return anyBelow(word, ' ')|anyBelow(word^(ones*'"'), 1)|anyBelow(word^(ones*'\\'), 1) != 0
+}

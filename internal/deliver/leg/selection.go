@@ -1,0 +1,55 @@
+package leg
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// Selector gives meaning to a leg's selection.
+type Selector interface {
+	// Select returns the keys that a leg reads, given those of its part in its span.
+	Select(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error)
+	// SendSchemas makes the messages of a leg of schemas, until it fails.
+	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
+}
+
+func (s *Service) selected(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error) {
+	if len(sub.Tables) == 0 && leg.Selection == nil {
+		return within, nil
+	}
+	return s.config.Selector.Select(ctx, sub, leg, within)
+}
+
+// relaySchemas sends the selector's messages, with a leg's heartbeats between them.
+func (l *leg) relaySchemas(ctx context.Context) error {
+	defer l.heartbeat.Stop()
+	defer l.lockOut()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return l.service.config.Selector.SendSchemas(ctx, l.sub.Load(), l.request.Leg, func(message *pullerv1.ReadResponse) error { return l.send(ctx, message) })
+	})
+	group.Go(func() error {
+		_, _, err := await[struct{}](ctx, l, nil)
+		return err
+	})
+	return group.Wait()
+}
+
+// ReadOwn runs a leg for the puller itself, until take fails: the changes of set above ts, and first its rows if snapshot is set.
+func (s *Service) ReadOwn(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
+	sub := &catalog.Subscription{
+		Ranges: set, Parts: []catalog.Part{{Ranges: set}}, Priority: fairfeedv1.SubscriptionSpec_HIGH, StartTime: tso.Time(s.config.Feed.Now()),
+	}
+	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Span: set.Span().Proto(), ProgressTs: ts, Established: true}, Remembers: true}
+	if snapshot {
+		request.Unscanned = set.Proto()
+	}
+	return newLeg(s, sub, request, take).run(ctx)
+}

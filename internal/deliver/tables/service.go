@@ -1,0 +1,156 @@
+// Package tables follows TiDB's definitions, once for the whole puller and only while some subscription needs them.
+// It tells legs which keys a subscription's tables have, and tells streams how those tables change.
+package tables
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+const (
+	upkeepInterval = time.Second
+	// unusedFor is how long a follower, or the old end of its history, outlasts its last use.
+	unusedFor = time.Minute
+	// A new follower goes back to the positions that are at most this much older than what was asked, so that one serves them all.
+	sharedWithin = 10 * time.Minute
+)
+
+// Catalog is the part of catalog.Catalog that the service uses.
+type Catalog interface {
+	All() []*catalog.Subscription
+	Progress(sub *catalog.Subscription) catalog.Progress
+}
+
+// Config connects the service to the rest of a puller.
+type Config struct {
+	Catalog Catalog
+	Now     func() uint64
+	// Read is leg.Service.ReadOwn.
+	Read func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error
+	// Upcoming is told of keys whose changes above ts a subscription is about to want.
+	Upcoming func(set keys.Set, ts uint64)
+	Logger   *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	config  Config
+	life    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	changed wait.Signal
+
+	// mu also guards the followers' fields.
+	mu sync.Mutex
+	// followers has more than one only after somebody has gone back further than the first reaches, until the new one has caught up.
+	followers []*follower
+	// goneTS is the latest timestamp for which the store has had no history.
+	goneTS uint64
+}
+
+// New returns a service that follows nothing yet.
+func New(config Config) *Service {
+	s := &Service{config: config, changed: wait.NewSignal()}
+	s.life, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Changed receives when Narrow may give other keys than it did.
+func (s *Service) Changed() <-chan struct{} { return s.changed }
+
+// Run keeps the definitions that the subscriptions' positions need, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer s.workers.Wait()
+	defer s.stop()
+	for more := true; more; more = wait.Sleep(ctx, upkeepInterval) {
+		s.upkeep()
+	}
+}
+
+func (s *Service) upkeep() {
+	now := s.config.Now()
+	oldest, wanted := s.oldestPosition(0, now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if wanted {
+		s.followerLocked(now)
+	}
+	for _, f := range s.followers {
+		if time.Since(f.used) > unusedFor || f.outdone(s.followers) {
+			f.stop()
+		} else {
+			f.tidy(oldest)
+		}
+	}
+}
+
+// oldestPosition returns the lowest acknowledged position of any subscription to tables, within bounds, and whether there is one at all.
+func (s *Service) oldestPosition(floor, ceiling uint64) (ts uint64, some bool) {
+	ts = ceiling
+	for _, sub := range s.config.Catalog.All() {
+		if len(sub.Tables) == 0 || sub.Failure != "" {
+			continue
+		}
+		for _, part := range s.config.Catalog.Progress(sub) {
+			if some = true; part.TS >= floor {
+				ts = min(ts, part.TS)
+			}
+		}
+	}
+	return ts, some
+}
+
+// followerLocked returns the furthest of those that reach back to ts, or else a new one.
+func (s *Service) followerLocked(ts uint64) (best *follower) {
+	for _, f := range s.followers {
+		if f.history.From <= ts && (best == nil || f.resolved() > best.resolved()) {
+			best = f
+		}
+	}
+	if best == nil {
+		// A caller's timestamp may be in the future, and a read there would push the store's transactions.
+		from, _ := s.oldestPosition(max(tso.Add(ts, -sharedWithin), s.goneTS+1), min(ts, s.config.Now()))
+		best = s.startFollower(from)
+		s.followers = append(s.followers, best)
+	}
+	best.noteUse(ts)
+	return best
+}
+
+// when calls use, under the mutex, with a follower whose history covers from to to.
+func (s *Service) when(ctx context.Context, from, to uint64, use func(*follower)) error {
+	for {
+		s.mu.Lock()
+		f := s.followerLocked(from)
+		news := f.news
+		if f.resolved() >= to {
+			defer s.mu.Unlock()
+			use(f)
+			return nil
+		}
+		s.mu.Unlock()
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		case <-f.done:
+			if f.resolved() < from && f.history.From == from && status.Code(f.err) == codes.OutOfRange {
+				return f.err
+			}
+			if status.Code(f.err) != codes.Canceled || s.life.Err() != nil {
+				return status.Errorf(codes.Unavailable, "cannot read TiDB's definitions: %s", status.Convert(f.err).Message())
+			}
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// Tables is the part of tables.Service that the service uses.
+type Tables interface {
+	Keys(ctx context.Context, rules []string) (keys.Set, error)
+	Narrow(sub *catalog.Subscription) *catalog.Subscription
+	Count(sub *catalog.Subscription) (tables int, known bool)
+}
+
+// resolveTables puts keys in place of the tables that a change names.
+func (s *Service) resolveTables(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) error {
+	sub, err := s.cfg.Catalog.Get(ctx, req.GetName())
+	switch {
+	case err != nil:
+		return err
+	case len(sub.Tables) == 0 && len(req.RescanTables) > 0:
+		return status.Errorf(codes.InvalidArgument, "subscription %q follows keys, so name the keys to scan again", sub.Name)
+	case len(sub.Tables) > 0 && proto.Size(req.Add)+proto.Size(req.Remove)+proto.Size(req.Rescan) > 0:
+		return status.Errorf(codes.InvalidArgument, "subscription %q follows tables, so a change cannot name keys", sub.Name)
+	case len(req.RescanTables) == 0:
+		return nil
+	}
+	followed, err := s.cfg.Tables.Keys(ctx, sub.Tables)
+	if err != nil {
+		return err
+	}
+	named, err := s.cfg.Tables.Keys(ctx, req.RescanTables)
+	if req.Rescan = (&fairfeedv1.Keys{Ranges: named.Intersect(followed).Proto()}); err == nil && len(req.Rescan.Ranges) == 0 {
+		return status.Errorf(codes.InvalidArgument, "subscription %q follows none of the tables to scan again", sub.Name)
+	}
+	return err
+}
+
+func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {
+	if len(sub.Tables) == 0 {
+		return nil
+	}
+	if count, known := s.cfg.Tables.Count(sub); known {
+		return new(uint32(count))
+	}
+	return nil
+}
+
+// followedKeys returns ranges, or if there are rules the keys of their tables.
+func (s *Service) followedKeys(ctx context.Context, rules []string, ranges keys.Set) (keys.Set, error) {
+	if len(rules) == 0 {
+		return ranges, nil
+	}
+	set, err := s.cfg.Tables.Keys(ctx, rules)
+	return row.Selected(set, ranges), err
+}

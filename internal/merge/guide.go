@@ -1,0 +1,76 @@
+package merge
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// Guide steers a stream whose keys depend on its position.
+type Guide interface {
+	// Next is called after every message and checkpoint, and when News receives. Its first Course must restart.
+	// inExactSnapshot says that rows as of ts are still to come.
+	Next(ts uint64, inExactSnapshot bool) (Course, error)
+	News() <-chan struct{}
+	// Await may hold up a piece that has come as far as ts. It is called on that piece's goroutine.
+	Await(ctx context.Context, ts uint64)
+}
+
+// Course is how a stream goes on.
+type Course struct {
+	// Limit is how far its position may go, and WaitingFor what it then waits for.
+	Limit      uint64
+	WaitingFor string
+	Selection  *pullerv1.Selection
+	// Ranges, unless nil, replaces the stream's keys. Added says above which timestamp each of the new ones is read.
+	Ranges keys.Set
+	Added  keys.Timeline
+	// Restart has all that is above the position come again, and the rows of Scan beside it, as of some later time.
+	Restart bool
+	Scan    keys.Set
+}
+
+// steer takes the guide's course, for as long as that lets the position move.
+func (m *merger) steer(ctx context.Context) error {
+	for m.Guide != nil {
+		course, err := m.Guide.Next(m.at.TS, m.inSnapshot && !m.Plan.Rolling)
+		if err != nil {
+			return err
+		}
+		raised := course.Limit != m.limit
+		m.take(ctx, course)
+		if atLimit := m.reached() == m.limit && m.limit > m.at.TS; !atLimit && (!raised || !m.moved() || !m.affordsCheckpoint()) {
+			break
+		}
+		if err := m.checkpoint(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merger) take(ctx context.Context, course Course) {
+	reselected := course.Selection != m.Selection
+	m.limit, m.limitedBy, m.Selection = course.Limit, course.WaitingFor, course.Selection
+	if course.Ranges != nil {
+		m.ranges = course.Ranges
+		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(course.Added.Reached(1)).Union(course.Scan))
+	}
+	switch {
+	case course.Restart:
+		m.retire(m.pieces)
+		if m.scanned = nil; len(course.Scan) > 0 {
+			m.Plan, m.inSnapshot = proto.CloneOf(m.Plan), true
+			m.Plan.Rolling, m.Plan.MinPageTs = true, max(m.Plan.MinPageTs, m.at.TS+1)
+		}
+		m.begin(ctx)
+	case course.Ranges != nil:
+		m.recut(ctx, m.layouts.current.Load(), course.Added)
+	}
+	for i := 0; reselected && i < len(m.pieces); i++ {
+		m.pieces[i].selection.Store(m.Selection)
+	}
+}

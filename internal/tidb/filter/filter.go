@@ -1,0 +1,122 @@
+// Package filter picks tables by name, in the syntax that TiCDC and TiDB's other tools share.
+package filter
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// The limits of one filter.
+const (
+	MaxBytes = 256 << 10
+	// MaxPatterns bounds the rules that are more than two plain names, since each is tried on every table.
+	MaxPatterns  = 1000
+	MaxRuleBytes = 4096
+)
+
+// systemDatabases are TiDB's own. Among their tables are its accounts and their passwords' hashes.
+var systemDatabases = []string{"information_schema", "inspection_schema", "metrics_schema", "mysql", "performance_schema", "sys", "workload_schema"}
+
+// Filter is a list of rules, of which the last to match a table decides. Case is ignored.
+type Filter struct {
+	// plain has the last rule for each pair of lower-case names.
+	plain    map[[2]string]verdict
+	patterns []rule
+}
+
+type verdict struct {
+	// number counts rules from 1.
+	number  int
+	accepts bool
+}
+
+type rule struct {
+	verdict
+	database, table *regexp.Regexp
+}
+
+// Parse reads rules such as "shop.order*" and "!shop.orders_tmp". It skips blank ones and comments.
+func Parse(rules []string) (*Filter, error) {
+	size := len(rules)
+	for _, text := range rules {
+		size += len(text)
+	}
+	if size > MaxBytes {
+		return nil, fmt.Errorf("%d bytes of rules for tables are over the limit of %d", size, MaxBytes)
+	}
+	f, accepts := &Filter{plain: make(map[[2]string]verdict)}, false
+	for i, text := range rules {
+		if text = strings.TrimSpace(text); text == "" || text[0] == '#' {
+			continue
+		}
+		names, excludes := strings.CutPrefix(text, "!")
+		if err := f.add(names, verdict{i + 1, !excludes}); err != nil {
+			return nil, fmt.Errorf("the rule %.100q: %w", text, err)
+		}
+		accepts = accepts || !excludes
+	}
+	if !accepts {
+		return nil, errors.New("no rule accepts a table: to take all but some, begin with *.*")
+	}
+	return f, nil
+}
+
+func (f *Filter) add(text string, v verdict) error {
+	switch {
+	case len(text) > MaxRuleBytes:
+		return fmt.Errorf("it is over the limit of %d bytes", MaxRuleBytes)
+	case !utf8.ValidString(text):
+		return errors.New("it is not UTF-8")
+	}
+	database, rest, err := cutName(text)
+	if err != nil {
+		return err
+	}
+	rest, dotted := strings.CutPrefix(rest, ".")
+	if !dotted {
+		return errors.New("it must be DATABASE.TABLE, as in shop.orders or shop.*")
+	}
+	table, rest, err := cutName(rest)
+	switch {
+	case err != nil:
+		return err
+	case rest != "":
+		return fmt.Errorf("%q follows the table's name", rest)
+	case database.plain != "" && table.plain != "":
+		f.plain[[2]string{fold(database.plain), fold(table.plain)}] = v
+		return nil
+	case len(f.patterns) == MaxPatterns:
+		return fmt.Errorf("at most %d rules may have wildcards or regular expressions", MaxPatterns)
+	}
+	r := rule{verdict: v}
+	if r.database, err = regexp.Compile("(?is)" + database.expression); err == nil {
+		r.table, err = regexp.Compile("(?is)" + table.expression)
+	}
+	f.patterns = append(f.patterns, r)
+	return err
+}
+
+// Matches reports whether the filter accepts a table. It accepts none of TiDB's own.
+func (f *Filter) Matches(database, table string) bool {
+	names := [2]string{fold(database), fold(table)}
+	if slices.Contains(systemDatabases, names[0]) {
+		return false
+	}
+	plain := f.plain[names]
+	for _, r := range slices.Backward(f.patterns) {
+		if r.number < plain.number {
+			break
+		}
+		if r.database.MatchString(database) && r.table.MatchString(table) {
+			return r.accepts
+		}
+	}
+	return plain.accepts
+}
+
+// fold gives the form by which TiDB tells names apart.
+func fold(name string) string { return strings.ToLower(name) }

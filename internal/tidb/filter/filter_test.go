@@ -1,0 +1,52 @@
+package filter
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestMatches(t *testing.T) {
+	// Rules and tables are separated by ";", and a table's two names by "|".
+	for _, c := range []struct{ rules, accepted, rejected string }{
+		{"shop.order*;!shop.orders_tmp", "shop|order;SHOP|Orders", "shop|Orders_tmp;shop|reorder;workshop|orders"},
+		{"!shop.a;shop.*", "shop|a", "other|a"},
+		{"a.b;!*.b;c.b;!c.b;C.B", "c|b", "a|b"},
+		{"*.*;mysql.user", "a|b\nc", "mysql|user;INFORMATION_SCHEMA|tables"},
+		{"d[0-9].t[!a-c]?", "d1|tdé", "dx|tdd;d1|tBd;d1|td"},
+		{`d.[^\]];d.[[:a]`, "d|^;d|];d|:", "d|b"},
+		{`a\.b.c\*`, "a.b|c*", "a.b|cd;axb|c*"},
+		{"`a.``b`.\"c \"\"*\"", "a.`b|c \"*", "a.`b|c \"d"},
+		{`/^d\d{2,}$/./a\/b/`, "d12|xa/by", "d1|a/b"},
+		{" ;# comment;  é.Ü\r", "É|ü", "e|u"},
+	} {
+		f, err := Parse(strings.Split(c.rules, ";"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for want, tables := range map[bool]string{true: c.accepted, false: c.rejected} {
+			for names := range strings.SplitSeq(tables, ";") {
+				if database, table, _ := strings.Cut(names, "|"); f.Matches(database, table) != want {
+					t.Errorf("%s: want %v for %q", c.rules, want, names)
+				}
+			}
+		}
+	}
+}
+
+func TestBadRulesAreRefused(t *testing.T) {
+	for rule, want := range map[string]string{
+		"orders": "DATABASE.TABLE", "a.b.c": `".c" follows`, "a.": "empty", ".b": "empty", "!a.b": "begin with *.*", "": "no rule",
+		"a.b,c.d": "','", "my-db.t": "'-'", "a.b # note": "' '", "a.b%": "'%'", "a.b\u200b": `\u200b`, "“a.b”": `\u201c`, "a.\xff": "UTF-8",
+		"`a.b": "closing `", `"a"b.c`: "DATABASE.TABLE", "/a.b": "closing /", "/(/.b": "regexp", "a.[z-a]": "range", "a.[b": "set of characters",
+		`a.b\`: "punctuation", `a.\n`: "punctuation", "a." + strings.Repeat("b", MaxRuleBytes): "limit",
+	} {
+		if _, err := Parse([]string{rule}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.20q: got %v, want %q", rule, err, want)
+		}
+	}
+	if _, err := Parse(slices.Repeat([]string{"a.*"}, MaxPatterns+1)); err == nil || !strings.Contains(err.Error(), fmt.Sprint(MaxPatterns)) {
+		t.Errorf("too many patterns gave %v", err)
+	}
+}

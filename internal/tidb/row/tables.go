@@ -1,0 +1,127 @@
+package row
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// Row is a change of one of a table's rows. The API's Row describes its fields.
+type Row struct {
+	Table                  *fairfeedv1.Table
+	PartitionID            int64
+	Key                    []byte
+	Op                     fairfeedv1.Row_Op
+	StartTS, CommitTS      uint64
+	Values, PreviousValues []Value
+}
+
+// Proto returns the row as the API sends it.
+func (r *Row) Proto() *fairfeedv1.Row {
+	convert := func(values []Value) []*fairfeedv1.Value {
+		converted := make([]*fairfeedv1.Value, len(values))
+		for i, v := range values {
+			converted[i] = v.Proto()
+		}
+		return converted
+	}
+	return &fairfeedv1.Row{
+		TableId: r.Table.Id, PartitionId: r.PartitionID, Key: r.Key, Op: r.Op, StartTs: r.StartTS, CommitTs: r.CommitTS,
+		Values: convert(r.Values), PreviousValues: convert(r.PreviousValues),
+	}
+}
+
+// lazyDecoder is made at its first use, since most tables of a large subscription are quiet.
+type lazyDecoder struct {
+	tableID int64
+	get     func() (*Decoder, error)
+}
+
+// Tables decodes the changes at one point of a stream. It never changes.
+type Tables struct {
+	// decoders is by physical id.
+	decoders       *btree.Map[int64, lazyDecoder]
+	previousValues bool
+}
+
+// Decode fills in r, whose values point into c's bytes and b.
+func (t *Tables) Decode(r *Row, b *Buffer, c *change.Change) error {
+	id, _, _ := SplitKey(c.Key)
+	decoder, known := t.decoders.Get(id)
+	if !known {
+		return fmt.Errorf("key hex:%.128x is in none of the stream's tables", c.Key)
+	}
+	d, err := decoder.get()
+	if err != nil {
+		return err
+	}
+	*r = Row{Table: d.table, Key: c.Key, StartTS: c.StartTS, CommitTS: c.CommitTS}
+	if d.table.Partitioning != nil {
+		r.PartitionID = id
+	}
+	value := c.Value
+	switch {
+	case c.Op == fairfeedv1.Change_SNAPSHOT:
+		r.Op = fairfeedv1.Row_SNAPSHOT
+	case c.Op == fairfeedv1.Change_DELETE:
+		r.Op, value = fairfeedv1.Row_DELETE, c.PreviousValue
+	case len(c.PreviousValue) == 0:
+		r.Op = fairfeedv1.Row_INSERT
+	default:
+		if r.Op = fairfeedv1.Row_UPDATE; t.previousValues {
+			r.PreviousValues, err = d.Decode(b, c.Key, c.PreviousValue)
+		}
+	}
+	if err == nil {
+		r.Values, err = d.Decode(b, c.Key, value)
+	}
+	return err
+}
+
+// Tracker keeps up with a stream's tables. The zero value knows none.
+type Tracker struct {
+	decoders       btree.Map[int64, lazyDecoder]
+	previousValues bool
+	// current is nil after a change.
+	current *Tables
+}
+
+// See takes every event of the stream that has no changes.
+func (t *Tracker) See(event *fairfeedv1.SubscribeResponse) {
+	if opened := event.GetOpened(); opened != nil {
+		*t = Tracker{previousValues: opened.PreviousValues}
+	}
+	for _, table := range event.GetTables().GetTables() {
+		t.add(table)
+	}
+	for _, change := range event.GetSchemaChange().GetTables() {
+		// An id may have gone to a table that is listed earlier.
+		for _, id := range schema.PhysicalIDs(change.Before) {
+			if decoder, _ := t.decoders.Get(id); decoder.tableID == change.Before.Id {
+				t.decoders.Delete(id)
+			}
+		}
+		t.add(change.After)
+	}
+}
+
+func (t *Tracker) add(table *fairfeedv1.Table) {
+	decoder := lazyDecoder{table.GetId(), sync.OnceValues(func() (*Decoder, error) { return NewDecoder(table) })}
+	for _, id := range schema.PhysicalIDs(table) {
+		t.decoders.Set(id, decoder)
+	}
+	t.current = nil
+}
+
+// Current returns the tables as of the last event.
+func (t *Tracker) Current() *Tables {
+	if t.current == nil {
+		t.current = &Tables{t.decoders.Copy(), t.previousValues}
+	}
+	return t.current
+}

@@ -1,0 +1,99 @@
+package schema
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// Wanted picks tables by name.
+type Wanted func(database, table string) bool
+
+// Has is also true of a table whose name cannot be read.
+func (w Wanted) Has(d *Definition) bool {
+	return d != nil && (d.Database == "" || d.Name == "" || w(d.Database, d.Name))
+}
+
+// Effect returns what c does to a copy of the wanted tables. It fails if one of those cannot be read.
+func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err error) {
+	for _, change := range c.Changes {
+		effect := new(fairfeedv1.TableChange)
+		if wanted.Has(change.Before) {
+			effect.Before, err = change.Before.Table, cmp.Or(err, change.Before.Err)
+		}
+		if wanted.Has(change.After) {
+			effect.After, err = change.After.Table, cmp.Or(err, change.After.Err)
+		}
+		if effect.Before != nil || effect.After != nil {
+			c.findRows(effect)
+			changes = append(changes, effect)
+		}
+	}
+	return changes, err
+}
+
+// findRows says which rows go, and whether others come. It takes an id to be empty only if its table is new
+// or has been truncated: a reorganization copies rows under ids that are new too. A needless scan costs little.
+func (c Commit) findRows(effect *fairfeedv1.TableChange) {
+	before, after := effect.Before, effect.After
+	lost, gained := without(before, after), without(after, before)
+	effect.Emptied = before != nil && len(lost) == len(PhysicalIDs(before))
+	effect.Snapshot = slices.ContainsFunc(gained, func(id int64) bool { return !c.unused[id] })
+	switch {
+	case before == nil || after == nil:
+	case rewritten(before, after):
+		effect.Emptied, effect.Snapshot = true, true
+	case len(lost) > 0 && len(gained) > 0 && !truncated(before, after):
+		effect.Snapshot = true
+	}
+	if !effect.Emptied {
+		effect.EmptiedPartitions = lost
+	}
+}
+
+// Scanned returns the ids whose rows follow a change as a snapshot.
+func Scanned(effect *fairfeedv1.TableChange) []int64 {
+	switch {
+	case !effect.Snapshot:
+		return nil
+	case effect.Emptied:
+		return PhysicalIDs(effect.After)
+	}
+	return without(effect.After, effect.Before)
+}
+
+// without returns the physical ids of a that b lacks.
+func without(a, b *fairfeedv1.Table) []int64 {
+	others := slices.Sorted(slices.Values(PhysicalIDs(b)))
+	return slices.DeleteFunc(PhysicalIDs(a), func(id int64) bool {
+		_, found := slices.BinarySearch(others, id)
+		return found
+	})
+}
+
+// rewritten reports whether a column has taken another's place. TiDB has then converted every row, and no feed carries that.
+func rewritten(before, after *fairfeedv1.Table) bool {
+	hasOther := func(a, b *fairfeedv1.Table) bool {
+		ids := make(map[int64]bool)
+		for _, column := range b.Columns {
+			ids[column.Id] = true
+		}
+		return slices.ContainsFunc(a.Columns, func(column *fairfeedv1.Column) bool { return !ids[column.Id] })
+	}
+	return before.Handle != after.Handle || hasOther(before, after) && hasOther(after, before)
+}
+
+// truncated reports whether the table has another id, and is divided as it was.
+func truncated(before, after *fairfeedv1.Table) bool {
+	scheme := func(table *fairfeedv1.Table) *fairfeedv1.Partitioning {
+		partitioning := proto.CloneOf(table.Partitioning)
+		for _, partition := range partitioning.GetPartitions() {
+			partition.Id = 0
+		}
+		return partitioning
+	}
+	return before.Id != after.Id && proto.Equal(scheme(before), scheme(after))
+}

@@ -1,0 +1,70 @@
+package schema
+
+import (
+	"maps"
+	"slices"
+	"sort"
+)
+
+// History has the tables as of every timestamp from From to To.
+type History struct {
+	From, To uint64
+	// first is as of From, by id.
+	first   map[int64]*Definition
+	commits []Commit
+}
+
+// NewHistory keeps tables, which are as of ts.
+func NewHistory(ts uint64, tables map[int64]*Definition) *History {
+	return &History{From: ts, To: ts, first: tables}
+}
+
+// Extend takes all the commits that are above To, and at or below ts.
+func (h *History) Extend(commits []Commit, ts uint64) {
+	h.commits, h.To = append(h.commits, commits...), max(h.To, ts)
+}
+
+// After returns the commits above ts. Later calls do not change the result.
+func (h *History) After(ts uint64) []Commit {
+	return slices.Clip(h.commits[sort.Search(len(h.commits), func(i int) bool { return h.commits[i].TS > ts }):])
+}
+
+// At returns the wanted tables as of ts, by id.
+func (h *History) At(ts uint64, wanted Wanted) []*Definition {
+	tables := make(map[int64]*Definition)
+	for id, table := range h.first {
+		if wanted.Has(table) {
+			tables[id] = table
+		}
+	}
+	h.replay(tables, ts, wanted)
+	list := make([]*Definition, 0, len(tables))
+	for _, id := range slices.Sorted(maps.Keys(tables)) {
+		list = append(list, tables[id])
+	}
+	return list
+}
+
+// Forget raises From to ts, or to To if that is lower.
+func (h *History) Forget(ts uint64) {
+	if ts = min(ts, h.To); ts <= h.From {
+		return
+	}
+	h.replay(h.first, ts, func(_, _ string) bool { return true })
+	h.commits, h.From = slices.Clone(h.After(ts)), ts
+}
+
+func (h *History) replay(tables map[int64]*Definition, ts uint64, wanted Wanted) {
+	for _, commit := range h.commits[:len(h.commits)-len(h.After(ts))] {
+		for _, change := range commit.Changes {
+			if change.Before != nil {
+				delete(tables, change.Before.Id)
+			}
+		}
+		for _, change := range commit.Changes {
+			if wanted.Has(change.After) {
+				tables[change.After.Id] = change.After
+			}
+		}
+	}
+}

@@ -1,0 +1,2 @@
+// Package tables tests subscriptions to TiDB's tables on the real programs.
+package tables

@@ -1,0 +1,230 @@
+package tables
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+	"github.com/tikv/client-go/v2/util/codec"
+)
+
+// The database shop is followed, and attic is not.
+const shop, attic = 1, 2
+
+// source writes random rows and DDLs in TiDB's format, and remembers what shop was after each commit.
+type source struct {
+	t      testing.TB
+	store  *txnkv.Client
+	random *rand.Rand
+	lastID int64
+	tables []*table
+	// dropped tables can be recovered, since their rows stay in the store.
+	dropped []*table
+	// stored is the definitions by key, and writes what the next commit has.
+	stored, writes map[string]string
+	states         []state
+}
+
+type state struct {
+	ts   uint64
+	text string
+}
+
+// table has an integer key, and columns whose name and default come from their id.
+type table struct {
+	id, database int64
+	name         string
+	columns      []int64
+	partitions   []int64
+	// rows is by physical id and key, and then by column.
+	rows map[[2]int64]map[int64]int64
+}
+
+func (t *table) physical() []int64 {
+	if t.partitions == nil {
+		return []int64{t.id}
+	}
+	return t.partitions
+}
+
+func (t *table) definition() string {
+	type object = map[string]any
+	columns := []object{{"id": 1, "name": object{"O": "id"}, "state": 5, "type": object{"Tp": 8, "Flag": 3}}}
+	for i, id := range t.columns {
+		columns = append(columns, object{"id": id, "offset": i + 1, "name": object{"O": fmt.Sprint("c", id)}, "state": 5, "type": object{"Tp": 8}, "origin_default": fmt.Sprint(id)})
+	}
+	var partitions []object
+	for _, id := range t.partitions {
+		partitions = append(partitions, object{"id": id})
+	}
+	return string(must(json.Marshal(object{
+		"id": t.id, "name": object{"O": t.name}, "state": 5, "pk_is_handle": true, "cols": columns,
+		"partition": object{"enable": partitions != nil, "type": 2, "definitions": partitions},
+	})))
+}
+
+func metaKey(hash, field string) string {
+	return string(codec.EncodeBytes(codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte(hash)), 'h'), []byte(field)))
+}
+
+func rowKey(at [2]int64) string {
+	return string(codec.EncodeInt(append(codec.EncodeInt([]byte("t"), at[0]), "_r"...), at[1]))
+}
+
+func newSource(t testing.TB, store *txnkv.Client, seed uint64) *source {
+	s := &source{t: t, store: store, random: rand.New(rand.NewPCG(seed, 0)), lastID: 10, writes: make(map[string]string)}
+	for id, name := range map[int]string{shop: "shop", attic: "attic"} {
+		s.writes[metaKey("DBs", fmt.Sprint("DB:", id))] = fmt.Sprintf(`{"id":%d,"db_name":{"O":%q},"state":5}`, id, name)
+	}
+	s.commit()
+	return s
+}
+
+func (s *source) newID() int64 {
+	s.lastID++
+	return s.lastID
+}
+
+func (s *source) put(t *table, at [2]int64, values map[int64]int64) {
+	row := []byte{8, 4, 0} // a column that no table has
+	for id, value := range values {
+		row = binary.AppendVarint(append(binary.AppendVarint(append(row, 8), id), 8), value)
+	}
+	t.rows[at], s.writes[rowKey(at)] = values, string(row)
+}
+
+func (s *source) step() {
+	switch {
+	case len(s.tables) < 3:
+		s.create()
+	case s.random.IntN(5) == 0:
+		s.alter(s.random.IntN(len(s.tables)))
+	default:
+		for range 5 {
+			s.write(s.tables[s.random.IntN(len(s.tables))])
+		}
+	}
+	s.commit()
+}
+
+func (s *source) create() {
+	t := &table{id: s.newID(), database: shop, name: fmt.Sprint("t", s.lastID), columns: []int64{s.newID()}, rows: make(map[[2]int64]map[int64]int64)}
+	if s.random.IntN(2) == 0 {
+		t.partitions = []int64{s.newID(), s.newID()}
+	}
+	s.tables = append(s.tables, t)
+}
+
+func (s *source) write(t *table) {
+	at := [2]int64{t.physical()[s.random.IntN(len(t.physical()))], s.random.Int64N(6)}
+	if s.random.IntN(4) == 0 {
+		delete(t.rows, at)
+		s.writes[rowKey(at)] = ""
+		return
+	}
+	values := make(map[int64]int64)
+	for _, id := range t.columns {
+		values[id] = s.random.Int64N(1000)
+	}
+	s.put(t, at, values)
+}
+
+func (s *source) alter(i int) {
+	t, other := s.tables[i], s.tables[(i+1)%len(s.tables)]
+	switch choice := s.random.IntN(14); {
+	case choice <= 1:
+		t.columns = slices.Insert(t.columns, 0, s.newID())
+	case choice == 2 && len(t.columns) > 0:
+		t.columns = t.columns[1:]
+	case choice == 3: // truncate
+		t.id = s.newID()
+		for p := range t.partitions {
+			t.partitions[p] = s.newID()
+		}
+	case choice == 4:
+		s.tables, s.dropped = slices.Delete(s.tables, i, i+1), append(s.dropped, t)
+	case choice == 5 && len(s.dropped) > 0:
+		s.tables, s.dropped = append(s.tables, s.dropped[0]), s.dropped[1:]
+	case choice == 6:
+		t.database = shop + attic - t.database
+	case choice == 7:
+		t.name, other.name = other.name, t.name
+	case choice == 8 && t.partitions != nil:
+		t.partitions = append(t.partitions, s.newID())
+	case choice == 9 && len(t.partitions) > 1:
+		t.partitions = t.partitions[1:]
+	case choice == 10 && t.partitions != nil: // reorganize
+		id := s.newID()
+		for at, values := range maps.Clone(t.rows) {
+			if at[0] == t.partitions[0] {
+				s.put(t, [2]int64{id, at[1]}, values)
+			}
+		}
+		s.commit()
+		t.partitions[0] = id
+	case choice >= 11 && t.partitions != nil && other.partitions == nil: // exchange
+		t.partitions[0], other.id = other.id, t.partitions[0]
+		maps.Copy(t.rows, other.rows)
+		other.rows = maps.Clone(t.rows)
+	default:
+		s.create()
+	}
+	for _, t := range []*table{t, other} {
+		maps.DeleteFunc(t.rows, func(at [2]int64, _ map[int64]int64) bool { return !slices.Contains(t.physical(), at[0]) })
+	}
+}
+
+func (s *source) commit() {
+	definitions := map[string]string{string(codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("NextGlobalID")), 's')): fmt.Sprint(s.lastID)}
+	for _, t := range s.tables {
+		definitions[metaKey(fmt.Sprint("DB:", t.database), fmt.Sprint("Table:", t.id))] = t.definition()
+	}
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(s.stored)), maps.Keys(definitions)) {
+		if definitions[key] != s.stored[key] {
+			s.writes[key] = definitions[key]
+		}
+	}
+	txn := must(s.store.Begin())
+	for key, value := range s.writes {
+		if value == "" {
+			check(s.t, txn.Delete([]byte(key)))
+		} else {
+			check(s.t, txn.Set([]byte(key), []byte(value)))
+		}
+	}
+	check(s.t, txn.Commit(s.t.Context()))
+	s.stored, s.writes = definitions, make(map[string]string)
+	s.states = append(s.states, state{transaction.TxnProbe{KVTxn: txn}.GetCommitTS(), s.text()})
+}
+
+func (s *source) text() string {
+	var lines []string
+	for _, t := range s.tables {
+		if t.database != shop {
+			continue
+		}
+		lines = append(lines, t.name)
+		for at, stored := range t.rows {
+			values := map[string]string{"id": fmt.Sprint(at[1])}
+			for _, id := range t.columns {
+				value, written := stored[id]
+				if !written {
+					value = id
+				}
+				values[fmt.Sprint("c", id)] = fmt.Sprint(value)
+			}
+			if slices.Contains(t.physical(), at[0]) {
+				lines = append(lines, fmt.Sprint(t.name, values))
+			}
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
+}
