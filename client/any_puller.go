@@ -20,6 +20,10 @@ import (
 // A caller that hangs up after hangUpAfter has given up on the puller, as one does that has no deadline to send.
 const hangUpAfter = time.Second
 
+// A puller that has not been heard for heardFor gets a call only if it answers a ping within pingLimit, or no other does.
+// A frozen one would take the call's whole time limit, and those grow with each that runs out.
+const heardFor, pingLimit = 3 * time.Second, 500 * time.Millisecond
+
 // anyPuller sends calls to one puller until it fails, and then to the next.
 type anyPuller struct {
 	pool *peers.Pool
@@ -83,6 +87,20 @@ func (r *roster) learn(layout *pullerv1.Layout) *pullerv1.Layout {
 	return layout
 }
 
+// skipSilent moves on to a puller that shows signs of life, if there is one.
+func (a *anyPuller) skipSilent(ctx context.Context) {
+	heard := func(address string) bool { return a.pool.HeardWithin(address, heardFor) }
+	// A late answer from one that was skipped says that they are far away, and not frozen.
+	for skipped := []string(nil); !slices.ContainsFunc(skipped, heard); {
+		address, known := a.pick()
+		if known == 1 || len(skipped) >= known || heard(address) || a.pool.Ping(ctx, address, pingLimit) {
+			return
+		}
+		a.failed(address)
+		skipped = append(skipped, address)
+	}
+}
+
 // try is tryEach, and goes on with the cluster's successor if only that is left.
 func (a *anyPuller) try(call func(grpc.ClientConnInterface) error) error {
 	var failures []error
@@ -120,12 +138,14 @@ func (a *anyPuller) tryEach(call func(grpc.ClientConnInterface) error) error {
 }
 
 func (a *anyPuller) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	a.skipSilent(ctx)
 	return sendConditionally(request, func(request any) error {
 		return a.try(func(conn grpc.ClientConnInterface) error { return conn.Invoke(ctx, method, request, reply, options...) })
 	})
 }
 
 func (a *anyPuller) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (stream grpc.ClientStream, err error) {
+	a.skipSilent(ctx)
 	err = a.try(func(conn grpc.ClientConnInterface) error {
 		stream, err = conn.NewStream(ctx, desc, method, options...)
 		return err

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
@@ -107,6 +109,23 @@ func TestNewNeedsAnAddress(t *testing.T) {
 		if _, err := client.New(client.Config{Addrs: addrs}); err == nil {
 			t.Errorf("%q was accepted", addrs)
 		}
+	}
+}
+
+// A frozen process takes connections and says nothing. Without a time limit, a call to one would never end.
+func TestACallSkipsFrozenPullers(t *testing.T) {
+	f := newFixture(t, 1)
+	frozen := []string{testtool.Listen(t).Addr().String(), testtool.Listen(t).Addr().String()}
+	patient := grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: time.Hour})
+	c, err := client.New(client.Config{Addrs: append(frozen, f.addrs[0]), DialOptions: []grpc.DialOption{patient}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = c.Close() }()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := c.Ack(ctx, new(fairfeedv1.AckRequest)); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -136,6 +136,7 @@ func (h *leaseHolder) release(l *lease, handed *pullerv1.Handed) {
 func (h *leaseHolder) run(ctx context.Context) {
 	defer close(h.done)
 	for h.awaitLeases(ctx) {
+		h.pullers.skipSilent(ctx)
 		address, _ := h.pullers.pick()
 		began := time.Now()
 		if h.firstHeld.IsZero() {

@@ -30,7 +30,7 @@ type liveness struct {
 
 func newLiveness(conn grpc.ClientConnInterface) *liveness {
 	l := &liveness{conn: conn, watches: map[*Watch]struct{}{}}
-	l.hear(new(time.Now()))
+	l.hear(new(time.Time))
 	return l
 }
 
@@ -66,7 +66,7 @@ func (l *liveness) look() {
 		return
 	}
 	if next <= 0 {
-		if next = max(pingAfter, rest); !ping(l.conn, answerWithin) {
+		if next = max(pingAfter, rest); !ping(context.Background(), l.conn, answerWithin) {
 			l.suspect(heard)
 		}
 	}
@@ -97,9 +97,9 @@ func (l *liveness) suspect(heard *time.Time) {
 }
 
 // ping reports whether the puller answered or refused in time. Any call would do.
-func ping(conn grpc.ClientConnInterface, limit time.Duration) bool {
+func ping(ctx context.Context, conn grpc.ClientConnInterface, limit time.Duration) bool {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	_, _ = pullerv1.NewPullerClient(conn).GetLayout(ctx, new(pullerv1.GetLayoutRequest))
 	return time.Since(began) < limit

@@ -96,11 +96,17 @@ func New(options ...grpc.DialOption) *Pool {
 // closed, every call fails with the reason.
 func (p *Pool) Conn(addr string) grpc.ClientConnInterface { return peer{p, addr} }
 
-// Suspected reports whether the puller at addr has left a ping unanswered, and sent nothing since.
-func (p *Pool) Suspected(addr string) bool {
+// HeardWithin reports whether the puller at addr has sent anything in that time, and is not suspected.
+func (p *Pool) HeardWithin(addr string, period time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.lives[addr] != nil && p.lives[addr].suspected.Load()
+	l := p.lives[addr]
+	return l != nil && !l.suspected.Load() && time.Since(*l.heard.Load()) < period
+}
+
+// Ping reports whether the puller at addr answers or refuses within limit.
+func (p *Pool) Ping(ctx context.Context, addr string, limit time.Duration) bool {
+	return ping(ctx, p.Conn(addr), limit)
 }
 
 // Close closes every connection, which cancels the calls in flight.

@@ -65,7 +65,7 @@ func (s listenedSocket) Read(p []byte) (int, error) {
 		s.conn.arrived.Store(&now)
 		if spoke := s.conn.spoke.Load(); spoke != nil && now.Sub(*spoke) > speakAfter {
 			s.conn.spoke.Store(&now)
-			go ping(s.conn, time.Second) // It shows the puller that the connection is alive.
+			go ping(context.Background(), s.conn, time.Second) // It shows the puller that the connection is alive.
 		}
 	}
 	return n, err
@@ -104,7 +104,7 @@ func watch(ctx context.Context, c *conn) {
 // SetRest sets the least time between pings.
 func (w *Watch) SetRest(rest time.Duration) { w.rest.Store(int64(rest)) }
 
-// Suspected is Pool.Suspected for the call's puller.
+// Suspected reports whether the call's puller has left a ping unanswered, and sent nothing since.
 func (w *Watch) Suspected() bool {
 	c := w.conn.Load()
 	return c != nil && c.puller.suspected.Load()
