@@ -124,6 +124,14 @@ func TestEachKeyStartsWhereItsOwnReadersAre(t *testing.T) {
 	w.wantStarts(t, keys.Step{Range: left, TS: ago(1)}, keys.Step{Range: right, TS: ago(3)})
 }
 
+func TestKeysStartEarlyEnoughForAStreamThatIsOpenedAgain(t *testing.T) {
+	w := newWorld()
+	leg := w.subscribe(all, 3)
+	leg.ProgressTs = ago(2)
+	w.FollowFor(t.Context(), leg, keys.Set{all})
+	w.wantStarts(t, keys.Step{Range: all, TS: ago(3)})
+}
+
 // A dead node has held both streams' acknowledgements back, though only their left keys are behind.
 func TestStreamsThatArriveTogetherSpareTheFeedWhatTheyHave(t *testing.T) {
 	for _, behind := range []int{15, 3600} {
