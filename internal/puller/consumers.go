@@ -7,12 +7,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
 )
 
 // consumers admits consumers, with regard to those that are connected. Its legs serve them.
@@ -53,6 +55,15 @@ func (c consumers) checkVacant(ctx context.Context, request *fairfeedv1.Subscrib
 		request.ReplacesSession = new(sub.Parts[request.Part].Session)
 	}
 	return nil
+}
+
+// awaitingTurns reports the new consumers of sub that silent pullers keep waiting.
+func (c consumers) awaitingTurns(sub *catalog.Subscription) (reports []*peerv1.RelayReport) {
+	for part, silent := range c.leases.Awaited(sub) {
+		what := "any lease from puller " + monitor.Some(silent) + " to lapse, which takes up to a minute"
+		reports = append(reports, &peerv1.RelayReport{Part: part, WaitingFor: what, AwaitsTurn: true})
+	}
+	return reports
 }
 
 // otherMembers returns the addresses of the members but this one.

@@ -145,5 +145,6 @@ func (p *Puller) report(sub *catalog.Subscription, owned keys.Set, listed []*fai
 		}
 	}
 	report.SlowestShards = p.feed.Slowest(ranges, slowest)
+	report.Relays = append(report.Relays, p.consumers.awaitingTurns(sub)...)
 	return report
 }

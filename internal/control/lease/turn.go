@@ -99,7 +99,9 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 			silent = append(silent, address)
 		}
 	}
-	s.noteUnvouched(seat{sub.ID, part}, silent)
+	if ctx.Err() == nil { // or else they may have been waiting for the predecessor
+		s.noteUnvouched(seat{sub.ID, part}, silent)
+	}
 	return answers, !occupied && len(silent) == 0
 }
 
@@ -127,9 +129,9 @@ func (s *Service) Awaited(sub *catalog.Subscription) map[uint32][]string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	awaited := map[uint32][]string{}
-	for part := range uint32(len(sub.Parts)) {
-		if pullers := s.mu.unvouched[seat{sub.ID, part}]; pullers != nil {
-			awaited[part] = *pullers
+	for at, pullers := range s.mu.unvouched {
+		if at.subscriptionID == sub.ID {
+			awaited[at.part] = *pullers
 		}
 	}
 	return awaited

@@ -35,6 +35,15 @@ func wantConsumerSpared(t *testing.T, sub *fairfeedv1.Subscription, reason strin
 	}
 }
 
+func TestAConsumerIsNotBlamedWhileASilentPullerKeepsItFromItsTurn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
+	w.leaveUnacknowledged(10, time.Minute)
+	w.report("b", &peerv1.SubscriptionReport{Name: "orders", Relays: []*peerv1.RelayReport{{WaitingFor: "any lease from puller c", AwaitsTurn: true}}})
+	wantConsumerSpared(t, w.show("orders"), "any lease from puller c")
+}
+
 func TestAnOutageOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -41,15 +41,18 @@ func (o *observation) runningReason() string {
 func (o *observation) consumerReason() string {
 	var missing, stalled []int
 	var longest time.Duration
+	var turnWait string
 	for i, legs := range o.legs {
 		switch delay := o.consumerDelay(i); {
+		case o.turnWaits[i] != "":
+			turnWait = o.turnWaits[i]
 		case len(legs) == 0 && !overlap(o.unseen, o.sub.Parts[i].Ranges):
 			missing = append(missing, i)
 		case delay > stalledAfter:
 			stalled, longest = append(stalled, i), max(longest, delay)
 		}
 	}
-	var reasons []string
+	reasons := []string{waitingFor(turnWait)}
 	if len(missing) > 0 {
 		reasons = append(reasons, "waiting for a consumer to connect"+o.someParts(" to", missing))
 	}

@@ -51,12 +51,14 @@ type observation struct {
 	resolved uint64
 	shards   *fairfeedv1.ShardCounts
 	slowest  []*fairfeedv1.ShardStatus
+	// turnWaits is what keeps new consumers from their turns, by part.
+	turnWaits map[int]string
 }
 
 func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspection) *observation {
 	o := &observation{
 		sub: sub, progress: progress, now: in.now, members: in.members,
-		legs: make([][]*peerv1.LegReport, len(sub.Parts)), shards: &fairfeedv1.ShardCounts{},
+		legs: make([][]*peerv1.LegReport, len(sub.Parts)), shards: &fairfeedv1.ShardCounts{}, turnWaits: map[int]string{},
 	}
 	var resolved keys.Timeline
 	var exhausted []string
@@ -117,6 +119,9 @@ func (o *observation) blameRelays(relays []*peerv1.RelayReport) {
 	for _, relay := range relays {
 		if int(relay.Part) >= len(o.legs) {
 			continue
+		}
+		if relay.AwaitsTurn {
+			o.turnWaits[int(relay.Part)], relay = relay.WaitingFor, &peerv1.RelayReport{Part: relay.Part}
 		}
 		for _, leg := range o.legs[relay.Part] {
 			leg.WaitingFor, leg.HeldBack, leg.ConsumerKeepsUp, leg.SecondsBlocked = relay.WaitingFor, relay.HeldBack, true, 0
@@ -270,9 +275,9 @@ func (o *observation) consumerDelay(part int) time.Duration {
 }
 
 // unacknowledged returns how much more of its stream a part could have acknowledged.
-// That is nothing while some of its keys have no leg, however far the others have come.
+// That is nothing before its turn, or while some of its keys have no leg, however far the others have come.
 func (o *observation) unacknowledged(part int) time.Duration {
-	if len(o.legs[part]) == 0 || overlap(o.withoutLeg(part), o.sub.Parts[part].Ranges) {
+	if len(o.legs[part]) == 0 || o.turnWaits[part] != "" || overlap(o.withoutLeg(part), o.sub.Parts[part].Ranges) {
 		return 0
 	}
 	delay := time.Duration(math.MaxInt64)

@@ -443,7 +443,9 @@ type RelayReport struct {
 	Part       uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	WaitingFor string                 `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// As in LegReport.
-	HeldBack      bool `protobuf:"varint,3,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	HeldBack bool `protobuf:"varint,3,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// Its consumer may take no rows yet, so it can acknowledge none.
+	AwaitsTurn    bool `protobuf:"varint,10,opt,name=awaits_turn,json=awaitsTurn,proto3" json:"awaits_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *RelayReport) GetWaitingFor() string {
 func (x *RelayReport) GetHeldBack() bool {
 	if x != nil {
 		return x.HeldBack
+	}
+	return false
+}
+
+func (x *RelayReport) GetAwaitsTurn() bool {
+	if x != nil {
+		return x.AwaitsTurn
 	}
 	return false
 }
@@ -985,12 +994,15 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12?\n" +
 	"\x0eslowest_shards\x18\x04 \x03(\v2\x18.fairfeed.v1.ShardStatusR\rslowestShards\x12/\n" +
 	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legs\x125\n" +
-	"\x06relays\x18\a \x03(\v2\x1d.fairfeed.peer.v1.RelayReportR\x06relaysJ\x04\b\x02\x10\x03\"_\n" +
+	"\x06relays\x18\a \x03(\v2\x1d.fairfeed.peer.v1.RelayReportR\x06relaysJ\x04\b\x02\x10\x03\"\x80\x01\n" +
 	"\vRelayReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
 	"waitingFor\x12\x1b\n" +
-	"\theld_back\x18\x03 \x01(\bR\bheldBack\"\x9b\x01\n" +
+	"\theld_back\x18\x03 \x01(\bR\bheldBack\x12\x1f\n" +
+	"\vawaits_turn\x18\n" +
+	" \x01(\bR\n" +
+	"awaitsTurn\"\x9b\x01\n" +
 	"\bResolved\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05slice\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
