@@ -119,6 +119,7 @@ func (h *legHealth) warnLocked() {
 }
 
 func (h *legHealth) received() {
+	h.watch.Heard()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.delivering = true

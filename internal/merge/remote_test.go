@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -76,7 +77,7 @@ func (c remoteCluster) Layout(ctx context.Context, version uint64) (*pullerv1.La
 }
 
 // overGRPC streams for a minute from a slice at a and b, and plays steps once the snapshot is over.
-func overGRPC(t *testing.T, pause time.Duration, steps func(_ *testing.T, _ *fakeCluster, owner *remotePuller)) {
+func overGRPC(t *testing.T, pause time.Duration, steps func(_ *testing.T, _ *fakeCluster, owner *remotePuller), options ...grpc.DialOption) {
 	synctest.Test(t, func(t *testing.T) {
 		c, pullers := newFakeCluster(1), map[string]*remotePuller{}
 		c.pause = pause
@@ -89,9 +90,9 @@ func overGRPC(t *testing.T, pause time.Duration, steps func(_ *testing.T, _ *fak
 			t.Cleanup(server.Stop)
 			pullers[name] = p
 		}
-		pool := peers.New(grpc.WithContextDialer(func(ctx context.Context, name string) (net.Conn, error) {
+		pool := peers.New(append(options, grpc.WithContextDialer(func(ctx context.Context, name string) (net.Conn, error) {
 			return pullers[strings.TrimPrefix(name, scheme)].DialContext(ctx)
-		}))
+		}))...)
 		defer pool.Close()
 		time.AfterFunc(25*time.Second, func() { steps(t, c, pullers["a"]) })
 		c.runAMinute(t, func(_ context.Context, config *Config) { config.Cluster = remoteCluster{Remote{pool}, c} })
@@ -140,6 +141,17 @@ func TestAStutteringPullerIsLeftOnlyAFewTimes(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The pool cannot see such a connection's bytes, only whole messages.
+func TestACallersOwnCredentialsDoNotMakeAPullerSeemQuiet(t *testing.T) {
+	overGRPC(t, 0, func(t *testing.T, _ *fakeCluster, owner *remotePuller) {
+		before := owner.pings.Load()
+		time.Sleep(20 * time.Second)
+		if pings := owner.pings.Load() - before; pings > 0 {
+			t.Errorf("a busy puller got %d pings", pings)
+		}
+	}, grpc.WithTransportCredentials(insecure.NewCredentials()))
 }
 
 func TestOnlyAQuietPullerIsPingedAndNoMoreThanItAsks(t *testing.T) {

@@ -18,7 +18,7 @@ const pingAfter, answerWithin = 250 * time.Millisecond, 300 * time.Millisecond
 // liveness is whether one puller answers. All of a pool's streams share it, so idle ones cost one ping between them.
 type liveness struct {
 	conn grpc.ClientConnInterface
-	// heard is when the last byte arrived, which ends a suspicion.
+	// heard is when anything last arrived, which ends a suspicion. With credentials that are not from Credentials, only whole messages show.
 	heard     atomic.Pointer[time.Time]
 	suspected atomic.Bool
 

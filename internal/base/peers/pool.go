@@ -172,6 +172,9 @@ func (p peer) Invoke(ctx context.Context, method string, request, reply any, opt
 	if err = c.Invoke(ctx, method, request, reply, options...); err != nil && errors.Is(context.Cause(ctx), ErrSilent) {
 		return ErrSilent
 	}
+	if err == nil {
+		c.puller.hear(new(time.Now()))
+	}
 	return err
 }
 

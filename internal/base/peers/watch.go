@@ -101,6 +101,13 @@ func watch(ctx context.Context, c *conn) {
 	}
 }
 
+// Heard notes that a message of the call has arrived.
+func (w *Watch) Heard() {
+	if c := w.conn.Load(); c != nil {
+		c.puller.hear(new(time.Now()))
+	}
+}
+
 // SetRest sets the least time between pings.
 func (w *Watch) SetRest(rest time.Duration) { w.rest.Store(int64(rest)) }
 
