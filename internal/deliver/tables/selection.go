@@ -92,10 +92,10 @@ func (s *selection) forget(ts uint64) {
 // during returns the keys near span that are picked at any time from from to to.
 func (s *selection) during(from, to uint64, span keys.Range) (set keys.Set) {
 	first := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].keys.End > span.Start })
-	for _, t := range s.terms[first:] {
-		if t.keys.Start >= span.End {
-			break
-		}
+	near := s.terms[first:]
+	near = near[:sort.Search(len(near), func(i int) bool { return near[i].keys.Start >= span.End })]
+	set = make(keys.Set, 0, len(near))
+	for _, t := range near {
 		if t.from <= to && t.until > from && (len(set) == 0 || set[len(set)-1] != t.keys) {
 			set = append(set, t.keys)
 		}

@@ -16,6 +16,11 @@ type Set []Range
 func NewSet(ranges ...Range) Set {
 	sorted := slices.Clone(ranges)
 	slices.SortFunc(sorted, func(a, b Range) int { return strings.Compare(a.Start, b.Start) })
+	return coalesce(sorted)
+}
+
+// coalesce joins, in place, ranges that ascend by their starts.
+func coalesce(sorted []Range) Set {
 	set := Set(sorted[:0])
 	for _, r := range sorted {
 		switch last := len(set) - 1; {
@@ -60,8 +65,10 @@ func (s Set) Span() Range {
 
 // From returns the ranges of s that end after key.
 func (s Set) From(key string) Set {
-	if len(s) > 0 && s[0].End > key {
-		return s // the usual case in a walk
+	for i := range min(len(s), 2) { // the usual cases in a walk
+		if s[i].End > key {
+			return s[i:]
+		}
 	}
 	return s[sort.Search(len(s), func(i int) bool { return s[i].End > key }):]
 }
@@ -127,7 +134,16 @@ func (s Set) Clip(r Range) Set {
 }
 
 // Union returns the keys in either set.
-func (s Set) Union(other Set) Set { return NewSet(slices.Concat(s, other)...) }
+func (s Set) Union(other Set) Set {
+	sorted := make([]Range, 0, len(s)+len(other))
+	for len(s) > 0 && len(other) > 0 {
+		if other[0].Start < s[0].Start {
+			s, other = other, s
+		}
+		sorted, s = append(sorted, s[0]), s[1:]
+	}
+	return coalesce(append(append(sorted, s...), other...))
+}
 
 // Intersect returns the keys in both sets.
 func (s Set) Intersect(other Set) Set {
@@ -152,7 +168,8 @@ func (s Set) Intersect(other Set) Set {
 func (s Set) Subtract(other Set) Set {
 	var rest Set
 	for _, r := range s {
-		for _, hole := range other.From(r.Start) {
+		other = other.From(r.Start)
+		for _, hole := range other {
 			if hole.Start >= r.End {
 				break
 			}

@@ -40,7 +40,8 @@ func (t Timeline) Max() (ts uint64) {
 // Min returns the lowest timestamp in set, which must not be empty.
 func (t Timeline) Min(set Set) uint64 {
 	lowest := uint64(math.MaxUint64)
-	for _, r := range set {
+	for ; len(set) > 0; set = set.From(t[0].End) {
+		r := set[0]
 		for t = t[t.search(r.Start):]; ; t = t[1:] {
 			if len(t) == 0 || t[0].Start > r.Start {
 				return 0
