@@ -7,8 +7,6 @@ import (
 	"sort"
 	"strconv"
 
-	"github.com/tikv/client-go/v2/util/codec"
-
 	"github.com/fairfeed/fairfeed/lab/scenario"
 )
 
@@ -138,29 +136,6 @@ func (l *Layout) ClientKey(row Row, name string) []byte {
 	return append(append(l.Key(row), "/c"...), name...)
 }
 
-// Bounds returns the keys that enclose a shard of these rows. Shards cover the
-// whole key space, so the first start and the last end are empty.
-func (l *Layout) Bounds(s Span) (start, end []byte) {
-	if s.Lo > 0 {
-		start = l.Key(s.Lo)
-	}
-	if s.Hi < l.rows {
-		end = l.Key(s.Hi)
-	}
-	return start, end
-}
-
-// AppendBoundary appends the start of a shard that begins at row, as PD has it:
-// encoded, or for store.unencoded_boundary cut short, which keeps its place in the order.
-func (l *Layout) AppendBoundary(dst []byte, row Row) []byte {
-	var key [48]byte
-	dst = codec.EncodeBytes(dst, l.AppendKey(key[:0], row))
-	if row == l.unencoded && row > 0 {
-		return dst[:len(dst)-1]
-	}
-	return dst
-}
-
 // Ceil returns the first row whose key is at least key, or Rows.
 func (l *Layout) Ceil(key []byte) Row {
 	if row, ok := l.parse(key); ok {
@@ -173,7 +148,7 @@ func (l *Layout) Ceil(key []byte) Row {
 	return Row(sort.Search(int(l.rows), func(i int) bool { return bytes.Compare(l.AppendKey(buf[:0], Row(i)), key) >= 0 }))
 }
 
-// Floor returns the row whose shard holds key: the last whose key is at most key, or 0.
+// Floor returns the last row whose key is at most key, or 0.
 func (l *Layout) Floor(key []byte) Row {
 	if row, ok := l.parse(key); ok {
 		return row

@@ -17,6 +17,7 @@ const (
 	StatusMethod           rpc.Method[rpc.None, Status]                = "Status"
 	StartMethod            rpc.Method[rpc.None, uint64]                = "Start"
 	ChangeMethod           rpc.Method[Change, int]                     = "Change"
+	SplitTablesMethod      rpc.Method[[]int64, rpc.None]               = "SplitTables"
 	HandoverMethod         rpc.Method[Handover, rpc.None]              = "Handover"
 	IsolateMethod          rpc.Method[Isolation, rpc.None]             = "Isolate"
 	AddMemberMethod        rpc.Method[rpc.None, []string]              = "AddMember"
@@ -106,6 +107,12 @@ func (c *Client) Change(ctx context.Context, change Change, over time.Duration) 
 		return err
 	})
 	return changed, err
+}
+
+// SplitTables begins a shard, with another leader, at each of TiDB's tables or partitions. The definitions get one too.
+func (c *Client) SplitTables(ctx context.Context, ids ...int64) error {
+	_, err := SplitTablesMethod.Call(ctx, c.conn, ids)
+	return err
 }
 
 // HandOff gracefully moves all of a node's leaders away over a time. It gets no others until TakeBack.

@@ -107,7 +107,7 @@ func (n *node) replanLocked() {
 // planLocked works out a shard's locks at the frontier, and its rows with steps up to horizon.
 func (n *node) planLocked(s *shard, horizon uint64) {
 	s.rows, s.locks, s.horizon = s.rows[:0], s.locks[:0], horizon
-	for row := s.Span.Lo; row < s.Span.Hi; row++ {
+	for row, end := s.Span.Lo, n.layout.Background(s.Span).Hi; row < end; row++ {
 		h := n.workload.History(row)
 		if h.Quiet(n.frontier, horizon) {
 			continue
@@ -242,7 +242,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 	if len(writes) == 0 {
 		return
 	}
-	s := n.shardAtLocked(n.layout.Floor(writes[0].Key))
+	s := n.shardAtLocked(n.layout.Home(writes[0].Key))
 	// The keys of a command are in no order; descending is the least expected.
 	for _, w := range slices.Backward(writes) {
 		before := n.data.Get(w.Key)
@@ -254,7 +254,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 			n.rawWriteLocked(s, w.Kind, w.Lock.StartTS)
 			continue
 		}
-		if !w.Lock.Writes() {
+		if !w.Lock.Writes() || w.Lock.Unfed() {
 			continue
 		}
 		r := row{kind: logTypes[w.Kind], key: w.Key, change: storedChange(w.Lock.Version)}

@@ -73,7 +73,7 @@ func (c *catchUp) run(ctx context.Context, snap *snapshot, keys keyRange) {
 			if previous >= oldest {
 				r.old = h.value(previous).value
 			}
-			return c.add(ctx, &r)
+			return v.unfed || c.add(ctx, &r)
 		}
 		if lock.Writes() && !add(cdcpb.Event_PREWRITE, locked, min(latest, h.at(lock.OldValueTS()))) {
 			return

@@ -66,7 +66,7 @@ func (n *node) holdsLocked(start, end []byte) holds {
 			if h.stored == nil {
 				h.stored = map[*shard][]storedLock{}
 			}
-			s := n.shardAtLocked(n.layout.Floor(key))
+			s := n.shardAtLocked(n.layout.Home(key))
 			h.stored[s] = append(h.stored[s], storedLock{key, lock.StartTS})
 		}
 	}

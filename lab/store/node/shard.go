@@ -87,7 +87,7 @@ func (n *node) leadForLocked(c *kvrpcpb.Context, keys ...[]byte) (*shard, *error
 		return nil, &errorpb.Error{Message: "mismatch peer id", MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: c.Peer.Id, StorePeerId: own}}
 	}
 	for _, key := range keys {
-		if err == nil && !s.Span.Contains(n.layout.Floor(key)) {
+		if err == nil && !s.Span.Contains(n.layout.Home(key)) {
 			region, _ := s.Describe(n.layout)
 			outside := &errorpb.KeyNotInRegion{Key: key, RegionId: s.ID, StartKey: region.StartKey, EndKey: region.EndKey}
 			return nil, &errorpb.Error{Message: "key not in region", KeyNotInRegion: outside}
@@ -202,7 +202,7 @@ func (n *node) reconcileLocked(update *link.Update) {
 		mine := n.data.Get([]byte(e.Key))
 		sameLock := !e.Lock.Writes() && !mine.Lock.Writes() ||
 			e.Lock.Writes() && mine.Lock.Writes() && mine.LockedBy(e.Lock.StartTS) && mine.Lock.Generation == e.Lock.Generation
-		if s := n.shardAtLocked(n.layout.Floor([]byte(e.Key))); s != nil && (!sameLock || len(mine.Versions) != len(e.Versions)) {
+		if s := n.shardAtLocked(n.layout.Home([]byte(e.Key))); s != nil && (!sameLock || len(mine.Versions) != len(e.Versions)) {
 			n.removeLocked(s, regionNotFound(s.ID))
 		}
 	}

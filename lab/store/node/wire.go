@@ -50,14 +50,15 @@ type change struct {
 	startTS, commitTS uint64
 	deletes           bool
 	value             value
+	unfed             bool
 }
 
 func computedChange(v workload.Version) change {
-	return change{v.StartTS, v.CommitTS, v.Delete, value{computed: v}}
+	return change{v.StartTS, v.CommitTS, v.Delete, value{computed: v}, false}
 }
 
 func storedChange(v mvcc.Version) change {
-	return change{v.StartTS, v.CommitTS, v.Op == kvrpcpb.Op_Del, value{stored: v.Value}}
+	return change{v.StartTS, v.CommitTS, v.Op == kvrpcpb.Op_Del, value{stored: v.Value}, v.Unfed()}
 }
 
 // row is a row of the feed before it is trimmed to what its kind carries.

@@ -14,7 +14,7 @@ import (
 
 // ingestLocked spreads so many new rows over a shard, all committed now.
 func (s *server) ingestLocked(shard topology.Shard, rows int) {
-	ts, span := s.oracle.next(1), shard.Span
+	ts, span := s.oracle.next(1), s.workload.Background(shard.Span)
 	writes := make([]mvcc.Write, rows)
 	for i := range writes {
 		key := s.workload.IngestedKey(span.Lo+(span.Hi-span.Lo)*workload.Row(i)/workload.Row(rows), ts, i)

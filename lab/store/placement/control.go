@@ -24,6 +24,7 @@ func (s *server) controlService() *grpc.ServiceDesc {
 			control.StatusMethod.Serve(s.status),
 			control.StartMethod.Serve(s.start),
 			control.ChangeMethod.Serve(s.change),
+			control.SplitTablesMethod.Serve(s.splitTables),
 			control.HandoverMethod.Serve(s.handover),
 			control.IsolateMethod.Serve(s.isolate),
 			control.AddMemberMethod.Serve(func(rpc.None) ([]string, error) { return s.endpoints.Succeed() }),
@@ -112,6 +113,21 @@ func (s *server) change(c control.Change) (int, error) {
 		return s.upsetLocked(c, rows, len(rows)), nil
 	}
 	return 0, fmt.Errorf("the store has no event %q", c.Do)
+}
+
+func (s *server) splitTables(ids []int64) (rpc.None, error) {
+	starts := []workload.Row{s.workload.Rows()}
+	for _, id := range ids {
+		if id < 0 || id > workload.MaxTableID {
+			return false, fmt.Errorf("no table can have the id %d", id)
+		}
+		starts = append(starts, s.workload.TableStart(id))
+	}
+	slices.Sort(starts)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reassignLocked(scenario.ChangeLeaders, s.splitAtLocked(slices.Compact(starts)), s.afterHandoff())
+	return false, nil
 }
 
 // busiestRows returns the rows that have committed three times and soon will three more, soonest first.

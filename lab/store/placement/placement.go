@@ -190,7 +190,7 @@ func (s *server) beginLocked(origin uint64) {
 	for i := range s.config.Nodes {
 		s.members = append(s.members, &member{membership: membership{Hello: link.Hello{Node: topology.Node(i)}}})
 	}
-	for shard := range s.shards.Over(workload.Span{Hi: s.workload.Rows()}) {
+	for shard := range s.shards.Over(workload.Span{Hi: s.workload.End()}) {
 		s.members[shard.Leader].starts = append(s.members[shard.Leader].starts, shard.Span.Lo)
 	}
 }

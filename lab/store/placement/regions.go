@@ -43,7 +43,7 @@ func (e *regionEncoder) encode(s *topology.Shard) {
 	if s.Span.Lo > 0 {
 		e.addKey(2, s.Span.Lo)
 	}
-	if s.Span.Hi < e.layout.Rows() {
+	if s.Span.Hi < e.layout.End() {
 		e.addKey(3, s.Span.Hi)
 	}
 	e.inner = appendNumber(appendNumber(e.inner[:0], 1, uint64(s.ConfVer)), 2, uint64(s.Version))

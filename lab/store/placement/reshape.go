@@ -153,30 +153,52 @@ func (s *server) pickLocked(span workload.Span, count, neighbours int) (runs [][
 	return runs
 }
 
-// splitLocked leaves the id with the last part, and raises every part's version by the number of new shards, as TiKV does.
+// splitLocked cuts each shard's background rows into even parts.
 func (s *server) splitLocked(shards []topology.Shard, parts int) int {
 	var swaps []swap
 	for _, old := range shards {
-		rows := old.Span.Hi - old.Span.Lo
-		n := min(workload.Row(parts), rows)
-		if n < 2 {
-			continue
+		rows := s.workload.Background(old.Span).Hi - old.Span.Lo
+		var cuts []workload.Row
+		for i, n := workload.Row(1), min(workload.Row(parts), rows); i < n; i++ {
+			cuts = append(cuts, old.Span.Lo+rows*i/n)
 		}
-		children := make([]topology.Shard, n)
-		for i := range n {
-			child := old
-			child.Version += uint32(n - 1)
-			child.Span = workload.Span{Lo: old.Span.Lo + rows*i/n, Hi: old.Span.Lo + rows*(i+1)/n}
-			if i < n-1 {
-				s.lastID++
-				child.ID = s.lastID
-			}
-			children[i] = child
+		if len(cuts) > 0 {
+			swaps = append(swaps, s.cutLocked(old, cuts))
 		}
-		swaps = append(swaps, swap{[]topology.Shard{old}, children})
 	}
 	s.reshapeLocked(scenario.Split, swaps, s.afterHandoff())
 	return len(swaps)
+}
+
+// splitAtLocked makes a shard begin at each of the ascending rows, and returns those that did not before.
+func (s *server) splitAtLocked(starts []workload.Row) (begun []topology.Shard) {
+	var swaps []swap
+	for len(starts) > 0 {
+		old, _ := s.shards.At(starts[0])
+		first, _ := slices.BinarySearch(starts, old.Span.Lo+1)
+		end, _ := slices.BinarySearch(starts, old.Span.Hi)
+		if first < end {
+			swap := s.cutLocked(old, starts[first:end])
+			swaps, begun = append(swaps, swap), append(begun, swap.New[1:]...)
+		}
+		starts = starts[end:]
+	}
+	s.reshapeLocked(scenario.Split, swaps, s.afterHandoff())
+	return begun
+}
+
+// cutLocked leaves the id with the last part, and raises every part's version by the number of new shards, as TiKV does.
+func (s *server) cutLocked(old topology.Shard, cuts []workload.Row) swap {
+	last := old
+	last.Version += uint32(len(cuts))
+	var parts []topology.Shard
+	for _, cut := range cuts {
+		s.lastID++
+		part := last
+		part.ID, part.Span.Hi, last.Span.Lo = s.lastID, cut, cut
+		parts = append(parts, part)
+	}
+	return swap{[]topology.Shard{old}, append(parts, last)}
 }
 
 // mergeLocked merges each run into a random one of its shards.

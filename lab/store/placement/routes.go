@@ -55,16 +55,16 @@ func (r *routes) scan(found []topology.Shard, span workload.Span, limit int) []t
 // compares bytes, so a key that the caller forgot to encode finds the wrong shard.
 func (p *pd) rowsBelow(key []byte) workload.Row {
 	if rest, raw, err := codec.DecodeBytes(key, nil); err == nil && len(rest) == 0 && p.config.UnencodedBoundary == 0 {
-		return p.workload.Ceil(raw)
+		return p.workload.StartsBelow(raw)
 	}
-	return workload.Row(sort.Search(int(p.workload.Rows()), func(i int) bool {
+	return workload.Row(sort.Search(int(p.workload.End()), func(i int) bool {
 		return bytes.Compare(p.workload.AppendBoundary(nil, workload.Row(i)), key) >= 0
 	}))
 }
 
 // span returns rows that touch the same shards as a range of encoded keys.
 func (p *pd) span(start, end []byte) workload.Span {
-	span := workload.Span{Lo: max(p.rowsBelow(append(start[:len(start):len(start)], 0))-1, 0), Hi: p.workload.Rows()}
+	span := workload.Span{Lo: max(p.rowsBelow(append(start[:len(start):len(start)], 0))-1, 0), Hi: p.workload.End()}
 	if len(end) > 0 {
 		span.Hi = max(p.rowsBelow(end), 1)
 	}
@@ -94,7 +94,7 @@ func (p *pd) before(key []byte) (topology.Shard, bool) {
 	if !ok || s.Span.Lo == 0 {
 		return s, false
 	}
-	return p.byKey(codec.EncodeBytes(nil, p.workload.Key(s.Span.Lo-1)))
+	return p.byKey(p.workload.AppendBoundary(nil, s.Span.Lo-1))
 }
 
 func (p *pd) byID(id uint64) (topology.Shard, bool) {

@@ -20,7 +20,12 @@ type Version struct {
 	StartTS, CommitTS uint64
 	Op                kvrpcpb.Op
 	Value             []byte
+	// Source is the transaction's txn_source.
+	Source uint64
 }
+
+// Unfed reports whether TiKV keeps v from every feed, as it does a column's rewrite. The low eight bits are TiCDC's own.
+func (v *Version) Unfed() bool { return v.Source>>8 != 0 }
 
 // Lock is a prewritten Version, or a pessimistic transaction's claim to a key.
 type Lock struct {

@@ -49,7 +49,7 @@ func (s *Shard) Describe(l *workload.Layout) (region *metapb.Region, leader *met
 	if s.Span.Lo > 0 {
 		region.StartKey = l.AppendBoundary(nil, s.Span.Lo)
 	}
-	if s.Span.Hi < l.Rows() {
+	if s.Span.Hi < l.End() {
 		region.EndKey = l.AppendBoundary(nil, s.Span.Hi)
 	}
 	for _, node := range s.Peers {

@@ -38,6 +38,9 @@ func NewTable(s *scenario.Store, l *workload.Layout) *Table {
 	t := &Table{layout: l, shards: new(btree.Map[workload.Row, Shard]), starts: map[uint64]workload.Row{}}
 	for i := range s.Shards {
 		shard := Shard{ID: FirstID + uint64(i), Span: l.Span(scenario.Range{float64(i), float64(i + 1)}), Version: 1, ConfVer: 1}
+		if i == s.Shards-1 {
+			shard.Span.Hi = l.End()
+		}
 		nodes, first := Group(s, l, shard.Span.Lo)
 		size, turn := nodes[1]-nodes[0], i-first
 		shard.Leader = Node(nodes[0] + turn%size)

@@ -64,7 +64,7 @@ func (d *Decision) Decide(request *tikvpb.BatchCommandsRequest_Request) *tikvpb.
 // deleteRange destroys the stored keys of a range. Computed ones stay.
 func (d *Decision) deleteRange(r *kvrpcpb.DeleteRangeRequest) {
 	for e := range d.Data.Entries(r.StartKey, r.EndKey) {
-		if !r.NotifyOnly && d.Span.Contains(d.Workload.Floor([]byte(e.Key))) {
+		if !r.NotifyOnly && d.Span.Contains(d.Workload.Home([]byte(e.Key))) {
 			d.Writes = append(d.Writes, mvcc.Write{Key: []byte(e.Key), Bypass: mvcc.Destroyed})
 		}
 	}
@@ -101,6 +101,7 @@ func (d *Decision) prewrite(r *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteRespons
 			reply.Errors = append(reply.Errors, err)
 		} else if m.Op != kvrpcpb.Op_CheckNotExists {
 			lock.Version, lock.Secondaries = versionOf(m, r.StartVersion), nil
+			lock.Source = r.Context.GetTxnSource()
 			if lock.Async && slices.Equal(m.Key, r.PrimaryLock) {
 				lock.Secondaries = r.Secondaries
 			}
