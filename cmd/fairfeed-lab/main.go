@@ -40,7 +40,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newUpCommand(), newCampaignCommand(), newPutCommand(), newDeleteCommand())
+	root.AddCommand(newRunCommand(), newUpCommand(), newCampaignCommand(), newPutCommand(), newDeleteCommand(), newSQLCommand())
 	root.AddCommand(childCommands()...)
 	refuseRepeats(root)
 	status := exitStatus(0)

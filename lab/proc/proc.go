@@ -92,6 +92,9 @@ func (p *Process) Unprompted() error {
 	return errors.New(p.cmd.ProcessState.String())
 }
 
+// Succeeded reports whether the process has ended with status 0.
+func (p *Process) Succeeded() bool { return !p.Running() && p.cmd.ProcessState.Success() }
+
 // Kill sends SIGKILL and waits.
 func (p *Process) Kill() {
 	p.end(syscall.SIGKILL)

@@ -57,7 +57,7 @@ func Connect(ctx context.Context, pd string, spec scenario.Write, layout *worklo
 	s := &Stream{spec: spec, layout: layout, seed: workload.Hash(seed, xxhash.Sum64String(spec.ID)), pace: rate.NewLimiter(0, maxOpenPerClient*spec.Clients)}
 	s.SetRate(spec.ChangesPerS)
 	for range spec.Clients {
-		client, err := connect(ctx, pd)
+		client, err := Dial(ctx, pd)
 		if err != nil {
 			s.Close()
 			return nil, err

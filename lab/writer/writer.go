@@ -22,8 +22,8 @@ func Quiet() {
 	_ = os.Setenv("ETCD_CLIENT_DEBUG", "fatal")
 }
 
-// connect gives up when ctx ends, though the client itself would retry for minutes.
-func connect(ctx context.Context, pd string) (*txnkv.Client, error) {
+// Dial returns a client of the store. It gives up when ctx ends, though the client itself would retry for minutes.
+func Dial(ctx context.Context, pd string) (*txnkv.Client, error) {
 	type outcome struct {
 		client *txnkv.Client
 		err    error
@@ -52,7 +52,7 @@ func Delete(ctx context.Context, pd string, key []byte) (uint64, error) {
 }
 
 func commitOne(ctx context.Context, pd string, change func(*txnkv.KVTxn) error) (uint64, error) {
-	client, err := connect(ctx, pd)
+	client, err := Dial(ctx, pd)
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,163 @@
+// Package mysqlserver runs throwaway MySQL servers, with the mysqld on PATH.
+// Neither a server nor its data outlives this process, even if that is killed.
+package mysqlserver
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
+)
+
+// Server takes root from any host, with no password.
+type Server struct {
+	// DB reaches it through a socket of its own.
+	DB *sql.DB
+	// DataDir holds its files.
+	DataDir string
+
+	process  *proc.Process
+	janitor  *exec.Cmd
+	lifeline *os.File
+	dir      string
+}
+
+// Nothing needs to survive a crash.
+var settings = []string{
+	"--no-defaults", "--user=" + fmt.Sprint(os.Getuid()), "--mysqlx=OFF", "--skip-name-resolve", "--secure-file-priv=NULL",
+	"--performance-schema=OFF", "--auto-generate-certs=OFF", "--tls-version=", "--max-connections=1000", "--max-allowed-packet=1G",
+	"--innodb-redo-log-capacity=32M", "--innodb-flush-method=nosync", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0",
+	"--innodb-doublewrite=OFF", "--innodb-use-native-aio=OFF", "--innodb-log-writer-threads=OFF", "--default-time-zone=+00:00",
+}
+
+const openToAll = "CREATE USER root@'%';\nGRANT ALL ON *.* TO root@'%' WITH GRANT OPTION;\n"
+
+// Start returns a server that is ready. It listens on a HOST:PORT, unless that is empty.
+// The statements of setup run before any client connects, and are in no binary log.
+func Start(ctx context.Context, address, setup string, flags ...string) (_ *Server, err error) {
+	if _, err := exec.LookPath("mysqld"); err != nil {
+		return nil, fmt.Errorf("%w; install MySQL 8.4, such as conda-forge's mysql-server", err)
+	}
+	network := []string{"--skip-networking"}
+	if address != "" {
+		host, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		network = []string{"--bind-address=" + host, "--port=" + port}
+	}
+	s := &Server{}
+	if err := s.makeDir(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
+	if err := s.initialize(ctx, setup); err != nil {
+		return nil, err
+	}
+	if err := s.launch(slices.Concat(network, flags)...); err != nil {
+		return nil, err
+	}
+	if err := s.connect(ctx); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// makeDir starts a shell that removes the directory once this process and the server have both closed the lifeline.
+func (s *Server) makeDir() error {
+	end, lifeline, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer end.Close()
+	if s.dir, err = os.MkdirTemp("", "fairfeed-mysql-"); err != nil {
+		return err
+	}
+	s.lifeline, s.DataDir = lifeline, filepath.Join(s.dir, "data")
+	s.janitor = exec.Command("sh", "-c", `read -r _; rm -rf -- "$0"`, s.dir)
+	s.janitor.Stdin, s.janitor.SysProcAttr = end, &syscall.SysProcAttr{Setsid: true}
+	return s.janitor.Start()
+}
+
+func (s *Server) initialize(ctx context.Context, setup string) error {
+	path := filepath.Join(s.dir, "setup.sql")
+	if err := os.WriteFile(path, []byte(openToAll+setup), 0o600); err != nil {
+		return err
+	}
+	if err := s.launch("--initialize-insecure", "--init-file="+path); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.Done():
+	}
+	if !s.process.Succeeded() {
+		return s.Err()
+	}
+	return nil
+}
+
+func (s *Server) socket() string { return filepath.Join(s.dir, "socket") }
+func (s *Server) log() string    { return filepath.Join(s.dir, "log") }
+
+func (s *Server) launch(flags ...string) (err error) {
+	cmd := exec.Command("mysqld", slices.Concat(settings, []string{"--datadir=" + s.DataDir, "--tmpdir=" + s.dir, "--socket=" + s.socket()}, flags)...)
+	cmd.ExtraFiles = []*os.File{s.lifeline}
+	_ = os.Remove(s.log()) // only the last run's explains a failure
+	s.process, err = proc.StartLogged(cmd, s.log())
+	return err
+}
+
+func (s *Server) connect(ctx context.Context) error {
+	config := mysql.NewConfig()
+	config.User, config.Net, config.Addr, config.InterpolateParams, config.Logger = "root", "unix", s.socket(), true, &mysql.NopLogger{}
+	connector, err := mysql.NewConnector(config)
+	if err != nil {
+		return err
+	}
+	for s.DB = sql.OpenDB(connector); s.DB.PingContext(ctx) != nil; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.Done():
+			return s.Err()
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Done is closed once the server has ended.
+func (s *Server) Done() <-chan struct{} { return s.process.Done() }
+
+// Err says why the server ended by itself.
+func (s *Server) Err() error {
+	return fmt.Errorf("mysqld ended with %w:\n%s", s.process.Unprompted(), proc.LogTail(s.log()))
+}
+
+// Close kills the server, and returns once its data is gone.
+func (s *Server) Close() {
+	if s.process != nil {
+		s.process.Kill()
+	}
+	if s.DB != nil {
+		_ = s.DB.Close()
+	}
+	_ = s.lifeline.Close()
+	_ = s.janitor.Wait()
+}
